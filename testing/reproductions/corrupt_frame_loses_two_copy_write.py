@@ -35,9 +35,9 @@ with FaultCluster() as cluster:
     assert any(idempotency_key in frame for _, _, frame in cluster.list_wal_frames(1)), (
         "the WAL of node 1 lacks the payment"
     )
-    path, position, frame = next(item for item in cluster.list_wal_frames(0) if idempotency_key in item[2])
+    path, position = cluster.find_wal_bytes(0, idempotency_key)
     if not IS_CONTROL:
-        flip_bit(path, position + frame.index(idempotency_key))
+        flip_bit(path, position)
     cluster.set_cuts(0)
     cluster.start_node(0)
     print("node 0 alone answers (generation, balance):", cluster.read_balance(0, 8))

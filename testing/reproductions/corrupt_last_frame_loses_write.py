@@ -27,9 +27,9 @@ with FaultCluster() as cluster:
             break
         cluster.start_node(0)
     cluster.cut_power("node-0")
-    path, position, frame = next(item for item in cluster.list_wal_frames(0) if idempotency_key in item[2])
+    path, position = cluster.find_wal_bytes(0, idempotency_key)
     if not IS_CONTROL:
-        flip_bit(path, position + frame.index(idempotency_key))
+        flip_bit(path, position)
     cluster.start_node(0)
     state = cluster.read_balance(0)
     cluster.print_log_lines("WAL|corrupt|torn")

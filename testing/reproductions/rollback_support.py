@@ -4,11 +4,11 @@ import contextlib
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import time
 
+import wal_support
 from support import (
     TWINLOG,
     ProcessCluster,
@@ -24,7 +24,6 @@ from support import (
 
 IS_CONTROL = "--control" in sys.argv
 WITNESS_NAMES = [f"witness-{index}" for index in range(3)]
-FRAME_HEADER_BYTES = 56
 
 
 class FaultCluster(ProcessCluster):
@@ -191,14 +190,11 @@ class FaultCluster(ProcessCluster):
 
     def list_wal_frames(self, node_id):
         """Returns (path, position, bytes) of each frame in the WAL of a stopped node, in the order of writing."""
-        frames = []
-        for path in sorted((self.directory / f"node-{node_id}").glob("*.wal")):
-            contents, position = path.read_bytes(), 0
-            while any(contents[:8]) and (position := contents.find(contents[:8], position)) >= 0:
-                end_position = position + FRAME_HEADER_BYTES + struct.unpack_from("<Q", contents, position + 40)[0]
-                frames.append((path, position, contents[position:end_position]))
-                position = end_position
-        return frames
+        return wal_support.list_frames(self.directory / f"node-{node_id}")
+
+    def find_wal_bytes(self, node_id, pattern):
+        """Returns (path, position) of the first occurrence of pattern in the WAL of a stopped node."""
+        return wal_support.find_bytes(self.directory / f"node-{node_id}", pattern)
 
 
 def create_cut_rule(remotes):

@@ -1,6 +1,7 @@
 //! Rebuilds the replicas from the manifest and the WAL. It only reads.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, GroupId};
@@ -15,10 +16,11 @@ use crate::memory::key_cache::KeyCache;
 use crate::wal::format::{FRAME_HEADER_BYTES, NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
 use crate::wal::restart_marker::RestartMarker;
+use crate::wal::sectors::{FileEncoding, SectorValidity, decode_file};
 use crate::wal::writer::WalFileInfo;
 use crate::{
-    DecodeError, DiskStatus, FileSystem, OpenError, OpenMode, PAGE_BYTES, SharedFileSystem, StorageConfig,
-    WriteSequence, wal,
+    DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, SharedFileSystem,
+    StorageConfig, WriteSequence, wal,
 };
 
 /// The contents of a data directory.
@@ -30,8 +32,8 @@ pub(crate) struct RecoveredDirectory {
     /// In ascending order of number.
     pub wal_files: Vec<WalFileInfo>,
     pub wal_tail: Option<WalTail>,
-    /// True if only the absence or the size of a WAL file shows that writes may be lost.
-    pub has_defective_wal_file: bool,
+    /// Set if the absence, the size or a sector checksum of a WAL file up to this one shows that writes may be lost.
+    pub last_defective_file_number: Option<u64>,
     pub last_sequence: WriteSequence,
     /// True if any write was lost to corruption.
     pub has_damage: bool,
@@ -49,8 +51,9 @@ pub(crate) fn recover_directory(
     let files = file_system.list_files()?;
     let list_numbered =
         |extension| files.iter().filter_map(move |(name, size)| Some((parse_file_number(name, extension)?, *size)));
-    let mut wal_files: Vec<_> =
-        list_numbered(wal::FILE_EXTENSION).map(|(number, size)| WalFileInfo { number, size }).collect();
+    let mut wal_files: Vec<_> = list_numbered(wal::FILE_EXTENSION)
+        .map(|(number, size)| WalFileInfo { number, size, ..Default::default() })
+        .collect();
     wal_files.sort_unstable_by_key(|file| file.number);
     let last_file_id = list_numbered(data_file::FILE_EXTENSION).map(|(file_id, _)| file_id).max();
 
@@ -72,12 +75,27 @@ pub(crate) fn recover_directory(
     let wal_start = manifest.wal_start;
     let mut reader = WalReader::new(identity.wal_magic, wal_start.sequence, |item| replay.apply_item(item));
     let mut unreadable_pages = Vec::new();
-    for file in wal_files.iter().filter(|file| file.number >= wal_start.file_number) {
-        reader.read_file(file.number, &read_wal_file(&*file_system, *file, &mut unreadable_pages)?);
+    let mut validities = BTreeMap::new();
+    for file in wal_files.iter_mut().filter(|file| file.number >= wal_start.file_number) {
+        let contents = read_wal_file(&*file_system, *file, &mut unreadable_pages)?;
+        let (stream, validity) = decode_file(contents, identity.wal_magic);
+        (file.encoding, file.is_formatted) = (validity.get_encoding(), validity.are_all_valid());
+        reader.read_file(file.number, &stream, file.encoding);
+        if file.encoding == FileEncoding::Sectors {
+            // A node file that was restored from the manifest can have an earlier version.
+            node_file.raise_format_version(FormatVersion::V4);
+            validities.insert(file.number, validity);
+        }
     }
+    let has_damaged_end = reader.list_end_ranges(wal_start.file_number).any(|(file_number, range)| {
+        validities.get(&file_number).map_or(reader.has_end_frame(), |validity| !validity.is_range_valid(range))
+    });
     let first_number = reader.get_last_file_number().unwrap_or(wal_start.file_number);
     let may_hide_last_frames = unreadable_pages.iter().any(|page| {
-        let overlaps_header = |start| page.position < start + FRAME_HEADER_BYTES && start < page.position + PAGE_BYTES;
+        let encoding = validities.get(&page.file_number).map(SectorValidity::get_encoding).unwrap_or_default();
+        let page_capacity = encoding.get_page_capacity();
+        let position = page.position / PAGE_BYTES * page_capacity;
+        let overlaps_header = |start| position < start + FRAME_HEADER_BYTES && start < position + page_capacity;
         page.file_number >= first_number
             && reader.find_next_frame_position(page.file_number).is_none_or(overlaps_header)
     });
@@ -92,11 +110,21 @@ pub(crate) fn recover_directory(
             && !is_valid_size
             && reader.find_next_frame_position(file.number).is_none_or(is_cut_off)
     };
-    let may_lack_frames = lacks_wal_file(&wal_files, first_number) || wal_files.iter().any(is_truncated);
-    let has_defective_wal_file = !has_marker && node_file.get_cluster_id().is_some() && may_lack_frames;
-    if has_defective_wal_file {
+    // A manifest names a file only after a frame in it is durable.
+    let lacks_first_frame = node_file.get_format_version() >= FormatVersion::V4
+        && wal_start.sequence > WriteSequence(0)
+        && reader.get_last_file_number().is_none();
+    let may_lack_frames = has_damaged_end
+        || lacks_first_frame
+        || lacks_wal_file(&wal_files, first_number)
+        || wal_files.iter().any(is_truncated);
+    let may_lack_writes = !has_marker && node_file.get_cluster_id().is_some() && may_lack_frames;
+    if may_lack_writes {
         reader.record_missing_file();
     }
+    let last_number = wal_files.last().map_or(0, |file| file.number);
+    let last_defective_file_number =
+        (may_lack_writes || has_damaged_end).then(|| last_number.max(first_number + u64::from(reader.has_end_frame())));
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
     let Replay { mut replicas, damaged_group_ids, has_damage, has_gap } = replay;
     if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
@@ -136,7 +164,7 @@ pub(crate) fn recover_directory(
         wal_start,
         wal_files,
         wal_tail,
-        has_defective_wal_file,
+        last_defective_file_number,
         last_sequence,
         has_damage,
         has_gap,
@@ -154,7 +182,7 @@ fn read_wal_file(
     file_system: &dyn FileSystem,
     file: WalFileInfo,
     unreadable_pages: &mut Vec<UnreadablePage>,
-) -> io::Result<Bytes> {
+) -> io::Result<Vec<u8>> {
     let name = wal::format_file_name(file.number);
     let handle = file_system.open_file(&name, OpenMode::Read)?;
     let mut contents = vec![0; file.size as usize];
@@ -171,7 +199,7 @@ fn read_wal_file(
     }
     // Direct writes would otherwise have to evict these pages one by one.
     handle.evict_cache(0, file.size);
-    Ok(contents.into())
+    Ok(contents)
 }
 
 /// Returns whether a file from `first_number` on is missing or empty. The numbers are consecutive, and only the last

@@ -48,8 +48,14 @@ impl AlignedBuffer {
     /// Writes everything, padded with zeros to a whole page. A partial last page stays buffered, so
     /// that the next write repeats it. After a failure the buffer is unchanged.
     pub fn write_padded(&mut self, file: &dyn File) -> io::Result<()> {
+        self.write_sealed(file, |_, _| {})
+    }
+
+    /// Like [`Self::write_padded`]. First `seal` gets the padded bytes and their position in the file.
+    pub fn write_sealed(&mut self, file: &dyn File, seal: impl FnOnce(&mut [u8], u64)) -> io::Result<()> {
         let length = self.get_length();
         self.allocation.resize(self.start + length.next_multiple_of(PAGE_BYTES), 0);
+        seal(&mut self.allocation[self.start..], self.file_position);
         let result = self.write_prefix(file, self.get_length());
         self.allocation.truncate(self.start + length);
         result.map(|()| self.drop_whole_pages())

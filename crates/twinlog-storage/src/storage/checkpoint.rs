@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{io, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, prefetch_value};
 use twinlog_state_machine::{TrimPoint, get_command_bytes};
@@ -248,15 +248,19 @@ impl Storage {
         Phase::Writing
     }
 
-    /// Schedules another attempt. Entries that were applied meanwhile then need no space in the manifest.
-    fn delay_checkpoint(&mut self, mut captures: Vec<Capture>, delay: Duration) -> Phase {
+    /// Schedules another attempt. Entries that were applied or truncated meanwhile then need no space in the manifest.
+    fn delay_checkpoint(&mut self, captures: Vec<Capture>, delay: Duration) -> Phase {
         self.checkpoint.retry_timer.ensure_started(delay);
-        if self.estimate_manifest_growth(&captures) > 0 {
-            let sequence = self.get_last_sequence();
-            let refresh_capture = |capture| self.replicas.refresh_capture(capture, sequence);
-            captures = captures.into_iter().filter_map(refresh_capture).collect();
+        let sequence = self.get_last_sequence();
+        let refresh_capture = |capture| self.replicas.refresh_capture(capture, sequence);
+        let captures: Vec<_> = captures.into_iter().filter_map(refresh_capture).collect();
+        // The space that this checkpoint waits for may be taken by such entries of a replica that it has not captured.
+        let logs = self.replicas.get_logs().filter(|log| !log.stored.checkpoint.unapplied_entries.is_empty());
+        let mut group_ids: BTreeSet<_> = logs.map(|log| log.get_group_id()).collect();
+        for capture in &captures {
+            group_ids.remove(&capture.group_id);
         }
-        Phase::Capturing { group_ids: Vec::new(), captures }
+        Phase::Capturing { group_ids: group_ids.into_iter().collect(), captures }
     }
 
     /// Returns the point up to which `capture` can omit records, if that is further than before.

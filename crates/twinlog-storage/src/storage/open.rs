@@ -8,7 +8,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::space::SpaceMonitor;
 use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::ScrubState, wal_queue::WalQueue};
 use crate::disk::{
-    node_file::Identity,
     orphans,
     pacing::{PacedDisk, run_unpaced},
 };
@@ -47,7 +46,8 @@ impl Storage {
             run_unpaced(manifest.write(&PacedDisk::new(directory.disk.clone())))?;
         }
         let writer_boot_id = directory.wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
-        let writer = resume_wal(&mut directory, identity, options.boot_id)?;
+        let writer = resume_wal(&mut directory, options.boot_id)?;
+        let is_file_unused = writer.get_position() == 0;
 
         let mut history = StartHistory::decode(&marker_bytes);
         let marker_status = match marker {
@@ -96,7 +96,8 @@ impl Storage {
         };
         storage.update_full_state();
         storage.check_files_now()?;
-        if marker_status != DiskStatus::Intact && last_sequence > WriteSequence(0) {
+        // The file that a checkpoint names as the start of the WAL must have a frame.
+        if (marker_status != DiskStatus::Intact || is_file_unused) && last_sequence > WriteSequence(0) {
             storage.write_record(GroupId(0), &WalRecord::Empty);
         }
         let group_ids = storage.replicas.list_group_ids();
@@ -130,17 +131,14 @@ impl Storage {
 }
 
 /// Returns a writer that continues after the last accepted frame.
-fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: BootId) -> Result<WalWriter, OpenError> {
+fn resume_wal(directory: &mut RecoveredDirectory, boot_id: BootId) -> Result<WalWriter, OpenError> {
     let disk = &directory.disk;
-    let (file_number, position, tail) = match directory.wal_tail.take() {
+    let (file_number, position, tail) = match (directory.last_defective_file_number, directory.wal_tail.take()) {
         // The existing files must show their defect until a flush has made the status of the replicas durable.
-        _ if directory.has_defective_wal_file => {
-            let last_number = directory.wal_files.last().map_or(0, |file| file.number);
-            (last_number.max(directory.wal_start.file_number) + 1, 0, Vec::new())
-        }
-        Some(tail) if tail.is_cut_off => (tail.file_number + 1, 0, Vec::new()),
-        Some(tail) => (tail.file_number, tail.position, tail.bytes),
-        None => (directory.wal_start.file_number, 0, Vec::new()),
+        (Some(number), _) => (number + 1, 0, Vec::new()),
+        (None, Some(tail)) if tail.ends_file => (tail.file_number + 1, 0, Vec::new()),
+        (None, Some(tail)) => (tail.file_number, tail.position, tail.bytes),
+        (None, None) => (directory.wal_start.file_number, 0, Vec::new()),
     };
     let paced_disk = PacedDisk::new(disk.clone());
     let open_file = |new_size| match directory.wal_files.iter().find(|file| file.number >= file_number) {
@@ -152,5 +150,5 @@ fn resume_wal(directory: &mut RecoveredDirectory, identity: Identity, boot_id: B
         Err(error) if is_disk_full_error(&error) => open_file(0)?,
         result => result?,
     };
-    Ok(WalWriter::resume(file, position, &tail, identity, boot_id)?)
+    Ok(WalWriter::resume(&paced_disk, file, position, &tail, boot_id)?)
 }

@@ -16,10 +16,10 @@ use crate::timer::Timer;
 use crate::wal::format::WalRecord;
 use crate::wal::format_file_name;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
-use crate::{Event, JobClass, WriteSequence};
+use crate::{Event, FormatVersion, JobClass, WriteSequence};
 
 /// After this long without a write, an empty frame marks the last one as complete. Without it,
-/// corruption in that frame would look like a torn write after a reboot.
+/// a lost sector of that frame would look like a torn write after a reboot.
 const IDLE_FRAME_DELAY: Duration = Duration::from_secs(1);
 /// A batch buffer that has grown beyond this is not reused.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -48,7 +48,7 @@ pub(super) struct WalQueue {
 
     /// The files before the current one, in ascending order.
     full_files: VecDeque<WalFileInfo>,
-    /// Files after the current one that an earlier process prepared.
+    /// Files after the current one that were prepared by an earlier process or for an earlier format version.
     inherited_files: VecDeque<WalFileInfo>,
     prepared_file: Option<WalFile>,
     is_preparing: bool,
@@ -188,6 +188,10 @@ impl Storage {
         if self.wal.idle_timer.poll_expiry(self.now) && self.wal.records.is_empty() {
             self.wal.last_empty_sequence = self.write_record(GroupId(0), &WalRecord::Empty);
         }
+        let needs_sectors = self.format_version >= FormatVersion::V4;
+        if let Some(file) = self.wal.prepared_file.take_if(|file| needs_sectors && !file.info.is_formatted) {
+            self.wal.inherited_files.push_front(file.info);
+        }
         if self.wal.is_current_file_lost() {
             self.request_file_switch();
         }
@@ -218,27 +222,25 @@ impl Storage {
             first_sequence: WriteSequence(wal.submitted_sequence.0 + 1),
             last_sequence: wal.last_sequence,
         });
-        let mut previous_file = None;
         if let Some(batch) = &batch {
             wal.submitted_sequence = batch.last_sequence;
             wal.flush = Some((self.now, batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = wal.is_current_file_lost();
-            if (is_lost || !writer.has_space(batch))
-                && let Some(file) = wal.prepared_file.take()
-            {
+            let needs_file = is_lost || !writer.has_space(batch);
+            let encoding = wal.current_file.encoding;
+            if let Some(file) = wal.prepared_file.take_if(|file| needs_file || file.info.encoding != encoding) {
                 if !is_lost {
                     wal.full_files.push_back(writer.get_file_info());
                 }
                 wal.current_file = file.info;
-                previous_file = Some(writer.switch_file(file));
+                writer.switch_file(file, wal.durable_sequence, is_lost);
                 if is_lost {
                     self.request_checkpoint();
                 }
             }
         }
         let flush = move |disk: &Disk| {
-            drop(previous_file);
             if let Some(batch) = &mut batch {
                 writer.append_frame(batch);
             }
@@ -354,11 +356,13 @@ impl Storage {
         wal.is_preparing = true;
         let prepare = move |disk: PacedDisk| async move {
             let file_system = &*disk.file_system;
-            match (inherited, recycled) {
+            let file = match (inherited, recycled) {
                 (Some(file), _) => WalFile::inherit(&disk, file, disk.config.min_wal_file_bytes).await,
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
                 (None, None) => WalFile::create(&disk, number, size).await,
-            }
+            }?;
+            let needs_sectors = disk.node_file.get_format_version() >= FormatVersion::V4;
+            if needs_sectors { file.format_sectors(&disk, 0).await } else { Ok(file) }
         };
         self.start_paced_job(
             IoClass::Checkpoint,

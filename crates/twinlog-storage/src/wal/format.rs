@@ -164,6 +164,11 @@ pub(crate) struct FrameHeader {
 }
 
 impl FrameHeader {
+    /// Returns whether this is an *end frame*, which has no record and says that the next file continues the WAL.
+    pub fn is_end_frame(&self) -> bool {
+        self.first_sequence > self.last_sequence
+    }
+
     pub fn encode(&self, magic: [u8; 8]) -> [u8; FRAME_HEADER_BYTES] {
         let mut header = [0; FRAME_HEADER_BYTES];
         let (contents, checksum) = header.split_at_mut(FRAME_HEADER_BYTES - 4);
@@ -190,7 +195,7 @@ impl FrameHeader {
             records_checksum: decoder.read_u32().ok()?,
         };
         let is_valid =
-            (1..=header.last_sequence.0).contains(&header.first_sequence.0) && header.last_sequence.0 < 1 << 63;
+            header.last_sequence.0 < 1 << 63 && (1..=header.last_sequence.0 + 1).contains(&header.first_sequence.0);
         is_valid.then_some(header)
     }
 }

@@ -5,6 +5,7 @@ use twinlog_consensus::BootId;
 
 use super::format::{FRAME_ALIGNMENT, FrameHeader, seal_records};
 use super::reader::{WalItem, WalReader};
+use super::sectors::FileEncoding;
 use crate::WriteSequence;
 use crate::codec::compute_checksum;
 use crate::disk::key_run::KeyHasher;
@@ -38,7 +39,7 @@ pub fn replay_wal_bytes(bytes: &[u8]) -> usize {
             record_count += usize::from(matches!(item, WalItem::Record(_, (_, Ok(_)))));
             replay.apply_item(item);
         });
-        reader.read_file(0, &file);
+        reader.read_file(0, &file, FileEncoding::Plain);
         reader.finish(WriteSequence(0), None);
     }
     record_count

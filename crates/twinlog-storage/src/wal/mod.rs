@@ -4,6 +4,7 @@ pub(crate) mod format;
 pub(crate) mod fuzzing;
 pub(crate) mod reader;
 pub(crate) mod restart_marker;
+pub(crate) mod sectors;
 pub(crate) mod start_history;
 pub(crate) mod writer;
 

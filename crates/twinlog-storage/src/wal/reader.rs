@@ -2,14 +2,18 @@
 //!
 //! A frame is written only after the previous one is durable. So a defective frame is torn if it is
 //! the last one, and corrupt if a later frame or the restart marker shows that its flush had ended.
+//! Otherwise only the [sector checksums](super::sectors) can show corruption.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use twinlog_consensus::BootId;
 
 use super::format::{DecodedRecord, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, decode_records};
 use super::restart_marker::RestartMarker;
+use super::sectors::FileEncoding;
+use crate::WriteSequence;
 use crate::codec::compute_checksum;
-use crate::{PAGE_BYTES, WriteSequence};
 
 /// What the WAL holds for a write, or for a range of writes.
 #[derive(Debug)]
@@ -21,8 +25,9 @@ pub(crate) enum WalItem {
 
 struct Frame {
     header: FrameHeader,
-    /// The contents of the frame's file.
+    /// The stream of the frame's file.
     file: Bytes,
+    encoding: FileEncoding,
     position: usize,
 }
 
@@ -49,10 +54,10 @@ pub(crate) struct WalTail {
     pub boot_id: BootId,
     /// The start of the page in which the frame starts.
     pub position: u64,
-    /// The bytes from `position` to the end of the frame.
+    /// The stream from `position` to the end of the frame.
     pub bytes: Vec<u8>,
-    /// True if the file ends within the frame, so that no frame can follow in it.
-    pub is_cut_off: bool,
+    /// True if no frame can follow in the file, because this is an end frame or the file ends within it.
+    pub ends_file: bool,
 }
 
 /// Decodes WAL files in ascending order of their numbers.
@@ -72,7 +77,7 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         Self { magic, last_sequence, last_frame: None, defective_frame: None, is_file_missing: false, visit }
     }
 
-    pub fn read_file(&mut self, file_number: u64, file: &Bytes) {
+    pub fn read_file(&mut self, file_number: u64, file: &Bytes, encoding: FileEncoding) {
         let mut position = 0;
         while let Some(bytes) = file.get(position..) {
             let Some(header) =
@@ -81,7 +86,7 @@ impl<F: FnMut(WalItem)> WalReader<F> {
                 position += FRAME_ALIGNMENT;
                 continue;
             };
-            let frame = Frame { header, file: file.clone(), position };
+            let frame = Frame { header, file: file.clone(), encoding, position };
             position = frame.get_end_position();
             self.read_frame(frame);
         }
@@ -106,7 +111,7 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         }
     }
 
-    fn accept_frame(&mut self, frame: Frame) {
+    fn accept_frame(&mut self, mut frame: Frame) {
         let header = frame.header;
         self.report_gap(WriteSequence(header.first_sequence.0 - 1));
         if header.last_sequence > self.last_sequence {
@@ -120,6 +125,10 @@ impl<F: FnMut(WalItem)> WalReader<F> {
             }
         }
         self.report_gap(header.last_sequence);
+        if header.is_end_frame() {
+            // The restart marker is compared with the process that wrote the last record.
+            frame.header.boot_id = self.last_frame.as_ref().map_or(BootId(0), |last| last.header.boot_id);
+        }
         self.last_frame = Some(frame);
     }
 
@@ -139,6 +148,26 @@ impl<F: FnMut(WalItem)> WalReader<F> {
     pub fn find_next_frame_position(&self, file_number: u64) -> Option<usize> {
         let last_frame = self.last_frame.as_ref().filter(|frame| frame.header.file_number == file_number);
         self.defective_frame.is_none().then(|| last_frame.map_or(0, Frame::get_end_position))
+    }
+
+    /// Returns whether the last frame so far is an end frame.
+    pub fn has_end_frame(&self) -> bool {
+        self.last_frame.as_ref().is_some_and(|frame| frame.header.is_end_frame())
+    }
+
+    /// Returns the files and ranges of their streams in which damage would hide a frame after the last intact one.
+    /// Without any frame, that is the start of file `first_file_number`.
+    pub fn list_end_ranges(&self, first_file_number: u64) -> impl Iterator<Item = (u64, Range<usize>)> {
+        let (file_number, position) = match &self.last_frame {
+            Some(frame) if frame.header.is_end_frame() => (frame.header.file_number + 1, 0),
+            Some(frame) => (frame.header.file_number, frame.get_end_position()),
+            None => (first_file_number, 0),
+        };
+        let defective_range = self
+            .defective_frame
+            .iter()
+            .map(|frame| (frame.header.file_number, frame.position..frame.get_end_position() + FRAME_HEADER_BYTES));
+        defective_range.chain([(file_number, position..position + FRAME_HEADER_BYTES)])
     }
 
     /// Records that a file after the last frame is missing, which may have held further ones.
@@ -165,15 +194,17 @@ impl<F: FnMut(WalItem)> WalReader<F> {
             self.report_gap(WriteSequence(self.last_sequence.0 + 1));
         }
         let tail = self.last_frame.map(|frame| {
-            let (position, end_position) = (frame.position / PAGE_BYTES * PAGE_BYTES, frame.get_end_position());
+            let page_capacity = frame.encoding.get_page_capacity();
+            let (position, end_position) = (frame.position / page_capacity * page_capacity, frame.get_end_position());
             let mut bytes = frame.file[position..end_position.min(frame.file.len())].to_vec();
             bytes.resize(end_position - position, 0);
             WalTail {
                 file_number: frame.header.file_number,
                 boot_id: frame.header.boot_id,
-                position: position as u64,
+                position: frame.encoding.advance_position(0, position),
                 bytes,
-                is_cut_off: frame.get_records().len() as u64 != frame.header.records_length,
+                ends_file: frame.header.is_end_frame()
+                    || frame.get_records().len() as u64 != frame.header.records_length,
             }
         });
         (self.last_sequence, tail)

@@ -1,24 +1,29 @@
 //! The I/O of the WAL: writing frames and preparing files.
 
-use std::{io, sync::atomic::Ordering::Relaxed};
+use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use twinlog_consensus::BootId;
 
 use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, seal_records};
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
+use super::sectors::{FileEncoding, seal_sectors};
 use super::start_history::StartHistory;
 use crate::codec::compute_checksum;
-use crate::disk::pacing::PacedDisk;
+use crate::disk::pacing::{PacedDisk, run_unpaced};
 use crate::disk::{Disk, data_file::WRITE_BYTES, node_file::Identity};
 use crate::file_system::{AlignedBuffer, is_disk_full_error};
-use crate::{File, FileSystem, OpenMode, PAGE_BYTES, WriteSequence};
+use crate::{File, FileSystem, FormatVersion, OpenMode, PAGE_BYTES, WriteSequence};
 
-/// The number and the allocated size of a WAL file.
-#[derive(Clone, Copy, Debug)]
+/// What is known of a WAL file without reading it.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct WalFileInfo {
     pub number: u64,
+    /// The allocated size.
     pub size: u64,
+    pub encoding: FileEncoding,
+    /// True if every sector has a matching trailer.
+    pub is_formatted: bool,
 }
 
 /// A WAL file that is open for writing. Its blocks are already written, so a flush changes no metadata.
@@ -42,25 +47,84 @@ impl WalFile {
         file.handle.sync_data().map(|()| file)
     }
 
-    /// Creates a file of zeros.
+    /// Creates a file without frames, in the encoding of the directory's format version.
     pub async fn create(disk: &PacedDisk, number: u64, size: u64) -> io::Result<Self> {
         let (name, size) = (format_file_name(number), size.next_multiple_of(PAGE_BYTES as u64));
+        let is_formatted = disk.node_file.persist_format_version()? >= FormatVersion::V4;
+        let encoding = if is_formatted { FileEncoding::Sectors } else { FileEncoding::Plain };
+        let info = WalFileInfo { number, size, encoding, is_formatted };
         let fill_file = async {
-            let file = disk.file_system.open_file(&name, OpenMode::Create)?;
-            let mut buffer = AlignedBuffer::default();
-            let zeros = vec![0; WRITE_BYTES.min(size as usize)];
-            while buffer.get_end_position() < size {
-                buffer.append_bytes(&zeros[..zeros.len().min((size - buffer.get_end_position()) as usize)]);
-                disk.pace_bytes(buffer.get_length() as u64).await;
-                buffer.write_whole_pages(&*file)?;
-            }
-            file.sync_data()?;
+            let file = Self { info, handle: disk.file_system.open_file(&name, OpenMode::Create)? };
+            file.erase_paced(disk, 0).await?;
             disk.file_system.sync_directory()
         };
         // If the removal fails too, the next attempt empties the file.
         fill_file.await.inspect_err(|_| drop(disk.file_system.remove_file(&name)))?;
-        disk.written_bytes.fetch_add(size, Relaxed);
-        Self::open(&*disk.file_system, WalFileInfo { number, size })
+        Self::open(&*disk.file_system, info)
+    }
+
+    /// Overwrites the file from `position`, a page boundary, with valid sectors, unless all its sectors are valid.
+    pub async fn format_sectors(mut self, disk: &PacedDisk, position: u64) -> io::Result<Self> {
+        if !self.info.is_formatted {
+            disk.node_file.persist_format_version()?;
+            let size = self.info.size.next_multiple_of(PAGE_BYTES as u64);
+            self.info = WalFileInfo { size, encoding: FileEncoding::Sectors, is_formatted: true, ..self.info };
+            self.erase_paced(disk, position).await?;
+        }
+        Ok(self)
+    }
+
+    /// Durably fills the stream from the page at `position` on with zeros.
+    async fn erase_paced(&self, disk: &PacedDisk, position: u64) -> io::Result<()> {
+        for start in (position..self.info.size).step_by(WRITE_BYTES) {
+            let end = self.info.size.min(start + WRITE_BYTES as u64);
+            disk.pace_bytes(end - start).await;
+            self.erase_pages(disk, start..end)?;
+        }
+        self.handle.sync_data()
+    }
+
+    fn erase_pages(&self, disk: &Disk, range: Range<u64>) -> io::Result<()> {
+        let mut buffer = AlignedBuffer::new_at(range.start);
+        while buffer.get_end_position() < range.end {
+            buffer.append_bytes(&[0; PAGE_BYTES]);
+        }
+        self.write_buffer(disk, &mut buffer)?;
+        disk.written_bytes.fetch_add(range.end - range.start, Relaxed);
+        Ok(())
+    }
+
+    fn write_buffer(&self, disk: &Disk, buffer: &mut AlignedBuffer) -> io::Result<()> {
+        buffer.write_sealed(&*self.handle, |sectors, position| {
+            if self.info.encoding == FileEncoding::Sectors {
+                seal_sectors(sectors, position, disk.node_file.get_identity().wal_magic);
+            }
+        })
+    }
+
+    /// Returns the size that the file needs for `stream_length` further bytes of frames after `position`.
+    fn compute_needed_size(&self, position: u64, stream_length: usize) -> u64 {
+        // Recovery takes a file for cut if no header fits after its last frame. The end frame uses that space.
+        let spare_bytes = if self.info.encoding == FileEncoding::Sectors { FRAME_HEADER_BYTES } else { 0 };
+        self.info.encoding.advance_position(position, stream_length + spare_bytes)
+    }
+
+    /// Makes the frames in `buffer` durable.
+    fn flush_buffer(&self, disk: &Disk, buffer: &mut AlignedBuffer) -> Result<(), FlushError> {
+        self.write_buffer(disk, buffer).map_err(FlushError::from_write_error)?;
+        self.handle.sync_data().map_err(FlushError::Fatal)
+    }
+
+    /// Durably appends the valid sectors that frames up to `end_position` need. Otherwise a power loss in their flush
+    /// could leave a file that looks cut or corrupt.
+    fn extend_sectors(&mut self, disk: &Disk, end_position: u64) -> Result<(), FlushError> {
+        let size = self.compute_needed_size(end_position, 0).next_multiple_of(PAGE_BYTES as u64);
+        if self.info.encoding == FileEncoding::Sectors && size > self.info.size {
+            self.erase_pages(disk, self.info.size..size).map_err(FlushError::from_write_error)?;
+            self.handle.sync_data().map_err(FlushError::Fatal)?;
+            self.info.size = size;
+        }
+        Ok(())
     }
 
     /// Gives a file that recovery no longer needs a new number. Its old frames name the old one.
@@ -87,32 +151,46 @@ pub(crate) enum FlushError {
     Fatal(io::Error),
 }
 
+impl FlushError {
+    fn from_write_error(error: io::Error) -> Self {
+        if is_disk_full_error(&error) { Self::DiskFull } else { Self::Fatal(error) }
+    }
+}
+
 /// Appends frames to the current WAL file.
 pub(crate) struct WalWriter {
     file: WalFile,
     buffer: AlignedBuffer,
+    /// The previous file until the next flush, and its buffer if that has an end frame.
+    previous_file: Option<(WalFile, Option<AlignedBuffer>)>,
     identity: Identity,
     boot_id: BootId,
     last_sequence: WriteSequence,
 }
 
 impl WalWriter {
-    /// Continues `file` after `tail`, which are its bytes from `tail_position`, a page boundary.
+    /// Continues `file` after `tail`, which is its stream from `tail_position`, a page boundary.
     ///
     /// The previous process may have written the tail without flushing it, or with a flush that
     /// failed and left clean pages in the cache. So it is written and flushed again.
     pub fn resume(
-        file: WalFile,
+        disk: &PacedDisk,
+        mut file: WalFile,
         tail_position: u64,
         tail: &[u8],
-        identity: Identity,
         boot_id: BootId,
     ) -> io::Result<Self> {
         let mut buffer = AlignedBuffer::new_at(tail_position);
-        buffer.append_bytes(tail);
-        buffer.write_padded(&*file.handle)?;
+        file.info.encoding.append_bytes(&mut buffer, tail);
+        file.write_buffer(disk, &mut buffer)?;
         file.handle.sync_data()?;
-        Ok(Self { file, buffer, identity, boot_id, last_sequence: WriteSequence(0) })
+        if file.info.encoding == FileEncoding::Sectors {
+            // A power loss may have interrupted the creation or an extension of the file.
+            let unused_position = buffer.get_end_position().next_multiple_of(PAGE_BYTES as u64);
+            file = run_unpaced(file.format_sectors(disk, unused_position))?;
+        }
+        let identity = disk.node_file.get_identity();
+        Ok(Self { file, buffer, previous_file: None, identity, boot_id, last_sequence: WriteSequence(0) })
     }
 
     pub fn get_file_info(&self) -> WalFileInfo {
@@ -125,13 +203,20 @@ impl WalWriter {
 
     /// Returns whether `batch` fits into the allocated part of the file.
     pub fn has_space(&self, batch: &Batch) -> bool {
-        self.get_position() + (FRAME_HEADER_BYTES + batch.records.len() + FRAME_ALIGNMENT) as u64 <= self.file.info.size
+        let frame_bytes = FRAME_HEADER_BYTES + batch.records.len() + FRAME_ALIGNMENT;
+        self.file.compute_needed_size(self.get_position(), frame_bytes) <= self.file.info.size
     }
 
-    /// Continues in `file`, and returns the previous one.
-    pub fn switch_file(&mut self, file: WalFile) -> WalFile {
-        self.buffer = AlignedBuffer::default();
-        std::mem::replace(&mut self.file, file)
+    /// Continues in `file` after the write `last_sequence`. The previous file gets an end frame, which shows a later
+    /// loss of `file`, unless it `is_lost` itself.
+    pub fn switch_file(&mut self, file: WalFile, last_sequence: WriteSequence, is_lost: bool) {
+        let has_end_frame = file.info.encoding == FileEncoding::Sectors && !is_lost;
+        if has_end_frame {
+            let first_sequence = WriteSequence(last_sequence.0 + 1);
+            self.append_frame(&mut Batch { records: Vec::new(), first_sequence, last_sequence });
+        }
+        let buffer = std::mem::take(&mut self.buffer);
+        self.previous_file = Some((std::mem::replace(&mut self.file, file), has_end_frame.then_some(buffer)));
     }
 
     /// Buffers `batch` as one frame.
@@ -145,20 +230,23 @@ impl WalWriter {
             records_length: batch.records.len() as u64,
             records_checksum: compute_checksum(&batch.records),
         };
-        self.buffer.append_bytes(&header.encode(self.identity.wal_magic));
-        self.buffer.append_bytes(&batch.records);
-        self.buffer.append_bytes(&[0; FRAME_ALIGNMENT][..batch.records.len().wrapping_neg() % FRAME_ALIGNMENT]);
+        let padding = &[0; FRAME_ALIGNMENT][..batch.records.len().wrapping_neg() % FRAME_ALIGNMENT];
+        for bytes in [&header.encode(self.identity.wal_magic), batch.records.as_slice(), padding] {
+            self.file.info.encoding.append_bytes(&mut self.buffer, bytes);
+        }
         self.last_sequence = batch.last_sequence;
     }
 
     /// Makes the buffered frame durable, and then updates the restart marker. Returns the bytes written.
     pub fn flush(&mut self, disk: &Disk) -> Result<u64, FlushError> {
-        let convert_error =
-            |error| if is_disk_full_error(&error) { FlushError::DiskFull } else { FlushError::Fatal(error) };
-        disk.node_file.persist_format_version().map_err(convert_error)?;
+        disk.node_file.persist_format_version().map_err(FlushError::from_write_error)?;
+        if let Some((file, Some(buffer))) = &mut self.previous_file {
+            file.flush_buffer(disk, buffer)?;
+        }
+        self.previous_file = None;
+        self.file.extend_sectors(disk, self.buffer.get_end_position())?;
         let byte_count = self.buffer.get_length().next_multiple_of(PAGE_BYTES) as u64;
-        self.buffer.write_padded(&*self.file.handle).map_err(convert_error)?;
-        self.file.handle.sync_data().map_err(FlushError::Fatal)?;
+        self.file.flush_buffer(disk, &mut self.buffer)?;
         let marker = RestartMarker {
             storage_id: self.identity.storage_id,
             writer_boot_id: self.boot_id,

@@ -39,7 +39,7 @@ fn torn_tail_is_dropped_and_later_writes_survive() {
         let entry = log.clone().push_records(&[(format_key(9), Some(vec![7; 2000]))], None);
         node.commit_entry(GROUP, entry);
         let mut torn = disk.save_image();
-        for (name, contents) in &mut torn.0 {
+        for (name, contents) in torn.0.iter_mut().filter(|(name, _)| name.ends_with(".wal")) {
             let changed = (0..contents.len()).filter(|position| contents[*position] != before.0[name][*position]);
             let lost: Vec<_> = changed.skip(lost_range.start).take(lost_range.len()).collect();
             lost.into_iter().for_each(|position| contents[position] = 0);

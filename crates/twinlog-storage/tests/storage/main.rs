@@ -20,3 +20,4 @@ mod space;
 mod space_for_downloads;
 mod space_for_manifests;
 mod trim;
+mod wal_end;

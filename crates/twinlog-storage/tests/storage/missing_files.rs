@@ -151,7 +151,7 @@ fn wal_file_that_is_cut_within_its_frames_makes_the_disk_old_after_a_reboot() {
         start_node(&disk);
         disk.lose_power(0);
         let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 44));
-        let size = if is_frame_cut { position } else { position + 300 };
+        let size = if is_frame_cut { position } else { (position + 300).next_multiple_of(512) + 1 };
         disk.open_file(&name, OpenMode::Write).unwrap().truncate(size as u64).unwrap();
         // The first process exits before its first flush.
         assert_eq!(TestNode::open(&disk).list_disk_statuses(), [expected_status]);

@@ -249,13 +249,26 @@ pub fn assert_latest_record(result: Option<&LatestRecord>, expected: Option<&Lat
     }
 }
 
+/// Returns the file and the position of each occurrence of `pattern` in the files with `extension`.
+pub fn find_all_bytes(disk: &SimulatedFileSystem, extension: &str, pattern: &[u8]) -> Vec<(String, usize)> {
+    let mut locations = Vec::new();
+    for (name, contents) in disk.save_image().0.into_iter().filter(|(name, _)| name.ends_with(extension)) {
+        let is_match = |start: &usize| {
+            // The last 8 bytes of each sector of a WAL file can be a trailer.
+            let stream = (*start..contents.len()).filter(|position| position % 512 < 504);
+            contents[*start..].starts_with(pattern)
+                || (name.ends_with(".wal")
+                    && start % 512 < 504
+                    && stream.map(|position| &contents[position]).take(pattern.len()).eq(pattern))
+        };
+        locations.extend((0..contents.len()).filter(is_match).map(|position| (name.clone(), position)));
+    }
+    locations
+}
+
 /// Returns the file and the position of the last occurrence of `pattern` in the files with `extension`.
 pub fn find_bytes(disk: &SimulatedFileSystem, extension: &str, pattern: &[u8]) -> (String, usize) {
-    let mut files = disk.save_image().0.into_iter().rev().filter(|(name, _)| name.ends_with(extension));
-    let found = files.find_map(|(name, contents)| {
-        Some((name, contents.windows(pattern.len()).rposition(|window| window == pattern)?))
-    });
-    found.expect("the pattern is on disk")
+    find_all_bytes(disk, extension, pattern).pop().expect("the pattern is on disk")
 }
 
 /// Returns the value that [`TestNode::put_keys`] writes at `offset`.

@@ -3,17 +3,12 @@
 use bytes::Bytes;
 use twinlog_storage::{DiskStatus, SimulatedFileSystem};
 
-use crate::node::{GROUP, TestNode};
+use crate::node::{GROUP, TestNode, find_all_bytes};
 
 const STATE: Bytes = Bytes::from_static(b"the latest state of the node");
 
 fn find_state_in_wal(disk: &SimulatedFileSystem) -> Vec<(String, usize)> {
-    let mut locations = Vec::new();
-    for (name, contents) in disk.save_image().0.iter().filter(|(name, _)| name.ends_with(".wal")) {
-        let positions = contents.windows(STATE.len()).enumerate().filter(|(_, window)| **window == *STATE);
-        locations.extend(positions.map(|(position, _)| (name.clone(), position)));
-    }
-    locations
+    find_all_bytes(disk, ".wal", &STATE)
 }
 
 #[test]

@@ -64,3 +64,10 @@ fn restart_marker_has_its_golden_bytes() {
     };
     assert_golden_bytes(FormatVersion::V1, "restart-marker", &marker.encode());
 }
+
+#[test]
+fn sector_has_its_golden_bytes() {
+    let mut sector = [7; 512];
+    crate::wal::sectors::seal_sectors(&mut sector, 1024, *b"walmagic");
+    assert_golden_bytes(FormatVersion::V4, "wal-sector-end", &sector[500..]);
+}
