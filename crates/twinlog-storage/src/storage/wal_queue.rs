@@ -52,6 +52,7 @@ pub(super) struct WalQueue {
     inherited_files: VecDeque<WalFileInfo>,
     prepared_file: Option<WalFile>,
     is_preparing: bool,
+    is_switch_requested: bool,
     /// The highest number of a file that was found missing or too short while recovery needed it.
     lost_file_number: Option<u64>,
     pub prepare_retry_timer: Timer,
@@ -79,6 +80,7 @@ impl WalQueue {
             inherited_files: files.filter(|file| file.number > current_file.number).collect(),
             prepared_file: None,
             is_preparing: false,
+            is_switch_requested: false,
             lost_file_number: None,
             prepare_retry_timer: Timer::Stopped,
         }
@@ -227,7 +229,7 @@ impl Storage {
             wal.flush = Some((self.now, batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = wal.is_current_file_lost();
-            let needs_file = is_lost || !writer.has_space(batch);
+            let needs_file = std::mem::take(&mut wal.is_switch_requested) || !writer.has_space(batch);
             let encoding = wal.current_file.encoding;
             if let Some(file) = wal.prepared_file.take_if(|file| needs_file || file.info.encoding != encoding) {
                 if !is_lost {
@@ -290,9 +292,10 @@ impl Storage {
         }
     }
 
-    /// Causes a flush, which leaves the current file if that is lost or has no space.
+    /// Causes a flush that leaves the current file, if the next one is prepared.
     fn request_file_switch(&mut self) {
-        if self.wal.prepared_file.is_some() && self.wal.records.is_empty() {
+        self.wal.is_switch_requested = self.wal.prepared_file.is_some();
+        if self.wal.is_switch_requested && self.wal.records.is_empty() {
             self.write_record(GroupId(0), &WalRecord::Empty);
         }
     }

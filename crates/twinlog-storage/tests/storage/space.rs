@@ -10,7 +10,7 @@ use twinlog_storage::{
 };
 
 use crate::model::create_idempotent_result;
-use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
+use crate::node::{GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
 
 pub const MIN_FREE_BYTES: u64 = 128 << 10;
@@ -486,4 +486,28 @@ fn key_index_that_does_not_fit_twice_blocks_no_trim_of_another_group() {
     node.trim_group(OTHER_GROUP, &mut other_log, 210);
     node.run_for(Duration::from_secs(120));
     assert!(!node.storage.get_pressure().is_disk_full);
+}
+
+#[test]
+fn full_disk_leaves_an_oversized_wal_file_with_one_flush() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    let mut log = node.create_group(GROUP);
+    node.commit_entry(GROUP, log.push_records(&[(format_key(0), Some(vec![1; 200_000]))], None));
+    node.run_checkpoint();
+    let get_file_bytes = |name: &str| disk.save_image().0.get(name).map_or(0, Vec::len);
+    // The file that has grown is recycled.
+    let name = loop {
+        node.put_keys(GROUP, &mut log, [0]);
+        let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, log.get_next_offset() - 1));
+        if get_file_bytes(&name) > position + 150_000 {
+            break name;
+        }
+    };
+    let initial_flush_count = node.get_metric("wal_flushes");
+    set_free_bytes(&disk, MIN_FREE_BYTES * 3 / 4);
+    node.run_for(Duration::from_secs(10));
+    let flush_count = node.get_metric("wal_flushes") - initial_flush_count;
+    assert!(flush_count < 10, "{flush_count} flushes");
+    assert_eq!(get_file_bytes(&name), 0);
 }
