@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tokio::sync::watch;
+use twinlog_consensus::StoreId;
 use twinlog_witness::Witness;
 
 use crate::metadata::MetadataCache;
@@ -19,8 +20,19 @@ pub(crate) async fn record_generations(
     cache: Arc<MetadataCache>,
     mut requests: watch::Receiver<Generations>,
 ) {
+    let mut announced = None;
     while requests.changed().await.is_ok() {
         let generations = requests.borrow_and_update().clone();
+        let store_id = StoreId(cache.get_current().unwrap_or_default().store_id);
+        // `cluster recover` waits for the metadata, so no replaced leader answers after its success.
+        let announcement = Some((store_id, generations.clone()));
+        if announced != announcement {
+            if let Err(error) = witness.announce_recovery(store_id).await {
+                tracing::warn!(%error, ?generations, "cannot announce a forced recovery in the witness store yet");
+                continue;
+            }
+            announced = announcement;
+        }
         if let Err(error) = cache.complete_stored_metadata(&witness, &generations).await {
             tracing::warn!(error, ?generations, "cannot record the generations of a forced recovery yet");
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Timeouts and limits. No safety rule depends on any of them.
+/// Timeouts and limits. Only `trust_restart_marker` affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ShardConfig {
@@ -24,6 +24,10 @@ pub struct ShardConfig {
     /// Silence is counted only from this long after the start of the process.
     #[serde(with = "humantime_serde")]
     pub startup_grace: Duration,
+    /// Lets a restarted process join its peers after 3 s without the witness store. Off, because a node's former
+    /// directory has a matching marker too. Set it for one start in an outage (journal/bug-reverted-solo-disk-wins-vote.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub trust_restart_marker: bool,
     /// A connection that is silent for this long is replaced.
     #[serde(with = "humantime_serde")]
     pub link_timeout: Duration,
@@ -65,6 +69,7 @@ impl Default for ShardConfig {
             campaign_timeout: Duration::from_millis(400),
             disk_stall_timeout: Duration::from_millis(500),
             startup_grace: Duration::from_secs(1),
+            trust_restart_marker: false,
             link_timeout: Duration::from_secs(1),
             max_rejoin_delay: Duration::from_secs(4),
             leader_return_delay: Duration::from_secs(5),

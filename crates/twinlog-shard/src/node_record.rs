@@ -7,7 +7,8 @@ use bytes::Bytes;
 use rand::RngCore;
 use twinlog_consensus::{
     CounterCallId, CounterWriter, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordContext,
-    RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, StoreId, StoreLoss,
+    RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, RegisterVersion, Replica, StoreId,
+    StoreLoss,
 };
 use twinlog_storage::{DiskStatus, WriteSequence};
 use twinlog_witness_scheduler::{BatchResult, ProbeId, RecordSchedule};
@@ -26,8 +27,12 @@ pub(crate) struct NodeRecordDriver {
     nonce_secret: u64,
     /// The last save of the writer's state, until it is durable.
     pending_save: Option<WriteSequence>,
-    /// The time from which the node opens peer links without a reading of its record.
-    link_deadline: MonotonicTime,
+    /// Set while the node opens no peer link without a reading of its record.
+    is_startup_check_due: bool,
+    /// When the node reports that it waits for that reading.
+    startup_check_deadline: Option<MonotonicTime>,
+    /// The version of the store's identity in the last reading.
+    identity_version: Option<RegisterVersion>,
     /// The state on which the shard has acted.
     reported_inactive_reason: Option<InactiveReason>,
     reported_store_loss: Option<StoreLoss>,
@@ -56,8 +61,9 @@ impl NodeRecordDriver {
             nonce_secret: context.random.next_u64(),
             pending_save: None,
             // New replicas, and those of a disk without a matching marker, wait for their registers (R10.1).
-            link_deadline: context.now.monotonic
-                + if is_intact && has_replicas { Shard::STARTUP_CHECK_TIMEOUT } else { Duration::ZERO },
+            is_startup_check_due: is_intact && has_replicas,
+            startup_check_deadline: Some(context.now.monotonic + Shard::STARTUP_CHECK_TIMEOUT),
+            identity_version: None,
         }
     }
 
@@ -80,6 +86,24 @@ impl NodeRecordDriver {
         self.writer.handle_pause(context.now.monotonic, pause);
     }
 
+    fn check_startup_timeout(&mut self, context: &ShardContext) {
+        let is_overdue = self.startup_check_deadline.take_if(|deadline| *deadline <= context.now.monotonic).is_some();
+        if !is_overdue || !self.is_startup_check_due || self.writer.has_read_record() {
+            return;
+        }
+        if context.config.trust_restart_marker {
+            tracing::warn!(
+                "the witness store does not answer, and shard.trust_restart_marker lets the node start without it"
+            );
+            self.is_startup_check_due = false;
+        } else {
+            tracing::error!(
+                "the node serves nothing until the witness store has shown that its data directory is current; if no other \
+                 copy of it has run, restart the node with --set shard.trust_restart_marker=true"
+            );
+        }
+    }
+
     pub fn begin_stop(&mut self) {
         self.writer.begin_stop();
     }
@@ -91,13 +115,13 @@ impl NodeRecordDriver {
 }
 
 impl Shard {
-    /// How long a starting node waits for the store before it opens peer links. A pair restarts without the store too.
+    /// How long a starting node waits for the store before it reports that, or applies `trust_restart_marker`.
     pub const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
     /// Returns whether the driver may start to dial and accept peers. An outdated directory can have a matching restart
     /// marker, and its replicas would vote until the record shows that.
     pub fn may_open_links(&self) -> bool {
-        self.node_record.writer.has_read_record() || self.context.now.monotonic >= self.node_record.link_deadline
+        self.node_record.writer.has_read_record() || !self.node_record.is_startup_check_due
     }
 
     /// Runs the writer's part of a loop iteration.
@@ -107,6 +131,7 @@ impl Shard {
         if driver.pending_save.take_if(|sequence| *sequence <= context.storage.get_durable_sequence()).is_some() {
             driver.writer.handle_saves_durable();
         }
+        driver.check_startup_timeout(context);
         context.record_waits.submit_requests(now, &mut driver.writer);
         driver.writer.set_disk_full(context.storage.get_pressure().is_disk_full);
         driver.writer.handle_timeout(now);
@@ -114,6 +139,7 @@ impl Shard {
     }
 
     pub(crate) fn handle_record_reply(&mut self, call_id: CounterCallId, reading: Option<RecordReading>) {
+        self.check_identity_version(reading.as_ref());
         self.step_writer(|writer, step_context| writer.handle_reply(step_context, call_id, reading));
     }
 
@@ -124,6 +150,7 @@ impl Shard {
         call_id: CounterCallId,
         reading: Option<RecordReading>,
     ) {
+        self.check_identity_version(reading.as_ref());
         let trust = match reading {
             Some(reading) => {
                 self.step_writer(|writer, step_context| writer.handle_reading(step_context, call_id, reading))
@@ -143,6 +170,14 @@ impl Shard {
             self.node_record.writer.handle_store_contact(self.context.now.monotonic);
         }
         self.context.probes.complete_probe(self.context.now.monotonic, probe_id, is_answered);
+    }
+
+    /// Makes solo leaders verify their fences before `reading` confirms anything, if it shows a forced recovery (R12).
+    fn check_identity_version(&mut self, reading: Option<&RecordReading>) {
+        let Some(version) = reading.and_then(|reading| reading.identity_version.clone()) else { return };
+        if self.node_record.identity_version.replace(version.clone()).is_some_and(|previous| previous != version) {
+            self.groups.for_each_group(|group| group.step_replica(&mut self.context, Replica::verify_fence));
+        }
     }
 
     /// Makes one call on the writer, and acts on its outputs and its new state.

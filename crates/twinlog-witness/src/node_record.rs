@@ -28,6 +28,16 @@ impl Witness {
         reading.inspect_err(|error| tracing::debug!(%error, "a call on the node's record failed")).ok()
     }
 
+    /// Gives the identity `store_id` a new version, if the store has it. Each node sees that in its next call on its
+    /// record, and its solo leaders then read their registers before they answer (R12).
+    pub async fn announce_recovery(&self, store_id: StoreId) -> Result<(), WitnessError> {
+        let Some(identity) = self.read_value(get_identity_key(store_id)).await? else { return Ok(()) };
+        // After a conflict, another node has changed the version.
+        let operation = Operation::new_conditional_write(Some(identity.version), encode_value(&store_id));
+        self.execute_with_retries(vec![(get_identity_key(store_id), operation)]).await?;
+        Ok(())
+    }
+
     /// Returns whether the store has the identity `store_id`. A node deletes it when it detects a rollback.
     pub async fn has_identity(&self, store_id: StoreId) -> Result<bool, WitnessError> {
         Ok(self.read_value(get_identity_key(store_id)).await?.is_some())
@@ -80,8 +90,10 @@ pub(crate) fn convert_record_outcomes(
         (Outcome::Written(_), _) => return Err(StoreError::new_mismatch()),
     };
     match identity_outcome {
-        Outcome::Found(_) => Ok(RecordReading { stored, has_identity: true }),
-        Outcome::Absent => Ok(RecordReading { stored, has_identity: false }),
+        Outcome::Found(identity) => {
+            Ok(RecordReading { stored, identity_version: Some(copy_version(identity.version)) })
+        }
+        Outcome::Absent => Ok(RecordReading { stored, identity_version: None }),
         Outcome::Unknown(error) => Err(error),
         Outcome::Written(_) | Outcome::Conflict => Err(StoreError::new_mismatch()),
     }

@@ -41,6 +41,7 @@ pub enum Action {
     CancelTransfer(NodeIndex),
     /// Makes a solo leader read its register again.
     RecheckFence(NodeIndex),
+    VerifyFence(NodeIndex),
     /// Compacts the node's log up to its commit index.
     Compact(NodeIndex),
     SendSnapshot {
@@ -162,7 +163,7 @@ impl Action {
             Self::Append(_) => Budget::Append,
             Self::Read(_) => Budget::Read,
             Self::Transfer(_) => Budget::Transfer,
-            Self::RecheckFence(_) => Budget::RecheckFence,
+            Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
             Self::InvalidateDisk(..) => Budget::InvalidateDisk,
             Self::Compact(_) => Budget::Compact,
             Self::SendSnapshot { .. } => Budget::Snapshot,

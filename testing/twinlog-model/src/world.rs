@@ -156,6 +156,7 @@ impl World {
             Action::Read(node) => self.start_read(node),
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
+            Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),
             Action::RecheckFence(node) => self.call_replica(node, Replica::recheck_fence),
             Action::InvalidateDisk(node, verdict) => {
                 self.get_history_mut().has_lost_storage = true;

@@ -189,6 +189,7 @@ impl Simulation {
         if self.is_connected(Target::Node(node_id), Target::Witness)
             && record_recoveries(&mut metadata, node_id, generations)
         {
+            self.store.contents.records.announce_recovery();
             self.commit_edit(metadata);
         }
     }

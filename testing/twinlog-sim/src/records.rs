@@ -1,6 +1,6 @@
 //! The records of the nodes in the store (R17), and what they let a node detect.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use twinlog_consensus::{
     CounterWriter, InactiveReason, NodeId, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId,
@@ -13,17 +13,24 @@ use crate::{Simulation, Violation, violation::require};
 /// The part of the store's contents that R17 uses.
 #[derive(Clone, Default)]
 pub(crate) struct RecordTable {
-    identities: BTreeSet<StoreId>,
+    /// The version of each identity.
+    identities: BTreeMap<StoreId, u64>,
     records: BTreeMap<RecordKey, VersionedRecord>,
 }
 
 impl RecordTable {
     pub fn create_identity(&mut self, store_id: StoreId) {
-        self.identities.insert(store_id);
+        self.identities.insert(store_id, store_id.0);
+    }
+
+    pub fn announce_recovery(&mut self) {
+        self.identities.values_mut().for_each(|version| *version = version.wrapping_add(1));
     }
 
     pub fn read_record(&self, key: RecordKey) -> RecordReading {
-        RecordReading { stored: self.records.get(&key).cloned(), has_identity: self.identities.contains(&key.store_id) }
+        let identity_version =
+            self.identities.get(&key.store_id).map(|version| RegisterVersion(version.to_string().into()));
+        RecordReading { stored: self.records.get(&key).cloned(), identity_version }
     }
 
     /// Returns false for a write whose condition does not hold.

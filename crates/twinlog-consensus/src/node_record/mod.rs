@@ -92,8 +92,8 @@ pub struct VersionedRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecordReading {
     pub stored: Option<VersionedRecord>,
-    /// False if the store is empty, is another store, or was revoked.
-    pub has_identity: bool,
+    /// `None` if the store is empty, is another store, or was revoked. Each forced recovery changes it (R12).
+    pub identity_version: Option<RegisterVersion>,
 }
 
 /// How the node must treat the register replies that came with a reading.

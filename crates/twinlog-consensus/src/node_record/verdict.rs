@@ -35,14 +35,15 @@ impl CounterWriter {
             None => (RecordStamp::default(), 0),
         };
         let lost_counter = self.find_lost_counter(stamp, previous_counter);
+        let has_identity = reading.identity_version.is_some();
         let is_outdated = stamp.counter < call_id.newest_stamp.counter;
-        if is_outdated && lost_counter.is_none() && reading.has_identity && !self.is_revocation_due() {
+        if is_outdated && lost_counter.is_none() && has_identity && !self.is_revocation_due() {
             self.prepare_rollback_test(context, call_id.newest_stamp.counter, reading.stored);
             return RegisterTrust::Unknown;
         }
         self.resumed_at.take_if(|resumed_at| call_id.sent_at >= *resumed_at);
         self.last_read_at = self.last_read_at.max(Some(call_id.sent_at));
-        if !reading.has_identity {
+        if !has_identity {
             self.rollback_test = None;
             self.store_loss = Some(StoreLoss::IdentityMissing { store_id: call_id.key.store_id });
             self.next_read_at = context.now + self.config.period;

@@ -16,6 +16,8 @@ pub(super) struct Leadership {
     pub mode: CommitMode,
     pub term_start_index: LogIndex,
     pub epoch_start_index: LogIndex,
+    /// Set until a read of the register has shown whether a forced recovery has replaced this leader (R12).
+    pub must_verify_fence: bool,
     /// The last entry that the node's record in the store covers (R9).
     recorded_index: LogIndex,
     /// The last entry of this term that names a new pair, or 0. It is not sent until it is durable (R11).
@@ -76,6 +78,7 @@ impl Leadership {
             mode: CommitMode::Paired,
             term_start_index,
             epoch_start_index: term_start_index,
+            must_verify_fence: false,
             recorded_index: LogIndex(0),
             pair_change_index: LogIndex(0),
             is_register_paired: false,
@@ -325,6 +328,7 @@ impl Replica {
         let acknowledged_index = leadership.get_peer_progress().map(|progress| progress.durable_index);
         let replicated_index = match leadership.mode {
             CommitMode::Paired => self.disk.durable_index.min(acknowledged_index.unwrap_or_default()),
+            CommitMode::Solo if leadership.must_verify_fence => LogIndex(0),
             CommitMode::Solo => self.disk.durable_index.min(leadership.get_recorded_index()),
             CommitMode::Fencing | CommitMode::Moving => LogIndex(0),
         };

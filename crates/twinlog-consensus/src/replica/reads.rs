@@ -57,7 +57,7 @@ impl Replica {
         };
         let has_proof = match leadership.mode {
             CommitMode::Paired => leadership.reads.confirmed >= read_round.round,
-            CommitMode::Solo => true,
+            CommitMode::Solo => !leadership.must_verify_fence,
             CommitMode::Fencing | CommitMode::Moving => false,
         };
         if has_proof && self.commit_index >= leadership.term_start_index {

@@ -51,7 +51,7 @@ struct PendingCall {
     /// The value being written, or `None` for a read.
     written: Option<Register>,
     is_background: bool,
-    /// The call went to a store that the replica no longer uses.
+    /// The call went to a store that the replica no longer uses, or may precede a forced recovery.
     is_void: bool,
 }
 
@@ -88,6 +88,10 @@ impl WitnessState {
     pub fn forget_store(&mut self) {
         self.observed = None;
         self.error = None;
+        self.require_new_read();
+    }
+
+    fn require_new_read(&mut self) {
         self.is_observation_current = false;
         if let Some(call) = &mut self.call {
             call.is_void = true;
@@ -117,6 +121,20 @@ impl Replica {
             self.process_input(context, |replica, context| replica.read_register(context, true));
         }
         is_solo
+    }
+
+    /// Makes a leader commit and read nothing alone until it has read its register again, because a forced recovery of
+    /// some group has happened (R12).
+    pub fn verify_fence(&mut self, context: &mut Context) {
+        self.process_input(context, |replica, _| {
+            if let Some(leadership) =
+                replica.leadership.as_mut().filter(|leadership| leadership.mode != CommitMode::Paired)
+            {
+                leadership.must_verify_fence = true;
+                replica.witness.require_new_read();
+                replica.cancel_back_off();
+            }
+        });
     }
 
     /// Acts on the deadline if it has passed.
@@ -189,6 +207,10 @@ impl Replica {
                     context.outputs.push(Output::StatusChanged);
                 }
             }
+        }
+        if self.leadership.as_mut().is_some_and(|leadership| std::mem::take(&mut leadership.must_verify_fence)) {
+            self.advance_leader_commit(context);
+            context.outputs.push(Output::ReadsConfirmed);
         }
     }
 

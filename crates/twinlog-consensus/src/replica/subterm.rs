@@ -74,6 +74,7 @@ impl Replica {
         leadership.mode = mode;
         leadership.epoch_start_index = index;
         leadership.is_register_paired = false;
+        leadership.must_verify_fence = false;
         leadership.transfer = None;
         if mode != CommitMode::Paired {
             leadership.two_copy_limit.get_or_insert(index);
@@ -103,6 +104,7 @@ impl Replica {
                 self.advance_register_rebuild(context);
                 self.advance_rejoin(context);
             }
+            CommitMode::Solo if leadership.must_verify_fence => self.read_register(context, false),
             CommitMode::Paired | CommitMode::Solo => {}
         }
     }

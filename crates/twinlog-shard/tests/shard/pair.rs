@@ -34,11 +34,11 @@ pub struct ShardPair {
     /// The connections that a shard has closed. They are not replaced.
     pub closed_link_ids: Vec<LinkId>,
     pub replies: Vec<api::CallReply>,
-    process_ids: [ProcessId; 2],
+    pub process_ids: [ProcessId; 2],
     delayed_frames: [Vec<Input>; 2],
     now: Now,
-    witness: Witness,
-    runtime: Runtime,
+    pub witness: Witness,
+    pub runtime: Runtime,
 }
 
 impl ShardPair {

@@ -27,7 +27,7 @@ pub async fn check_record_calls(witness: &Witness) {
     let key = RecordKey { store_id: STORE_ID, replica_id: ReplicaId { node_id: NodeId(4), storage_id: StorageId(5) } };
     let execute_call = async |request| witness.execute_record_call(key, request).await;
     let initial = execute_call(RecordRequest::Read).await.unwrap();
-    assert!(initial.has_identity && initial.stored.is_none());
+    assert!(initial.identity_version.is_some() && initial.stored.is_none());
 
     let first = execute_call(create_write(None, 1)).await.unwrap().stored.unwrap();
     let second = execute_call(create_write(Some(first.version.clone()), 2)).await.unwrap();
@@ -42,7 +42,12 @@ pub async fn check_record_calls(witness: &Witness) {
     assert!(matches!(result.replies[..], [RegisterReply::Value(_)]), "{result:?}");
     assert_eq!(reading, Some(second));
 
-    assert!(!execute_call(RecordRequest::RevokeStore).await.unwrap().has_identity);
+    witness.announce_recovery(STORE_ID).await.unwrap();
+    let identity_version = execute_call(RecordRequest::Read).await.unwrap().identity_version;
+    assert!(identity_version.is_some() && identity_version != initial.identity_version);
+    assert_eq!(execute_call(RecordRequest::Read).await.unwrap().identity_version, identity_version);
+    assert_eq!(execute_call(RecordRequest::RevokeStore).await.unwrap().identity_version, None);
+    witness.announce_recovery(STORE_ID).await.unwrap();
     assert_eq!(witness.has_identity(STORE_ID).await, Ok(false));
 }
 

@@ -2,14 +2,18 @@
 
 use std::fs;
 
-use crate::{fixture::*, support::TestCluster};
+use twinlog_harness::local::ClusterSetup;
+
+use crate::{
+    fixture::*,
+    support::{TestCluster, create_options},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn survivor_that_reboots_onto_an_old_copy_is_old() {
     let (cluster, _) = TestCluster::start_with_survivor().await;
     let copy = cluster.copy_directory("node:0").await;
     cluster.set_balance(0, 30).await;
-    cluster.wait_for_new_record(0).await;
     cluster.inject("kill --target node:0 --reboot").await;
     cluster.replace_directory(cluster.get_node(0), &copy);
     cluster.heal_faults().await.unwrap();
@@ -60,8 +64,9 @@ async fn both_replicas_on_old_copies_wait_for_a_forced_recovery() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restarted_pair_resumes_without_the_store() {
-    let cluster = TestCluster::start(2, 1).await;
+async fn restarted_pair_that_trusts_its_markers_resumes_without_the_store() {
+    let setup = ClusterSetup { node_settings: vec!["shard.trust_restart_marker=true".into()], ..Default::default() };
+    let cluster = TestCluster::start_with_options(&create_options(2, 1, setup)).await;
     cluster.set_balance(0, 100).await;
     cluster.inject("kill --target witness").await;
     let kill = cluster.inject("kill --target nodes").await;

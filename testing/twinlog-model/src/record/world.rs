@@ -461,7 +461,8 @@ impl RecordWorld {
         let call = self.calls.remove(call_index);
         let store = call.outcome.as_ref().ok_or("the call has not been executed")?;
         let stored = store.record.clone().map(|record| VersionedRecord { version: compute_version(&record), record });
-        let reading = RecordReading { stored, has_identity: !store.is_revoked };
+        let reading =
+            RecordReading { stored, identity_version: (!store.is_revoked).then(|| RegisterVersion("".into())) };
         let (trust, outputs) = self.call_writer(index, |writer, context| match call.request {
             None => Some(writer.handle_reading(context, call.call_id, reading)),
             Some(_) => {

@@ -151,3 +151,20 @@ fn rebooted_survivor_wins_although_its_peer_has_the_longer_log() {
     group.run(Action::ExpireDeadline(A));
     group.assert_solo(A);
 }
+
+#[test]
+#[ignore = "expected failure: losing_candidate_deposes_leader"]
+fn candidate_that_loses_to_a_fence_does_not_depose_the_leader_after_the_heal() {
+    let mut group = TestGroup::start_paired();
+    group.run(Action::Disconnect(A, B));
+    group.hold(Hold::Requests(B));
+    group.campaign_alone(B);
+    group.run(Action::ExecuteCall(B));
+    group.run(Action::Fence(A));
+    group.release(Hold::Requests(B));
+    assert_eq!((group.get_term(A), group.get_term(B)), (1, 1));
+    group.assert_solo(A);
+    group.connect_and_pair(A, B);
+    group.assert_paired(A);
+    assert_eq!(group.get_term(A), 1);
+}

@@ -1,5 +1,7 @@
 //! Old disks, copies and restored stores that only the records of the nodes show (R17).
 
+use std::time::Duration;
+
 use twinlog_consensus::{InactiveReason, Verification};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
 
@@ -32,6 +34,18 @@ fn survivor_on_an_old_disk_serves_nothing_and_returns_on_its_own_disk() {
 
 #[test]
 fn old_disk_with_its_own_restart_marker_does_not_elect_the_fenced_peer() {
+    start_old_disk_with_marker(
+        Fault::Delay { from: Target::Witness, to: Target::AllNodes, delay: SECOND / 2 },
+        SECOND * 3,
+    );
+}
+
+#[test]
+fn old_disk_with_its_own_restart_marker_waits_through_a_witness_outage() {
+    start_old_disk_with_marker(Fault::Cut { from: Target::Witness, to: Target::AllNodes }, SECOND * 12);
+}
+
+fn start_old_disk_with_marker(witness_fault: Fault, fault_duration: Duration) {
     run_script(|simulation| {
         let kill = simulation.start_fault(Fault::Kill { node_id: NODE_A });
         simulation.back_up_disk(NODE_A);
@@ -40,8 +54,7 @@ fn old_disk_with_its_own_restart_marker_does_not_elect_the_fenced_peer() {
         simulation.end_fault(kill);
         wait_until_solo(simulation, NODE_A)?;
         simulation.run_for(SECOND * 2)?;
-        simulation
-            .inject_fault(Fault::Delay { from: Target::Witness, to: Target::AllNodes, delay: SECOND / 2 }, SECOND * 3);
+        simulation.inject_fault(witness_fault, fault_duration);
         let swap = simulation.start_fault(Fault::SwapDisk { node_id: NODE_A });
         simulation.write_restart_marker(NODE_A, &marker).unwrap();
         simulation.end_fault(peer_kill);

@@ -8,7 +8,10 @@ use crate::support::*;
 /// Runs `script` on a pair at the oldest format version for several seeds, and ends each run with the final checks.
 fn run_upgrade_script(script: impl Fn(&mut Simulation) -> TestResult) {
     for seed in 0..8 {
-        let config = SimulationConfig { format_version: FormatVersion::OLDEST, ..SimulationConfig::new(seed, 2, 2) };
+        let mut config =
+            SimulationConfig { format_version: FormatVersion::OLDEST, ..SimulationConfig::new(seed, 2, 2) };
+        // A node that restarts without the store can then learn the version only from its peer.
+        config.shard.trust_restart_marker = true;
         let result = start_cluster(config).and_then(|mut simulation| {
             script(&mut simulation)?;
             simulation.finish()
