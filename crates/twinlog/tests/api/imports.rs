@@ -314,11 +314,16 @@ async fn batch_that_is_found_in_the_log_needs_min_copies() {
 }
 
 #[tokio::test]
-async fn resume_prefers_an_interrupted_pipe_to_a_later_one_that_has_ended() {
+async fn resume_does_not_choose_between_an_interrupted_pipe_and_a_later_one_that_has_ended() {
     let shell = Shell::start().await;
     let interrupted_export = [format_export(3000), b"invalid".to_vec()].concat();
     assert_failure(&shell.run_with_input(APPEND_PIPE, &interrupted_export), "line 3001 is invalid");
     shell.get_bytes(APPEND_PIPE, &format_export(1));
+    let output = shell.run_with_input(&format!("{APPEND_PIPE} --resume"), &format_export(2));
+    assert_failure(&output, "two runs may have had this input");
+    let message = convert_to_text(&output.stderr);
+    let later_path = message.split(' ').find(|word| word.contains("/ended/")).unwrap();
+    fs::remove_file(later_path.trim_end_matches('.')).unwrap();
     shell.get_bytes(&format!("{APPEND_PIPE} --resume"), &format_export(4000));
     assert_eq!(read_log(&shell.cluster.connect_client().await, 0).await.len(), 4001);
 }

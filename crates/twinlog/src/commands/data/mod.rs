@@ -6,6 +6,7 @@ pub mod get;
 mod import;
 pub mod locate;
 mod output_file;
+mod page_size;
 mod range_reader;
 pub mod read;
 mod record_format;

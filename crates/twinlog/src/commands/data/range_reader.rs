@@ -1,12 +1,14 @@
 //! Reads a range of offsets in pages, for `read` and `export`.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use tokio::task::JoinHandle;
-use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
+use twinlog_client::limits::MAX_READ_RECORDS;
 use twinlog_client::{Client, Error, ReadReply, ReadRequest};
 
+use super::page_size::{MIN_PAGE_BYTES, adapt_page_bytes};
 use super::record_format::{warn_of_partial_end, warn_of_partial_start};
 use crate::arguments::UsageError;
 
@@ -52,7 +54,8 @@ pub struct RangeReader {
     remaining: Range<u64>,
     is_first_page: bool,
     is_incomplete: bool,
-    next_page: Option<JoinHandle<Result<ReadReply, Error>>>,
+    max_bytes: u32,
+    next_page: Option<JoinHandle<(Result<ReadReply, Error>, Duration)>>,
 }
 
 impl RangeReader {
@@ -72,6 +75,7 @@ impl RangeReader {
             remaining,
             is_first_page: true,
             is_incomplete: false,
+            max_bytes: MIN_PAGE_BYTES,
             next_page: None,
         };
         reader.request_page();
@@ -96,7 +100,9 @@ impl RangeReader {
     /// Returns the next page. There is always a first one, which may have no records.
     pub async fn read_page(&mut self) -> anyhow::Result<Option<ReadReply>> {
         let Some(request) = self.next_page.take() else { return Ok(None) };
-        let mut page = request.await??;
+        let (result, duration) = request.await?;
+        let mut page = result?;
+        self.max_bytes = adapt_page_bytes(self.max_bytes, duration, self.client.get_config().timeout);
         self.arguments.check_bounds(self.remaining.start..page.end_offset)?;
         self.generation = page.header.unwrap_or_default().generation;
         self.remaining.end = self.remaining.end.min(page.end_offset);
@@ -123,11 +129,14 @@ impl RangeReader {
             group: self.arguments.group,
             from_offset: self.remaining.start,
             max_records: self.get_remaining_count().clamp(1, MAX_READ_RECORDS as u64) as u32,
-            max_bytes: MAX_REPLY_BYTES as u32,
+            max_bytes: self.max_bytes,
             generation: self.generation,
             ..ReadRequest::default()
         };
         let client = self.client.clone();
-        self.next_page = Some(tokio::spawn(async move { client.read(request).await }));
+        self.next_page = Some(tokio::spawn(async move {
+            let start_time = Instant::now();
+            (client.read(request).await, start_time.elapsed())
+        }));
     }
 }

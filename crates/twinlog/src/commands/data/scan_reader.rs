@@ -1,20 +1,24 @@
 //! Reads the pages of a scan, for `scan` and `export`.
 
+use std::time::{Duration, Instant};
+
 use tokio::task::JoinHandle;
-use twinlog_client::limits::{MAX_READ_RECORDS, MAX_REPLY_BYTES};
+use twinlog_client::limits::MAX_READ_RECORDS;
 use twinlog_client::{Client, Error, ScanCursor, ScanReply, ScanRequest};
+
+use super::page_size::{MIN_PAGE_BYTES, adapt_page_bytes};
 
 /// Returns the pages of one scan. It fetches one page ahead.
 pub struct ScanReader {
     client: Client,
     request: ScanRequest,
-    next_page: Option<JoinHandle<Result<ScanReply, Error>>>,
+    next_page: Option<JoinHandle<(Result<ScanReply, Error>, Duration)>>,
 }
 
 impl ScanReader {
     /// `selection` names the group and the keys.
     pub fn start(client: Client, selection: ScanRequest) -> Self {
-        let (max_records, max_bytes) = (MAX_READ_RECORDS as u32, MAX_REPLY_BYTES as u32);
+        let (max_records, max_bytes) = (MAX_READ_RECORDS as u32, MIN_PAGE_BYTES);
         let request = ScanRequest { max_records, max_bytes, ..selection };
         let mut reader = Self { client, request, next_page: None };
         reader.request_page(None);
@@ -24,7 +28,9 @@ impl ScanReader {
     /// Returns the next page. There is always a first one, which may have no records.
     pub async fn read_page(&mut self) -> anyhow::Result<Option<ScanReply>> {
         let Some(request) = self.next_page.take() else { return Ok(None) };
-        let page = request.await??;
+        let (result, duration) = request.await?;
+        let page = result?;
+        self.request.max_bytes = adapt_page_bytes(self.request.max_bytes, duration, self.client.get_config().timeout);
         if page.next_cursor.is_some() {
             self.request_page(page.next_cursor);
         }
@@ -33,6 +39,9 @@ impl ScanReader {
 
     fn request_page(&mut self, cursor: Option<ScanCursor>) {
         let (client, request) = (self.client.clone(), ScanRequest { cursor, ..self.request.clone() });
-        self.next_page = Some(tokio::spawn(async move { client.scan(request).await }));
+        self.next_page = Some(tokio::spawn(async move {
+            let start_time = Instant::now();
+            (client.scan(request).await, start_time.elapsed())
+        }));
     }
 }

@@ -6,10 +6,12 @@ mod input;
 mod lines;
 mod progress;
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::mpsc;
 use twinlog_client::{AppendRequest, Client};
 use twinlog_net::listen_for_termination;
@@ -191,6 +193,11 @@ async fn append_batches(
     mut reader: InputReader,
 ) -> anyhow::Result<()> {
     let mut termination = std::pin::pin!(listen_for_termination()?);
+    // A signal to a pipeline also ends the input, which the reader can see before `termination` completes.
+    let is_signalled = Arc::<AtomicBool>::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_signalled.clone())?;
+    }
     // A thread parses the next batch meanwhile. It may block on a pipe, so nothing waits for its end.
     let (sender, mut receiver) = mpsc::channel(1);
     std::thread::spawn(move || {
@@ -209,7 +216,11 @@ async fn append_batches(
             () = &mut termination => bail!("interrupted by a signal"),
             result = receiver.recv() => result.context("the thread that reads the records has failed")?,
         };
-        let Some(batch) = result? else { return appender.check_generation().await };
+        let Some(batch) = result? else {
+            appender.check_generation().await?;
+            ensure!(!is_signalled.load(Ordering::SeqCst), "interrupted by a signal");
+            return Ok(());
+        };
         let first_line_number = appender.get_progress().appended.line_count + 1;
         let describe_lines = || format!("lines {first_line_number} to {}", batch.end.line_count);
         appender.append_batch(&batch).await.with_context(describe_lines)?;

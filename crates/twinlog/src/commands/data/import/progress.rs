@@ -176,7 +176,34 @@ impl ProgressDirectory {
     /// Returns the run of `identity` that has stopped before the end of its input: the latest of the closest matches.
     /// Fails if that run is still in progress, because a second run would append the same lines.
     pub fn find_interrupted(&self, identity: InputIdentity) -> anyhow::Result<Option<(ProgressFile, Progress)>> {
-        open_last_run(&self.path, identity)
+        let run = open_last_run(&self.path, identity)?;
+        if let Some((file, _)) = &run {
+            self.check_no_later_run(identity, file)?;
+        }
+        Ok(run)
+    }
+
+    /// Fails if a run that may have had the same input has started after that of `file`. Continuing the earlier one
+    /// would leave keys at the values of the later one, and continuing the later one would repeat lines.
+    fn check_no_later_run(&self, identity: InputIdentity, file: &ProgressFile) -> anyhow::Result<()> {
+        let mut runs = list_runs(&self.path, identity)?;
+        runs.extend(list_runs(&self.path.join(ENDED_DIRECTORY_NAME), identity)?);
+        runs.sort_by_key(|((_, start_time), _)| *start_time);
+        for ((input_match, _), path) in runs.iter().rev().take_while(|(_, path)| *path != file.path) {
+            if matches!(input_match, InputMatch::SameStart | InputMatch::SameSource)
+                && let Some(later_file) = open_stopped_run(path)?
+                && let Some(progress) = later_file.read_progress()?
+            {
+                bail!(
+                    "two runs may have had this input: an interrupted one, with the progress file {}, and a later one \
+                     that has sent {} lines, with {}. Delete the file of the run that you do not want to continue",
+                    file.path.display(),
+                    progress.get_sent_end().line_count,
+                    path.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Moves the stopped runs of `identity` here that release 0.3.0 has kept in the temporary directory.
