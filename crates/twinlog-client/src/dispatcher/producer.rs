@@ -20,8 +20,8 @@ pub struct Producer {
     pending: SortedDeque<(u64, CallId)>,
     /// The group has answered `PRODUCER_EXPIRED`.
     pub is_expired: bool,
-    /// The group has also said that it never logged a pending sequence.
-    pub has_only_unlogged_calls: bool,
+    /// The generation whose log is known to have no pending sequence.
+    pub unlogged_generation: Option<u64>,
     /// The `producer_start_index` that the group had named before this producer was drawn, or 0.
     start_index: u64,
     /// The same for its successor.
@@ -36,7 +36,7 @@ impl Producer {
             logged_sequence: 0,
             pending: SortedDeque::new(),
             is_expired: false,
-            has_only_unlogged_calls: false,
+            unlogged_generation: None,
             start_index: 0,
             next_start_index: 0,
         }
@@ -134,9 +134,14 @@ impl Dispatcher {
         let call_ids: Vec<CallId> = list_call_ids().collect();
         let mut producer = Producer::new(rand::Rng::random(&mut self.random));
         producer.start_index = self.groups[group as usize].producer.next_start_index;
-        let are_unlogged = self.groups[group as usize].producer.has_only_unlogged_calls;
+        let unlogged_generation = self.groups[group as usize].producer.unlogged_generation;
         for call_id in call_ids {
-            match self.calls.get_mut(&call_id).filter(|call| are_unlogged || !call.has_unknown_outcome()) {
+            let call = self.calls.get_mut(&call_id).expect("a pending sequence has its call");
+            let is_unlogged =
+                call.get_append_mut().is_some_and(|append| Some(append.generation) == unlogged_generation);
+            // A forced recovery can keep a former leader's log, which has such a call under its old producer.
+            call.has_assigned_generation &= !call.has_unknown_outcome();
+            match self.calls.get_mut(&call_id).filter(|call| is_unlogged || !call.has_unknown_outcome()) {
                 Some(call) => producer.assign_sequence(call_id, call),
                 None => {
                     let message = format!("group {group} expired the producer before the client learned the result");

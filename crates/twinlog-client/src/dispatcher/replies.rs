@@ -137,7 +137,9 @@ impl Dispatcher {
             (call.assigned_sequence, error.code() == ErrorCode::TooManyUnconfirmed);
         state.requeue_call(call_id, call);
         state.producer.is_expired |= recovery == Recovery::ReplaceProducer;
-        state.producer.has_only_unlogged_calls |= is_expiry_before_request(&error);
+        if is_expiry_before_request(&error) {
+            state.producer.unlogged_generation = call.get_append_mut().map(|append| append.generation);
+        }
         state.producer.next_start_index = state.producer.next_start_index.max(error.producer_start_index);
         if let Some(header) = &error.header {
             state.observe_header(header);

@@ -184,6 +184,9 @@ fn expiry_before_the_pending_sequences_moves_calls_with_unknown_attempts_too() {
     let calls = client.receive_calls(NODE_B);
     assert_eq!(list_sequences(&calls), [(1, 0, 0), (2, 1, 0)]);
     assert_ne!(get_append(&calls[0]).producer_id, expired_id);
+
+    client.send_reply(NODE_B, &calls[0], create_generation_mismatch(2));
+    client.assert_error(0, ErrorCode::GenerationMismatch, Outcome::Unknown);
 }
 
 #[test]
