@@ -13,6 +13,8 @@
   protected once both its nodes run this release. Since pass 2 the chain's key is created before its first value, so
   nothing counts once it is deleted, and the metadata head has a chain too. A write still counts twice if its request to the chain
   is delayed as well, and that key is deleted during this second delay. Its writer gets the same replies as without any deletion.
+  At first, an edit of the metadata whose reply was overtaken counted as a conflict, and was applied twice in 1 of 8 runs of
+  `minio_conforms`. So the key keeps the last 16 hashes (`edit_whose_reply_is_overtaken_is_reported_as_applied`).
 - **Tests:** `register_chains::delayed_write_of_a_deleted_register_counts_for_nobody`,
   `register_chains::delayed_edit_of_deleted_metadata_counts_for_nobody`,
   `register_chains::failed_read_of_one_register_fails_no_other_write_of_its_batch`,

@@ -245,7 +245,8 @@ impl Witness {
         // After an error the head may still be written, so the chunks must stay.
         match self.execute_with_retries(vec![(get_head_key(), operation)]).await?.pop() {
             Some(Outcome::Written(version))
-                if self.record_value(&get_head_key(), &value).await? && self.check_identity(store_id).await? =>
+                if self.record_value(&get_head_key(), &value).await?.is_some()
+                    && self.check_identity(store_id).await? =>
             {
                 let head = StoredHead { head, stored: StoredValue { value, version } };
                 Ok(Some(StoredMetadata { metadata, head, unknown_field_bytes: 0 }))

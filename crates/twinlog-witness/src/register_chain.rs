@@ -18,6 +18,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_CHECKS: usize = 16;
+/// A writer learns that its value has counted, unless this many successors have been recorded since.
+const MAX_RECORDED_VALUES: usize = 16;
 
 /// Follows the contents in its stored value, where earlier releases ignore it. The order of its fields is the encoding.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -28,10 +30,11 @@ pub(crate) struct ChainPosition {
 }
 
 /// The latest value of a chain that counts. The order of its fields is the encoding.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct ChainHead {
     sequence: u64,
-    value_hash: u64,
+    /// Of that value, and then of its predecessors.
+    value_hashes: Vec<u64>,
 }
 
 impl ChainPosition {
@@ -128,7 +131,7 @@ impl Witness {
             return Ok(ChainPosition { sequence: previous.sequence + 1, ..previous });
         }
         let position = ChainPosition { chain_id: xxh3_64(previous_value), sequence: 1 };
-        let value = encode_value(&ChainHead { sequence: 0, value_hash: position.chain_id });
+        let value = encode_value(&ChainHead::default());
         self.execute_with_retries(vec![(position.get_chain_key(key), Operation::Create { value })]).await?;
         Ok(position)
     }
@@ -140,8 +143,8 @@ impl Witness {
             return;
         };
         *outcome = Outcome::Unknown(match self.record_value(key, value).await {
-            Ok(true) => return,
-            Ok(false) => {
+            Ok(Some(_)) => return,
+            Ok(None) => {
                 StoreError::Unavailable(format!("another write of the register of group {group_id} is recorded"))
             }
             Err(error) => error,
@@ -150,7 +153,7 @@ impl Witness {
 
     pub(crate) async fn check_read(&self, key: Key, outcome: &mut Outcome) -> Result<(), StoreError> {
         while let Outcome::Found(stored) = outcome
-            && !self.record_value(&key, &stored.value).await?
+            && self.record_value(&key, &stored.value).await? != Some(0)
         {
             let current = self.read_value(key.clone()).await?.filter(|current| current.value != stored.value);
             if current.is_none() {
@@ -161,26 +164,29 @@ impl Witness {
         Ok(())
     }
 
-    /// Makes `value` the head of its chain, unless another has its position or a later one. Returns whether it counts.
-    pub(crate) async fn record_value(&self, value_key: &Key, value: &[u8]) -> Result<bool, StoreError> {
-        let Some(position) = find_position(value_key, value) else { return Ok(true) };
+    /// Makes `value` the head of its chain, unless another has its position or a later one. Returns the number of its
+    /// recorded successors, or `None` if it is not known to count.
+    pub(crate) async fn record_value(&self, value_key: &Key, value: &[u8]) -> Result<Option<usize>, StoreError> {
+        let Some(position) = find_position(value_key, value) else { return Ok(Some(0)) };
         let key = position.get_chain_key(value_key);
-        let own_head = ChainHead { sequence: position.sequence, value_hash: xxh3_64(value) };
+        let value_hash = xxh3_64(value);
         let mut current = self.read_value(key.clone()).await?;
         while let Some(stored) = current
             && let Ok(head) = decode_value::<ChainHead>(&key, &stored.value)
         {
             if head.sequence >= position.sequence {
-                return Ok(head == own_head);
+                return Ok(head.value_hashes.iter().position(|hash| *hash == value_hash));
             }
+            let value_hashes = [value_hash].into_iter().chain(head.value_hashes).take(MAX_RECORDED_VALUES).collect();
+            let own_head = ChainHead { sequence: position.sequence, value_hashes };
             let write = Operation::CompareAndSwap { expected_version: stored.version, value: encode_value(&own_head) };
             current = match self.execute_with_retries(vec![(key.clone(), write)]).await?.pop() {
-                Some(Outcome::Written(_)) => return Ok(true),
+                Some(Outcome::Written(_)) => return Ok(Some(0)),
                 Some(Outcome::Found(stored)) => Some(stored),
                 _ => None,
             };
         }
-        Ok(false)
+        Ok(None)
     }
 }
 

@@ -183,3 +183,22 @@ async fn failed_read_of_one_register_fails_no_other_write_of_its_batch() {
     let replies = witness.execute_batch(RegisterBatch { id: BatchId(0), calls }).await.replies;
     assert!(matches!(replies[..], [RegisterReply::Unknown, RegisterReply::Written(_)]), "{replies:?}");
 }
+
+#[tokio::test]
+async fn edit_whose_reply_is_overtaken_is_reported_as_applied() {
+    let create_metadata = |version| ClusterMetadata { version, ..ClusterMetadata::default() };
+    let inner = MemoryStore::default();
+    let delayed_store = create_store(&inner, Delay::Reply);
+    let (witness, delayed_witness) =
+        (Witness::new(create_store(&inner, Delay::None)), Witness::new(delayed_store.clone()));
+    let first = witness.create_metadata(create_metadata(1)).await.unwrap().unwrap();
+    let overwrite = async {
+        delayed_store.barrier.wait().await;
+        for version in 3..6 {
+            let stored = witness.get_metadata().await.unwrap().unwrap();
+            witness.replace_metadata(&stored, create_metadata(version)).await.unwrap().unwrap();
+        }
+        delayed_store.barrier.wait().await;
+    };
+    assert!(tokio::join!(delayed_witness.replace_metadata(&first, create_metadata(2)), overwrite).0.unwrap().is_some());
+}
