@@ -61,6 +61,9 @@ impl ClusterEditor {
         check_editable(cached_metadata)?;
         let reports = self.admin.collect_reports(cached_metadata).await;
         self.require_store_of_nodes(list_active_nodes(cached_metadata, &reports).map(|(node, _)| node)).await?;
+        if let Some(stored) = self.witness.find_damaged_metadata(cached_metadata).await? {
+            return Ok(StoreCondition::Lost(Some(stored)));
+        }
         match self.witness.get_metadata().await? {
             Some(stored) if stored.metadata.cluster_id != cached_metadata.cluster_id => {
                 Err(ClusterError::new_store_initialized(&stored.metadata))
