@@ -17,3 +17,5 @@
 - **Tests:** `bit_flips::*` flip each bit of the request and the response of four calls on etcd, and one bit of each byte of a
   `PUT` on MinIO. The reproduction `etcd_corrupt_request`.
 - **Cost:** etcd reads a key four times per write instead of once. A batch has 123 calls instead of 125, and reading an absent key takes two round trips.
+  `measure_store` wrote 4,000 registers nine times per build, in three alternating runs on a busy machine. That took 148 to 255 ms before
+  (median 207 ms), and 272 to 482 ms after (median 343 ms).

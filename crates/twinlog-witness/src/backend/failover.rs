@@ -34,6 +34,8 @@ const SILENT_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Limits a call's wait for a connection.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slow health check delays the searches for another endpoint for this long.
+const SLOW_CHECK_RETENTION: Duration = Duration::from_secs(10);
 
 /// The protocol-specific part of a [`Failover`].
 pub(super) trait Connector: Send + Sync + 'static {
@@ -42,6 +44,9 @@ pub(super) trait Connector: Send + Sync + 'static {
     /// Calls without any answer for this long, plus one round trip, cause a health check. After as
     /// long again, new connections are opened.
     const SILENCE_INTERVAL: Duration;
+    /// After a slow health check, new connections are opened only after twice its duration, up to this limit. Silent attempts
+    /// back off to it too. Each connection adds to the load of a saturated store.
+    const MAX_SEARCH_DELAY: Duration = Duration::ZERO;
 
     /// Connects to `address`. The connection may cancel `closed` to report that it has ended.
     fn open_connection(
@@ -75,6 +80,8 @@ struct Supervisor<C: Connector> {
     link_needed: Notify,
     /// By endpoint, the cause of its last failure since there was a link.
     failure_reasons: Mutex<BTreeMap<usize, StoreError>>,
+    /// The end and the duration of the slowest recent health check that has passed.
+    slowest_check: Mutex<Option<(Instant, Duration)>>,
 }
 
 /// A connection and its activity.
@@ -131,6 +138,7 @@ impl<C: Connector> Failover<C> {
             current,
             link_needed: Notify::new(),
             failure_reasons: Mutex::default(),
+            slowest_check: Mutex::default(),
         });
         Self { _task: AbortOnDropHandle::new(tokio::spawn(supervisor.clone().maintain_link())), supervisor }
     }
@@ -193,15 +201,22 @@ impl<C: Connector> Supervisor<C> {
                     let (from, to) =
                         (&self.endpoints[link.endpoint_index], &self.endpoints[replacement.endpoint_index]);
                     tracing::info!(from, to, "replaced a connection to the witness store");
-                    tokio::spawn(Self::close_after_draining(link.clone()));
+                    tokio::spawn(self.clone().close_after_draining(link.clone()));
                 }
             }
         }
     }
 
-    /// Lets the pending calls of a replaced link finish, in case its process was only slow.
-    async fn close_after_draining(link: SharedLink<C>) {
-        sleep(C::SILENCE_INTERVAL * 8).await;
+    /// Lets the pending calls of a replaced link finish, for as long as its process is only slow.
+    async fn close_after_draining(self: Arc<Self>, link: SharedLink<C>) {
+        loop {
+            let interval = self.get_search_delay().max(C::SILENCE_INTERVAL * 8);
+            let (result, ()) =
+                tokio::join!(timeout(interval, self.check_health(&link.connection)), sleep(C::SILENCE_INTERVAL * 8));
+            if !matches!(result, Ok(Ok(_))) || !link.has_pending_calls() {
+                break;
+            }
+        }
         C::wait_for_transfers(&link.connection).await;
         link.closed.cancel();
     }
@@ -227,7 +242,7 @@ impl<C: Connector> Supervisor<C> {
             check_interval = (check_interval * 2).min(silence_interval * 4);
             let wait_until_healthy = self.wait_until_healthy(link.endpoint_index, &link.connection, None);
             let find_replacement = async {
-                sleep(silence_interval).await;
+                sleep(silence_interval.max(self.get_search_delay())).await;
                 self.select_link(link.endpoint_index + 1).await
             };
             tokio::select! {
@@ -251,8 +266,9 @@ impl<C: Connector> Supervisor<C> {
     /// Tries all endpoints, from `first_index` on, until one passes the health check.
     async fn select_link(&self, first_index: usize) -> SharedLink<C> {
         let endpoint_count = self.endpoints.len();
+        let stagger = ATTEMPT_STAGGER.max(self.get_search_delay() / 2);
         let start_attempts = |offset: usize| {
-            Box::pin(self.retry_endpoint((first_index + offset) % endpoint_count, ATTEMPT_STAGGER * offset as u32))
+            Box::pin(self.retry_endpoint((first_index + offset) % endpoint_count, stagger * offset as u32))
         };
         select_all((0..endpoint_count).map(start_attempts)).await.0
     }
@@ -267,7 +283,8 @@ impl<C: Connector> Supervisor<C> {
             if attempts.is_empty() {
                 attempts.push(self.open_link(endpoint_index));
             }
-            match timeout(SILENT_ATTEMPT_INTERVAL, attempts.next()).await {
+            let backoff = (SILENT_ATTEMPT_INTERVAL * 2 * attempts.len() as u32).min(C::MAX_SEARCH_DELAY);
+            match timeout(SILENT_ATTEMPT_INTERVAL.max(backoff).max(self.get_search_delay()), attempts.next()).await {
                 Ok(Some(Ok(link))) => return link,
                 Ok(Some(Err(error))) => {
                     self.report_failure(endpoint_index, error);
@@ -288,14 +305,35 @@ impl<C: Connector> Supervisor<C> {
     ) -> Result<Duration, StoreError> {
         let mut retry_interval = MIN_RETRY_INTERVAL;
         loop {
-            let start = Instant::now();
-            match self.connector.check_health(connection).await {
-                Ok(()) => return Ok(start.elapsed()),
+            match self.check_health(connection).await {
+                Ok(round_trip) => return Ok(round_trip),
                 Err(error) if give_up_time.is_some_and(|time| Instant::now() >= time) => return Err(error),
                 Err(error) => self.report_failure(endpoint_index, error),
             }
             wait_before_retry(&mut retry_interval).await;
         }
+    }
+
+    /// Runs one health check, and returns its round trip.
+    async fn check_health(&self, connection: &C::Connection) -> Result<Duration, StoreError> {
+        let start_time = Instant::now();
+        self.connector.check_health(connection).await?;
+        let (round_trip, mut slowest_check) = (start_time.elapsed(), self.lock_slowest_check());
+        let max_round_trip = slowest_check.map_or(round_trip, |(_, duration)| duration.max(round_trip));
+        if round_trip * 2 >= max_round_trip {
+            *slowest_check = Some((Instant::now(), max_round_trip));
+        }
+        Ok(round_trip)
+    }
+
+    fn get_search_delay(&self) -> Duration {
+        self.lock_slowest_check().map_or(Duration::ZERO, |(_, duration)| (duration * 2).min(C::MAX_SEARCH_DELAY))
+    }
+
+    fn lock_slowest_check(&self) -> MutexGuard<'_, Option<(Instant, Duration)>> {
+        let mut slowest_check = self.slowest_check.lock().unwrap_or_else(PoisonError::into_inner);
+        slowest_check.take_if(|(end_time, _)| end_time.elapsed() >= SLOW_CHECK_RETENTION);
+        slowest_check
     }
 
     fn lock_failure_reasons(&self) -> MutexGuard<'_, BTreeMap<usize, StoreError>> {

@@ -227,3 +227,31 @@ async fn periodic_writes_fill_the_quota_only_if_the_history_is_kept() {
         assert_eq!(write_count < 200, keep_etcd_history, "write_count {write_count}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn refused_password_is_repeated_rarely_and_a_new_one_at_once() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let cluster = EtcdCluster::start(1, None).await;
+    let config = cluster.enable_authentication("twinlog", "secret");
+    let count_logins = async || {
+        let (mut socket, mut page) =
+            (tokio::net::TcpStream::connect(&config.endpoints[0]).await.unwrap(), String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+        socket.read_to_string(&mut page).await.unwrap();
+        let line =
+            page.lines().find(|line| line.starts_with(r#"grpc_server_started_total{grpc_method="Authenticate""#));
+        line.unwrap().rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()
+    };
+    std::fs::write(config.password_file.as_ref().unwrap(), "wrong").unwrap();
+    let (witness, first_count, start_time) = (connect(&config), count_logins().await, std::time::Instant::now());
+    for _ in 0..10 {
+        assert_refused(&witness, "authentication failed").await;
+    }
+    let login_count = count_logins().await - first_count;
+    // Both connections can log in before the first refusal.
+    assert!((1..=2 + 2 * start_time.elapsed().as_secs()).contains(&login_count), "{login_count} logins");
+    std::fs::write(config.password_file.as_ref().unwrap(), "secret").unwrap();
+    wait_until("a read succeeds", async || witness.get_metadata_summary().await == Ok(None)).await;
+}

@@ -357,3 +357,22 @@ async fn region_comes_from_the_environment_with_a_username_too() {
     .await;
     connect(&proxy.config).probe().await.unwrap();
 }
+
+#[tokio::test]
+async fn wrong_date_of_a_proxy_is_forgotten_once_the_store_refuses_it() {
+    let (directory, has_responded) = (TempDir::new().unwrap(), AtomicBool::new(false));
+    let proxy = Proxy::start(&create_config(&directory), move |head| {
+        let status = "403 Forbidden\r\nDate: Sat, 01 Jan 2000 00:00:00 GMT".into();
+        if !has_responded.swap(true, Ordering::Relaxed) {
+            ProxyAction::Respond(status)
+        } else if head.contains("x-amz-date: 2000") {
+            ProxyAction::RespondWithBody(status, b"<Error><Code>RequestTimeTooSkewed</Code></Error>".into())
+        } else {
+            ProxyAction::RespondNoSuchKey
+        }
+    })
+    .await;
+    let witness = connect(&proxy.config);
+    assert!(witness.probe().await.unwrap_err().to_string().contains("RequestTimeTooSkewed"));
+    assert_eq!(witness.probe().await, Ok(()));
+}

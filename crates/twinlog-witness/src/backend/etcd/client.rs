@@ -35,6 +35,18 @@ const AUTHENTICATION_DISABLED: &str = "authentication is not enabled";
 const MAX_TOKEN_RENEWALS: usize = 3;
 /// A health check that is unanswered for this long is compared with a call without a token.
 const TOKEN_CHECK_DELAY: Duration = Duration::from_millis(250);
+/// A refused password is tried again after an interval that doubles within this range.
+const MIN_LOGIN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_LOGIN_INTERVAL: Duration = Duration::from_secs(16);
+const PASSWORD_REFUSAL: &str = "authentication failed";
+
+/// The latest login that etcd has refused for its password.
+struct RefusedLogin {
+    password: String,
+    status: Status,
+    time: Instant,
+    retry_interval: Duration,
+}
 
 /// The result of a login.
 #[derive(Clone, Default)]
@@ -59,6 +71,7 @@ pub(super) struct EtcdClient {
     credentials: Option<Credentials>,
     /// Shared by all connections, because etcd spends about 100 ms of CPU time on a password check.
     login: Mutex<Login>,
+    refused_login: Mutex<Option<RefusedLogin>>,
 }
 
 #[derive(Clone)]
@@ -71,7 +84,13 @@ pub(super) struct EtcdConnection {
 
 impl EtcdClient {
     pub fn new(network: Network, prefix: &str, credentials: Option<Credentials>) -> Self {
-        Self { network, probe_key: format!("{prefix}/probe"), credentials, login: Mutex::default() }
+        Self {
+            network,
+            probe_key: format!("{prefix}/probe"),
+            credentials,
+            login: Mutex::default(),
+            refused_login: Mutex::default(),
+        }
     }
 
     /// A linearizable read of an absent key, which the leader confirms with a majority. A serializable one could
@@ -144,10 +163,38 @@ impl EtcdClient {
         if cached_login.sequence > rejected_sequence {
             return Ok(cached_login);
         }
-        let token = request_token(connection, credentials).await?;
+        // Each login reads the password, so that a new one needs no restart.
+        let token = self
+            .log_in(
+                connection,
+                &credentials.username,
+                credentials.read_password().map_err(Status::failed_precondition)?,
+            )
+            .await?;
         let mut login = self.login.lock().await;
         *login = Login { sequence: login.sequence + 1, token };
         Ok(login.clone())
+    }
+
+    /// Repeats a recent refusal of `password` without asking etcd.
+    async fn log_in(
+        &self,
+        connection: &EtcdConnection,
+        username: &str,
+        password: String,
+    ) -> Result<Option<AsciiMetadataValue>, Status> {
+        let retry_interval =
+            match self.refused_login.lock().await.as_ref().filter(|refused| refused.password == password) {
+                Some(refused) if refused.time.elapsed() < refused.retry_interval => return Err(refused.status.clone()),
+                Some(refused) => (refused.retry_interval * 2).min(MAX_LOGIN_INTERVAL),
+                None => MIN_LOGIN_INTERVAL,
+            };
+        let result =
+            request_token(connection, AuthenticateRequest { name: username.into(), password: password.clone() }).await;
+        let refusal = result.clone().err().filter(|status| status.message().contains(PASSWORD_REFUSAL));
+        *self.refused_login.lock().await =
+            refusal.map(|status| RefusedLogin { password, status, time: Instant::now(), retry_interval });
+        result
     }
 }
 
@@ -156,6 +203,7 @@ impl Connector for Arc<EtcdClient> {
 
     /// Even a local read waits while etcd commits its backend to disk.
     const SILENCE_INTERVAL: Duration = Duration::from_millis(150);
+    const MAX_SEARCH_DELAY: Duration = Duration::from_secs(4);
 
     async fn open_connection(&self, address: &str, _closed: CancellationToken) -> Result<EtcdConnection, StoreError> {
         let channel = self.network.create_channel(address, ServerIdentity::Host);
@@ -175,13 +223,10 @@ impl Connector for Arc<EtcdClient> {
     }
 }
 
-/// Reads the password at each login, so that a new one needs no restart.
 async fn request_token(
     connection: &EtcdConnection,
-    credentials: &Credentials,
+    request: AuthenticateRequest,
 ) -> Result<Option<AsciiMetadataValue>, Status> {
-    let password = credentials.read_password().map_err(Status::failed_precondition)?;
-    let request = AuthenticateRequest { name: credentials.username.clone(), password };
     let response: AuthenticateResponse = match call_method(connection, AUTHENTICATE_PATH, request, None).await {
         Err(status) if status.message().contains(AUTHENTICATION_DISABLED) => return Ok(None),
         result => result?,

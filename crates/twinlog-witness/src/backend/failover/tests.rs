@@ -6,10 +6,15 @@ const ENDPOINTS: [&str; 3] = ["a", "b", "c"];
 #[derive(Clone, Default)]
 struct MockConnector {
     refusing_addresses: Arc<Mutex<Vec<String>>>,
+    /// By address, the delay of each reply.
+    delays: Arc<Mutex<BTreeMap<String, Duration>>>,
+    connection_count: Arc<AtomicUsize>,
 }
 
 impl MockConnector {
     async fn send_request(&self, address: String) -> Result<String, StoreError> {
+        let delay = self.delays.lock().unwrap().get(&address).copied();
+        sleep(delay.unwrap_or_default()).await;
         let is_refused = self.refusing_addresses.lock().unwrap().contains(&address);
         if is_refused { Err(StoreError::Refused("learner".into())) } else { Ok(address) }
     }
@@ -23,8 +28,10 @@ impl Connector for MockConnector {
     type Connection = String;
 
     const SILENCE_INTERVAL: Duration = Duration::from_millis(100);
+    const MAX_SEARCH_DELAY: Duration = Duration::from_secs(2);
 
     async fn open_connection(&self, address: &str, _closed: CancellationToken) -> Result<String, StoreError> {
+        self.connection_count.fetch_add(1, Ordering::Relaxed);
         Ok(address.into())
     }
 
@@ -68,5 +75,38 @@ async fn refusal_is_final_only_if_every_endpoint_refuses() {
                 expected_result
             );
         }
+    }
+}
+
+#[tokio::test]
+async fn store_that_stays_slow_causes_one_search_for_another_endpoint() {
+    let connector = MockConnector::default();
+    let failover = connector.create_failover();
+    let run_call = || failover.run_call(|address| connector.send_request(address));
+    run_call().await.unwrap();
+    connector.delays.lock().unwrap().extend(ENDPOINTS.map(|address| (address.into(), Duration::from_millis(900))));
+    let mut connection_counts = Vec::new();
+    for _ in 0..10 {
+        run_call().await.unwrap();
+        connection_counts.push(connector.connection_count.load(Ordering::Relaxed));
+    }
+    assert_eq!(connection_counts[3], connection_counts[9], "{connection_counts:?}");
+
+    let address = run_call().await.unwrap();
+    connector.delays.lock().unwrap().insert(address.clone(), Duration::from_secs(3600));
+    run_call().await.unwrap_err();
+    assert_ne!(run_call().await.unwrap(), address);
+}
+
+#[tokio::test]
+async fn call_on_a_replaced_connection_fails_only_if_its_process_is_silent() {
+    for is_silent in [false, true] {
+        let connector = MockConnector::default();
+        let failover = connector.create_failover();
+        let address = failover.run_call(|address| connector.send_request(address)).await.unwrap();
+        let delay = Duration::from_millis(if is_silent { 60_000 } else { 500 });
+        connector.delays.lock().unwrap().insert(address, delay);
+        let result = failover.run_call(|_| sleep(delay * 6).map(Ok)).await;
+        assert_eq!(result.is_err(), is_silent);
     }
 }

@@ -64,6 +64,7 @@ impl ContentDigest {
 
 pub(crate) struct S3Store {
     client: AmazonS3,
+    transport: Transport,
     /// `None` if the credentials come from the environment.
     secret_provider: Option<Arc<SecretProvider>>,
     prefix: String,
@@ -123,6 +124,7 @@ impl S3Store {
         transport.set_credentials(client.credentials());
         Ok(Self {
             client,
+            transport,
             secret_provider,
             prefix: config.prefix.clone(),
             faults,
@@ -145,6 +147,11 @@ impl S3Store {
             && error.to_string().contains("<Code>SignatureDoesNotMatch</Code>")
         {
             provider.replace_secret(&secret);
+        }
+        if let Err(error @ Error::PermissionDenied { .. }) = &response
+            && error.to_string().contains("<Code>RequestTimeTooSkewed</Code>")
+        {
+            self.transport.forget_store_time();
         }
         self.faults.traverse_inbound(&self.address).await;
         response

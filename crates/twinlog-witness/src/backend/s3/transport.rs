@@ -60,6 +60,11 @@ impl Transport {
         Self { signer: Arc::new(signer), settings: Arc::new(settings) }
     }
 
+    /// Returns to the local clock. The time that was taken for the store's may be a proxy's.
+    pub fn forget_store_time(&self) {
+        *self.signer.store_clock.lock().unwrap_or_else(PoisonError::into_inner) = None;
+    }
+
     /// Call it before the first request.
     pub fn set_credentials(&self, credentials: &AwsCredentialProvider) {
         self.signer.credentials.get_or_init(|| Arc::downgrade(credentials));
