@@ -5,5 +5,7 @@
   hole).
 - **Cause:** In 0.3.0: node 1's vote request deposes the leader during its fence. The next election's first entry never commits
   over the link. The peer now flaps, so idle groups need 4.6 s of silence to fence (twinlog-shard/src/peers/suspicion.rs:26).
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+  The link was replaced each second, and each handshake ended the silence.
+- **Fix:** Connections throughout which an entry stays uncommitted count as one lasting failure
+  ([bug-reconnects-prevent-failover.md](bug-reconnects-prevent-failover.md)), which reaches the threshold of idle groups.
+- **Test:** The reproduction of this name.

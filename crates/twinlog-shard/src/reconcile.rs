@@ -26,6 +26,9 @@ use crate::shutdown::Lifecycle;
 const LEADERSHIP_TRANSFERS_PER_TICK: usize = 4;
 /// The timeout of a transfer doubles after each cancelled one, up to this many times.
 const MAX_TRANSFER_TIMEOUT_DOUBLINGS: u32 = 3;
+/// After a slow flush of this node, the timeout also covers this many such flushes. A transfer that is cancelled during the
+/// successor's election fails again and again, because stepping down resets the doublings.
+const TRANSFER_TIMEOUT_FLUSH_COUNT: u32 = 8;
 /// The period in which a node is asked again for a replica that it lacked, and a removal query is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -190,7 +193,7 @@ impl Group {
             latency = latency.max(registers.get_round_trip());
         }
         if latency <= config.fence_timeout / 8 {
-            Suspicion::CampaignEarly
+            if self.has_hedged_call() { Suspicion::CampaignHedged } else { Suspicion::CampaignEarly }
         } else if latency.max(registers.get_busy_duration(now)) <= config.fence_timeout * 3 / 4 {
             Suspicion::CampaignBusy
         } else {
@@ -365,7 +368,8 @@ impl Group {
         {
             context.counters.leadership_transfers += 1;
             context.leadership_transfer_budget = context.leadership_transfer_budget.saturating_sub(1);
-            let timeout = context.config.campaign_timeout * (1 << self.reconcile.transfer_timeout_doublings);
+            let timeout = context.config.campaign_timeout * (1 << self.reconcile.transfer_timeout_doublings)
+                + context.peers.get_slow_flush_duration(now) * TRANSFER_TIMEOUT_FLUSH_COUNT;
             self.reconcile.transfer_deadline = Some(now + timeout);
             self.reconcile.next_transfer_at = now + context.config.leader_return_delay;
         }

@@ -114,10 +114,21 @@ impl Simulation {
         self.retry_operation(operation_id, 0);
     }
 
-    /// Sends `request` once to one node, and returns the result, or `None` if there is no answer.
-    pub fn call_node(&mut self, node_id: u32, group: u32, request: Request) -> Result<Option<CallResult>, Violation> {
+    /// Sends `request` once to one node, and does not wait for its result.
+    pub fn submit_call(&mut self, node_id: u32, group: u32, request: Request) {
+        let operation_id = self.start_call(node_id, group, request);
+        self.end_operation(operation_id);
+    }
+
+    fn start_call(&mut self, node_id: u32, group: u32, request: Request) -> OperationId {
         let operation_id = self.add_operation((0, group), request, true);
         self.send_message(Target::Clients, Target::Node(node_id), Event::DeliverCall { operation_id, node_id });
+        operation_id
+    }
+
+    /// Sends `request` once to one node, and returns the result, or `None` if there is no answer.
+    pub fn call_node(&mut self, node_id: u32, group: u32, request: Request) -> Result<Option<CallResult>, Violation> {
+        let operation_id = self.start_call(node_id, group, request);
         let deadline = self.now + OPERATION_TIMEOUT;
         while !self.clients.results.contains_key(&operation_id) && self.run_next_event(deadline)? {}
         self.end_operation(operation_id);

@@ -120,6 +120,10 @@ impl TestCluster {
         for node_id in 0..node_count {
             let tls = issue_tls_options(authority.as_ref(), Role::Node);
             let mut config = NodeConfig { tls, ..create_config(directory.path(), node_id, witness.get_addresses()) };
+            // The clients of these tests repeat no call, so a busy machine must cause no failover.
+            let shard = &mut config.shard;
+            [shard.fence_timeout, shard.campaign_timeout, shard.disk_stall_timeout, shard.link_timeout] =
+                [Duration::from_secs(20); 4];
             edit_config(&mut config);
             nodes.push(TestNode::start(config).await);
         }

@@ -111,6 +111,12 @@ impl Group {
         context.lifecycle.is_serving() && (self.replica.is_leader() || (may_lead && !has_healthy_leader))
     }
 
+    /// Returns whether the oldest parked call is the read with which a client looks for the successor of a silent leader.
+    pub fn has_hedged_call(&self) -> bool {
+        let oldest_request = self.calls.parked.front().map(|call| &call.request);
+        matches!(oldest_request, Some(Request::Read(read)) if read.from_offset == u64::MAX)
+    }
+
     /// Sends the parked calls to the replica that probably leads.
     pub fn refuse_parked_calls(&mut self, context: &mut ShardContext) {
         if self.calls.parked.is_empty() {

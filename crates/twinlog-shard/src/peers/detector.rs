@@ -138,9 +138,9 @@ impl FailureDetector {
         self.record_frame(now, config, LinkReport { is_disk_full: self.report.is_disk_full, ..LinkReport::default() });
     }
 
-    /// Records that a connection has ended after `age`.
-    pub fn record_disconnection(&mut self, now: MonotonicTime, age: Duration, config: &ShardConfig) {
-        self.short_connections.record_end(now, age, config);
+    /// See [`ShortConnections::record_end`].
+    pub fn record_disconnection(&mut self, now: MonotonicTime, age: Duration, is_stalled: bool, config: &ShardConfig) {
+        self.short_connections.record_end(now, age, is_stalled, config);
     }
 
     /// Records that another process of the peer has connected.
@@ -211,8 +211,11 @@ impl FailureDetector {
         self.silence_deadline = remaining_time.map(|remaining_time| now + remaining_time);
         let suspicion = level.max(match self.ping_timeout {
             None => Suspicion::None,
-            Some((campaign_time, _)) if now < campaign_time => Suspicion::FenceBusy,
-            Some(_) => Suspicion::CampaignEarly,
+            Some((campaign_time, _)) if now >= campaign_time => Suspicion::CampaignEarly,
+            Some(_) if self.get_silence(now).saturating_sub(timeouts.campaign_delay) >= timeouts.peer_timeout => {
+                Suspicion::CampaignHedged
+            }
+            Some(_) => Suspicion::FenceBusy,
         });
         self.failure_cause = match self.ping_timeout {
             Some((_, ping_cause)) if level == Suspicion::None || cause == SILENCE_CAUSE => ping_cause,
@@ -405,7 +408,7 @@ mod tests {
         {
             let mut detector = create_connected_detector();
             for time in (1..=connection_count).map(|number| create_time(number * age_ms)) {
-                detector.record_disconnection(time, Duration::from_millis(age_ms), &config);
+                detector.record_disconnection(time, Duration::from_millis(age_ms), false, &config);
                 detector.record_connection(time, &config);
             }
             let suspicions = [0, 999, 1000].map(|delay_ms| {

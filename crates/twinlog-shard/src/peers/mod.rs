@@ -67,6 +67,7 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,
+    slow_flushes: jitter::JitterEstimate,
     rack_cut: RackCutDetector,
     /// Until then the event loop is busy with a failover or a recovery, so its delays are no jitter.
     storm_end_time: MonotonicTime,
@@ -120,6 +121,11 @@ impl PeerTable {
         self.active_node_ids.retain(|node_id| {
             self.nodes.get(node_id).and_then(|peer| peer.link.as_ref()).is_some_and(Link::has_unflushed_frames)
         });
+    }
+
+    /// Returns the duration of this node's longest recent flush, or about 0 if none was slow.
+    pub fn get_slow_flush_duration(&self, now: MonotonicTime) -> Duration {
+        self.slow_flushes.get_value(now)
     }
 
     pub fn get_disk_stall(&self) -> Duration {

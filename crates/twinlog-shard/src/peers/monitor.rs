@@ -21,6 +21,8 @@ const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
 /// A file operation outside the WAL that takes this long counts like a flush that does not finish. Such a disk serves
 /// no read and frees no memory, so the peers must take over.
 const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds what one stalled flush adds to the timeout of a leadership transfer.
+const MAX_RECORDED_FLUSH_DURATION: Duration = Duration::from_secs(3);
 
 impl Shard {
     pub(crate) fn handle_link_established(&mut self, link_id: LinkId, kind: ConnectionKind, remote: ProcessId) {
@@ -65,11 +67,12 @@ impl Shard {
             ConnectionKind::Replication => {
                 if let Some(link) = peer.link.take() {
                     let now = self.context.now.monotonic;
-                    peer.detector.record_disconnection(
-                        now,
-                        now.duration_since(link.established_at),
-                        &self.context.config,
-                    );
+                    let is_stalled = self.groups.list_groups().any(|group| {
+                        group.replica.get_peer() == Some(link.remote.replica_id)
+                            && group.is_stalled_since(link.established_at)
+                    });
+                    let age = now.duration_since(link.established_at);
+                    peer.detector.record_disconnection(now, age, is_stalled, &self.context.config);
                 }
                 self.context.peers.is_outdated |= !self.context.peers.needed_node_ids.contains(&node_id);
                 self.notify_groups_of_peer(node_id, true);
@@ -147,6 +150,7 @@ impl Shard {
         if flush_duration >= self.context.config.disk_stall_timeout / 2 {
             self.context.peers.own_health.slow_flush_duration = flush_duration;
             self.context.peers.own_health.flush_slow_at = now;
+            self.context.peers.slow_flushes.record_delay(now, flush_duration.min(MAX_RECORDED_FLUSH_DURATION));
         }
         if std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline {
             self.context.peers.activate_all_peers();

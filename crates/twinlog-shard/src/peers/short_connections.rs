@@ -1,4 +1,4 @@
-//! Detects a path on which handshakes succeed and connections end at once, as when large packets are corrupted or reset.
+//! Detects a path on which handshakes succeed and connections end before they are of use, as when large packets are corrupted or reset.
 
 use std::time::Duration;
 
@@ -8,8 +8,10 @@ use crate::ShardConfig;
 
 /// Simultaneous dials end fewer connections than this.
 const MIN_CONNECTION_COUNT: u32 = 4;
+/// A connection that has lasted this many times `link_timeout` is not the cause of a stall.
+const MAX_STALLED_AGE_FACTOR: u32 = 5;
 
-/// The latest series of connections to one process that each ended within `fence_timeout`.
+/// The latest series of connections to one process that each ended within `fence_timeout`, or without any progress.
 #[derive(Debug, Default)]
 pub(super) struct ShortConnections {
     count: u32,
@@ -18,12 +20,14 @@ pub(super) struct ShortConnections {
 }
 
 impl ShortConnections {
-    /// Records that a connection has ended `now`, after `age`.
-    pub fn record_end(&mut self, now: MonotonicTime, age: Duration, config: &ShardConfig) {
-        if age >= config.fence_timeout {
+    /// Records that a connection has ended `now`, after `age`. `is_stalled` is set if a group has waited for the peer throughout.
+    pub fn record_end(&mut self, now: MonotonicTime, age: Duration, is_stalled: bool, config: &ShardConfig) {
+        let max_age =
+            if is_stalled { config.link_timeout.saturating_mul(MAX_STALLED_AGE_FACTOR) } else { config.fence_timeout };
+        if age >= max_age {
             return;
         }
-        if !self.is_series_current(now, config) {
+        if self.count == 0 || now.duration_since(self.last_end_time).saturating_sub(age) >= config.link_timeout {
             (self.count, self.first_end_time) = (0, now);
         }
         (self.count, self.last_end_time) = (self.count.saturating_add(1), now);

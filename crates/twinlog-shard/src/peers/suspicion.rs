@@ -10,6 +10,8 @@ pub(crate) enum Suspicion {
     None,
     /// Leaders with waiting clients fence the peer. A ping that has timed out allows this at once.
     FenceBusy,
+    /// As the next level, if a client has already waited for the leader. The follower's own ping then began late.
+    CampaignHedged,
     /// Followers with waiting clients campaign if the store is fast, because a live leader would have fenced by now.
     /// Only a ping that has timed out allows this.
     CampaignEarly,

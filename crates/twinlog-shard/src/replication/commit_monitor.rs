@@ -27,6 +27,12 @@ impl Group {
         }
     }
 
+    /// Returns whether this paired leader has had an uncommitted entry, and no commit, since `start_time`.
+    pub fn is_stalled_since(&self, start_time: MonotonicTime) -> bool {
+        self.replica.get_commit_mode() == Some(CommitMode::Paired)
+            && self.commit_monitor.waiting.is_some_and(|(_, since)| since <= start_time)
+    }
+
     /// Returns why a leader that should be able to commit has been unable to for [`MAX_STALL_DURATION`].
     pub fn describe_commit_stall(&self, context: &ShardContext) -> Option<String> {
         let paired_node_id = match self.replica.get_commit_mode()? {

@@ -27,6 +27,38 @@ fn primary_leads_on_two_copies_again_after_a_cut() {
 }
 
 #[test]
+fn follower_adds_no_delay_to_its_ping_timeout_for_a_client_that_has_waited_for_the_leader() {
+    for (from_offset, is_leader_expected) in [(u64::MAX, true), (0, false)] {
+        let mut pair = ShardPair::start(1);
+        pair.is_link_cut = true;
+        pair.run_for(Duration::from_millis(75));
+        // The first call starts the ping, and the second is parked.
+        for _ in 0..2 {
+            pair.start_call(FOLLOWER, api::ReadRequest { from_offset, ..Default::default() });
+            pair.run_for(Duration::from_millis(55) - COMMIT_TIME);
+        }
+        assert_eq!(pair.get_commit_mode(FOLLOWER, GroupId(0)).is_some(), is_leader_expected);
+    }
+}
+
+#[test]
+fn peer_whose_slow_connections_end_at_each_large_frame_is_fenced() {
+    let mut pair = ShardPair::start(1);
+    pair.max_frame_bytes = 1450;
+    let mut request = create_payment("large", 5);
+    request.records.push(api::NewRecord::put("settlement", vec![1; 2000]));
+    let call_id = pair.start_call(LEADER, request);
+    // Frames arrive every 110 ms, so a connection lasts longer than `fence_timeout`.
+    for _ in 0..20 {
+        pair.is_link_cut = true;
+        pair.run_for(Duration::from_millis(110));
+        pair.is_link_cut = false;
+        (0..2).for_each(|node_index| pair.perform_outputs(node_index));
+    }
+    assert_eq!(pair.get_append_reply(call_id).copies, 1);
+}
+
+#[test]
 fn peer_whose_connections_end_at_each_large_frame_is_fenced_and_rejoins_afterwards() {
     let mut pair = ShardPair::start(1);
     pair.max_frame_bytes = 1450;

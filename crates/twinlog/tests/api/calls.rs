@@ -13,7 +13,7 @@ use crate::*;
 
 #[tokio::test]
 async fn generated_client_works_through_every_node() {
-    let cluster = TestCluster::start(4, 4).await;
+    let cluster = start_without_failover(4, 4, &[]).await;
     let leader_node_id = find_leader(&cluster.connect_client().await).await;
     for node_id in 0..4 {
         let (mut stub, offset) = (connect_stub(&cluster, node_id), u64::from(node_id));
@@ -55,7 +55,7 @@ async fn generated_client_works_through_every_node() {
 
 #[tokio::test]
 async fn keys_route_by_the_documented_hash() {
-    let cluster = TestCluster::start(2, 7).await;
+    let cluster = start_without_failover(2, 7, &[]).await;
     let (client, mut stub) = (cluster.connect_client().await, connect_stub(&cluster, 0));
     for key in (0..30).map(|index| format!("account-{index}")) {
         let expected_group = ((u128::from(twinlog_proto::hash_key(key.as_bytes())) * 7) >> 64) as u32;
@@ -170,7 +170,7 @@ async fn wrong_generation_is_refused_by_every_call() {
 
 #[tokio::test]
 async fn batch_answers_each_call_and_survives_invalid_ones() {
-    let cluster = TestCluster::start(2, 2).await;
+    let cluster = start_without_failover(2, 2, &[]).await;
     let requests: [Option<Request>; 5] = [
         None,
         Some(create_put("key", "first").into()),

@@ -36,6 +36,14 @@ async fn start_with_settings(settings: &[&str], setup: ClusterSetup) -> TestClus
     TestCluster::start_with_options(&create_options(2, 2, ClusterSetup { node_settings, ..setup })).await
 }
 
+/// Starts a cluster in which a busy machine causes no failover, for a test without faults whose client repeats no call.
+async fn start_without_failover(node_count: u32, group_count: u32, settings: &[&str]) -> TestCluster {
+    let timeouts = ["fence", "campaign", "disk_stall", "link"].map(|name| format!("shard.{name}_timeout=30s"));
+    let node_settings = settings.iter().map(|&setting| setting.to_owned()).chain(timeouts).collect();
+    let setup = ClusterSetup { node_settings, ..ClusterSetup::default() };
+    TestCluster::start_with_options(&create_options(node_count, group_count, setup)).await
+}
+
 /// Returns a plain generated client of one node.
 fn connect_stub(cluster: &TestCluster, node_id: u32) -> LogClient<Channel> {
     let address = &cluster.get_layout().endpoints[node_id as usize];

@@ -51,7 +51,7 @@ async fn lookups_of_calls_that_cannot_succeed_never_reach_the_disk() {
 async fn thousand_subscribers_catch_up_within_the_memory_budget() {
     const MEMORY_BUDGET_MB: u64 = 256;
     let setting = format!("storage.memory_budget_mb={MEMORY_BUDGET_MB}");
-    let cluster = start_with_settings(&[&setting], ClusterSetup::default()).await;
+    let cluster = start_without_failover(2, 2, &[&setting]).await;
     let client = cluster.connect_client().await;
     let records = (0..1024).map(|index| NewRecord::add_to_balance(format!("account/{index}"), 1, None));
     for _ in 0..16 {
@@ -95,7 +95,7 @@ async fn competing_readers_get_shorter_replies_of_whole_appends() {
 
 #[tokio::test]
 async fn waiting_reads_end_early_instead_of_excluding_writes() {
-    let cluster = start_with_settings(&["shard.max_pending_call_bytes=16384"], ClusterSetup::default()).await;
+    let cluster = start_without_failover(2, 2, &["shard.max_pending_call_bytes=16384"]).await;
     let mut stub = connect_stub(&cluster, find_leader(&cluster.connect_client().await).await);
     let wait = Duration::from_millis(limits::MAX_CALL_TIMEOUT_MS.into());
     let mut reads = tokio::task::JoinSet::new();

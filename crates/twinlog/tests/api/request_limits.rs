@@ -9,7 +9,7 @@ use crate::*;
 
 #[tokio::test]
 async fn largest_requests_round_trip_through_a_forwarding_node() {
-    let cluster = TestCluster::start(2, 2).await;
+    let cluster = start_without_failover(2, 2, &[]).await;
     let client = cluster.connect_client().await;
     let mut stub = connect_stub(&cluster, 1 - find_leader(&client).await);
     let create_key = |index: usize| format!("{index:0MAX_KEY_BYTES$}");
@@ -45,7 +45,7 @@ async fn largest_requests_round_trip_through_a_forwarding_node() {
 
 #[tokio::test]
 async fn node_refuses_requests_beyond_a_limit_and_keeps_serving() {
-    let cluster = TestCluster::start(2, 2).await;
+    let cluster = start_without_failover(2, 2, &[]).await;
     let mut stub = connect_stub(&cluster, 0);
     let create_value = |size| create_append([NewRecord::put("", vec![0; size])]);
     for (request, limit) in [

@@ -206,7 +206,7 @@ async fn cursor_is_refused_where_the_state_would_be_wrong() {
 
 #[tokio::test]
 async fn generated_client_scans_through_any_node_and_sees_no_expired_key() {
-    let cluster = TestCluster::start(4, 2).await;
+    let cluster = start_without_failover(4, 2, &[]).await;
     let client = cluster.connect_client().await;
     let [expired, retained] = ["expired", "retained"].map(|key| NewRecord::put(key, "1").with_expiry());
     let records = [NewRecord::put("expired", "0"), expired, NewRecord::put("kept", "1"), retained];

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_proto::v1::{GetRequest, call::Request};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation};
 
 use crate::support::*;
@@ -81,6 +83,21 @@ fn paused_node_stalls_writes_for_less_than_200_ms() -> TestResult {
 }
 
 #[test]
+fn leader_is_drained_although_every_flush_takes_seconds() -> TestResult {
+    for delay in [1200, 2000].map(Duration::from_millis) {
+        let mut simulation = start_cluster(SimulationConfig { request_rate: 20.0, ..SimulationConfig::new(0, 4, 1) })?;
+        for node_id in 0..4 {
+            simulation.start_fault(Fault::SlowDisk { node_id, delay });
+        }
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_A }), MoveGoal::default());
+        simulation.run_until("A has no replica", SECOND * 300, |simulation| {
+            Ok(simulation.get_replica(NODE_A, 0).is_none())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn paused_rack_stalls_writes_for_less_than_200_ms() -> TestResult {
     assert_stall_below(create_config, &RACK_PAUSE, 200)
 }
@@ -122,6 +139,13 @@ fn slow_flushes_of_a_whole_rack_are_no_cut() -> TestResult {
 fn link_with_jitter_gets_longer_timeouts_until_it_is_stable_again() -> TestResult {
     let mut simulation = start_cluster(SimulationConfig { request_rate: 1000.0, ..create_config(0) })?;
     for duration_ms in [40, 65, 90, 300] {
+        // A node measures only the links on which a client waits, and the random load misses some of them in 40 ms.
+        for group in 0..GROUP_COUNT {
+            for node_id in simulation.find_pair(group).unwrap() {
+                let request = GetRequest { group: Some(group), ..GetRequest::new(["key-0"]) };
+                simulation.submit_call(node_id, group, Request::Get(request));
+            }
+        }
         assert_no_suspicion(&mut simulation, &RACK_PAUSE, duration_ms)?;
     }
     simulation.run_for(SECOND * 10)?;

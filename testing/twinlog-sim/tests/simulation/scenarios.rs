@@ -164,6 +164,8 @@ fn rack_that_was_down_for_ten_minutes_catches_up_without_an_election() -> TestRe
 fn transfer_that_outlasts_compactions_completes() -> TestResult {
     let mut config = SimulationConfig { request_rate: 40.0, ..SimulationConfig::new(1, 2, 1) };
     config.retention.max_bytes = 96 << 10;
+    // Each further transfer is at most half as large and above the threshold, unless a trim passes the follower.
+    (config.shard.bulk_transfer_threshold_bytes, config.has_client_trims) = (32 << 10, false);
     config.storage.transfer_bytes_per_second = 16 << 10;
     config.shard.maintenance_interval = SECOND / 5;
     let mut simulation = start_cluster(config)?;

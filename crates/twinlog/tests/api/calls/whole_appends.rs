@@ -23,7 +23,7 @@ fn assert_whole_transfers(reply: &ReadReply) {
 
 #[tokio::test]
 async fn every_kind_of_read_returns_whole_appends_from_memory_and_from_disk() {
-    let cluster = start_with_settings(&["storage.checkpoint_mb=1"], ClusterSetup::default()).await;
+    let cluster = start_without_failover(2, 2, &["storage.checkpoint_mb=1"]).await;
     let client = cluster.connect_client().await;
     try_join_all((0..TRANSFER_COUNT).map(|_| client.append(create_transfer()))).await.unwrap();
     let address = &cluster.get_layout().endpoints[find_leader(&client).await as usize];
@@ -71,7 +71,7 @@ async fn reply_that_the_caller_cuts_says_so() {
 
 #[tokio::test]
 async fn largest_appends_and_values_fit_into_one_reply() {
-    let cluster = TestCluster::start(2, 2).await;
+    let cluster = start_without_failover(2, 2, &[]).await;
     let client = cluster.connect_client().await;
     // A generated client accepts messages of up to 4 MiB.
     let mut stub = connect_stub(&cluster, 0);
@@ -97,7 +97,7 @@ async fn largest_appends_and_values_fit_into_one_reply() {
 
 #[tokio::test]
 async fn default_limits_do_not_cut_an_append_that_consists_of_headers() {
-    let cluster = TestCluster::start(2, 2).await;
+    let cluster = start_without_failover(2, 2, &[]).await;
     let mut stub = connect_stub(&cluster, 1);
     let record_bytes = limits::MAX_APPEND_BYTES / limits::MAX_APPEND_RECORDS;
     for header_count in [1, limits::MAX_HEADERS] {

@@ -71,7 +71,7 @@ async fn payments_and_declines_keep_their_first_result_through_trims_restarts_an
 
 #[tokio::test]
 async fn concurrent_repeats_through_every_node_apply_once() {
-    let cluster = TestCluster::start(4, 2).await;
+    let cluster = start_without_failover(4, 2, &[]).await;
     let client = cluster.connect_client().await;
     client.append(create_put("alice", 1000)).await.unwrap();
     let attempts = (0..200).map(|number| {
