@@ -50,7 +50,7 @@ pub(crate) struct Layout {
 /// New segments and their key run, which continue a layout.
 pub(crate) struct LayoutExtension {
     pub segments: Vec<Segment>,
-    run: Option<KeyRun>,
+    pub run: Option<KeyRun>,
     pub last_index: LogIndex,
 }
 

@@ -5,6 +5,7 @@
 use smallvec::SmallVec;
 use twinlog_consensus::{LogIndex, prefetch_address};
 
+use super::checkpoint_watch::CheckpointWatch;
 use super::memtable::Memtable;
 use crate::disk::key_run::{KeyHash, KeyHasher, Version};
 
@@ -113,6 +114,8 @@ pub(crate) struct KeyTable {
     expected_row_count: usize,
     /// Set from a lookup until the next checkpoint. Entries are then indexed at their commit, while they are cached.
     pub has_lookups: bool,
+    /// Set if a lookup has needed the disk since the last checkpoint, or still does.
+    pub checkpoint_watch: Option<CheckpointWatch>,
 }
 
 impl KeyTable {

@@ -1,6 +1,7 @@
 //! The in-memory state of the replicas. Nothing here does I/O.
 
 mod arena;
+pub(crate) mod checkpoint_watch;
 mod group_log;
 pub(crate) mod key_cache;
 pub(crate) mod key_table;

@@ -245,6 +245,9 @@ impl ReplicaTable {
         self.memtable_bytes += log.get_memtable_bytes();
         let frozen_index = log.get_checkpoint_index();
         let frozen_keys = log.keys.release_frozen(frozen_index);
+        log.keys.checkpoint_watch = log.keys.checkpoint_watch.take().and_then(|watch| {
+            watch.record_checkpoint(log.stored.layout.last_index, extension.last_index, extension.run.as_ref())
+        });
         log.update_layout(|layout| layout.apply_extension(extension));
         let previous_checkpoint = std::mem::replace(&mut log.stored.checkpoint, capture.checkpoint);
         self.garbage.push(Box::new((capture.slots, frozen_keys, previous_checkpoint)));

@@ -9,6 +9,7 @@ use super::{Storage, reads::Request};
 use crate::disk::key_run::{KeyHash, Version, find_rows};
 use crate::disk::losses::{LossKey, Losses};
 use crate::disk::{Disk, ReadFailure, layout::Layout};
+use crate::memory::checkpoint_watch::CheckpointWatch;
 use crate::memory::key_cache::StoredKey;
 use crate::{Event, KeyDetail, LatestRecord, Lookup, ReadId, StorageError, WriteSequence};
 
@@ -21,6 +22,8 @@ pub(super) struct KeyRead {
     returns_records: bool,
     /// The incarnation and the checkpoint index for which the keys' `stored` fields are valid.
     stored_version: (WriteSequence, LogIndex),
+    /// The checkpoints after `stored_version`.
+    checkpoint_watch: Option<CheckpointWatch>,
     /// The trim point when the read was last evaluated.
     trim_point: TrimPoint,
 }
@@ -89,6 +92,7 @@ impl Storage {
             max_value_bytes,
             returns_records: false,
             stored_version: Default::default(),
+            checkpoint_watch: None,
             trim_point: TrimPoint::default(),
         }
     }
@@ -110,7 +114,9 @@ impl Storage {
     ) -> Result<Option<IndexValues>, StorageError> {
         let log = self.replicas.get_log_mut(group_id)?;
         let version = (log.incarnation, log.get_checkpoint_index());
-        let is_stored_current = std::mem::replace(&mut read.stored_version, version) == version;
+        let (stored_incarnation, stored_index) = std::mem::replace(&mut read.stored_version, version);
+        let watch = read.checkpoint_watch.take().filter(|_| stored_incarnation == log.incarnation);
+        let new_runs = watch.as_ref().and_then(|watch| watch.list_runs(stored_index, log.get_checkpoint_index()));
         read.trim_point = log.get_state().get_trim_point();
         // A full disk may have compacted up to a trim that is not applied yet.
         read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
@@ -119,7 +125,7 @@ impl Storage {
         for key in &mut read.keys {
             let keys = log.index_keys(&self.disk.key_hasher);
             let was_read = std::mem::take(&mut key.needs_disk);
-            if !is_stored_current {
+            if new_runs.as_ref().is_none_or(|runs| runs.iter().any(|run| run.may_contain(key.hash))) {
                 key.stored = None;
             }
             if let Some(row) = keys.get_memtable_row(key.hash) {
@@ -148,7 +154,11 @@ impl Storage {
         if results.iter().flatten().map(IndexValue::get_value_bytes).sum::<usize>() > read.max_value_bytes {
             return Err(StorageError::ValuesTooLarge { group_id, max_bytes: read.max_value_bytes });
         }
-        Ok(read.keys.iter().all(|key| !key.needs_disk).then_some(results))
+        if read.keys.iter().all(|key| !key.needs_disk) {
+            return Ok(Some(results));
+        }
+        read.checkpoint_watch = Some(log.keys.checkpoint_watch.get_or_insert_default().clone());
+        Ok(None)
     }
 }
 

@@ -227,8 +227,8 @@ impl Storage {
         read.incarnation = self.get_log(read.group_id).map_or(read.incarnation, |log| log.incarnation);
         match self.get_log(read.group_id).map(|log| log.stored.layout.clone()) {
             Some(layout) if layout.is_indexed() || !read.request.needs_key_index() => {
-                // A checkpoint voids the result of a key read. If a repeated read waited behind a queue that is longer
-                // than the time between checkpoints, no read would ever complete.
+                // A checkpoint voids the results for the keys that it writes. If a repeated read waited behind a queue
+                // that is longer than the time between checkpoints, it might never complete.
                 let queue = self.reads.get_job_queue(read.request.get_class());
                 if std::mem::replace(&mut read.is_repeated, true) {
                     queue.waiting.push_front((read, layout))

@@ -40,6 +40,28 @@ fn key_lookup_reflects_writes_during_its_disk_read() {
 }
 
 #[test]
+fn key_lookup_ends_although_each_of_its_disk_reads_outlasts_checkpoints() {
+    let (mut node, mut log) = create_node();
+    let keys: Vec<_> = (0..50).map(format_key).collect();
+    assert!(matches!(node.storage.read_keys(GROUP, &keys, ALL_VALUES), Ok(Lookup::Pending(_))));
+    let result = (0..10).find_map(|attempt| {
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        let job_result = node.jobs.extract_if(.., |job| job.get_class() == JobClass::Lookup).next().unwrap().run();
+        // Only the first checkpoint changes a requested key.
+        for key_number in [7 + 200 * attempt, 100] {
+            node.put_keys(GROUP, &mut log, [key_number]);
+            node.run_checkpoint();
+        }
+        node.storage.complete_job(job_result);
+        std::iter::from_fn(|| node.storage.poll_event())
+            .find_map(|event| if let Event::KeysRead { result, .. } = event { Some(result) } else { None })
+    });
+    let expected = log.compute_state(log.get_last_index()).latest_records;
+    assert_eq!(result, Some(Ok(keys.iter().map(|key| expected.get(&key[..]).cloned()).collect())));
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
 fn pending_read_returns_nothing_of_a_replaced_replica() {
     let (mut node, _) = create_node();
     node.storage.read_records(GROUP, 0, ReadLimits { max_records: 1, max_bytes: 1 }).unwrap();
