@@ -1,7 +1,10 @@
-# After an upgrade from format version 1, another amount under a used sequence is reported as applied
+# After an upgrade from format version 1, another amount under a used sequence counted as applied
 
 - **Found by:** a model-run test of 0.3.0.
-- **Symptom:** After an upgrade from format version 1, another amount under a used sequence is reported as applied.
-- **Cause:** In 0.3.0: twinlog-state-machine/src/request_result.rs:62 accepts any `add` on the same key.
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Symptom:** A client that reused a sequence across the upgrade got the first result for 999 instead of 100.
+- **Cause:** Version 1 logs only the resulting balance.
+- **Fix:** The leader reads back up to 1,024 records to the key's previous balance, and compares the difference. The remainder is
+  `trimmed_old_result_hides_other_amount`. After a trim, adding 100 to 0 and adding 999 to -899 leave the same bytes, and
+  conditions leave none, so no node can tell a repeat from another request. Refusing both would deny every correct retry its
+  result.
+- **Test:** `other_amount_under_a_sequence_of_the_first_release_is_refused`.

@@ -3,6 +3,7 @@
 //! Storage keeps the log, the key index and the encoded [`AppliedState`], and learns what it needs about an entry from
 //! the functions of this crate. A leader decides requests against a [`LogTail`].
 
+mod amount_check;
 mod append;
 mod applied_state;
 mod command;
@@ -19,6 +20,7 @@ mod refusal;
 mod request_result;
 mod time_marks;
 
+pub use amount_check::AmountCheck;
 pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
 pub use applied_state::{AppliedState, TrimPoint};
 pub use command::{

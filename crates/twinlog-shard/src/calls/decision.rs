@@ -4,8 +4,8 @@ use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 use twinlog_state_machine::{
-    Append, AppendInputs, AppliedState, CommandHeader, IndexKey, IndexValue, ProducerLimits, Record, Refusal,
-    RequestResult, SequenceConflict, iterate_records,
+    AmountCheck, Append, AppendInputs, AppliedState, CommandHeader, IndexKey, IndexValue, ProducerLimits, Record,
+    Refusal, RequestResult, SequenceConflict, get_entry_offsets, iterate_records,
 };
 use twinlog_storage::{Lookup, ReadId, ReadLimits};
 
@@ -23,8 +23,9 @@ pub(super) struct AppendReads {
     /// Why the lookup of all inputs has failed. Further lookups ask only for the idempotency key.
     lookup_error: Option<Box<api::Error>>,
     pub index_values: Option<Vec<Option<IndexValue>>>,
-    /// The records of the result that the append may repeat. Empty if they cannot be read.
+    /// The records that `amount_check` has asked for. Empty if they cannot be read.
     pub logged_records: Option<Vec<Record>>,
+    amount_check: Option<Box<AmountCheck>>,
 }
 
 impl AppendReads {
@@ -83,7 +84,7 @@ impl Group {
             self.check_sequence(context, request, &append, &limits, reads)?;
         }
         if let Some(result) = &inputs.logged_result {
-            return Err(self.answer_repeat(context, request, result, &[]));
+            return Err(self.answer_repeat(context, request, result, None));
         }
         if let Some(error) = reads.lookup_error.take() {
             return Err(self.answer_with_error(context, *error));
@@ -138,9 +139,10 @@ impl Group {
         context: &ShardContext,
         request: &api::AppendRequest,
         result: &RequestResult,
-        logged_records: &[Record],
+        check: Option<&AmountCheck>,
     ) -> EarlyExit {
-        if !result.matches_request(request, logged_records) {
+        let logged_records = check.map_or(&[][..], |check| &check.logged_records);
+        if !result.matches_request(request, logged_records) || check.is_some_and(|check| check.has_other_amount) {
             return self.answer_with_error(context, Append::new(request).create_mismatch_error(result));
         }
         EarlyExit::Answer(self.add_reply_header(context, result.restore_reply()), result.index)
@@ -160,8 +162,8 @@ impl Group {
         };
         Err(match conflict {
             SequenceConflict::Logged(result) => {
-                let logged_records = self.read_logged_records(context, result, reads)?;
-                self.answer_repeat(context, request, result, &logged_records)
+                self.read_logged_records(context, request, result, reads)?;
+                self.answer_repeat(context, request, result, reads.amount_check.as_deref())
             }
             SequenceConflict::Gap(_) if self.calls.append_disk_read_count > 0 => EarlyExit::AwaitPredecessor,
             SequenceConflict::Discarded(error) | SequenceConflict::Gap(error) | SequenceConflict::Limit(error) => {
@@ -170,23 +172,31 @@ impl Group {
         })
     }
 
-    /// Returns the records of a result without a fingerprint, or none if they are trimmed or not needed.
+    /// Completes `reads.amount_check` if `result` is that of an append without a fingerprint.
     fn read_logged_records(
         &self,
         context: &mut ShardContext,
+        request: &api::AppendRequest,
         result: &RequestResult,
         reads: &mut AppendReads,
-    ) -> Result<Vec<Record>, EarlyExit> {
-        let (None, Some(first_offset)) = (result.fingerprint, result.first_offset) else { return Ok(Vec::new()) };
-        if let Some(records) = reads.logged_records.take() {
-            return Ok(records);
+    ) -> Result<(), EarlyExit> {
+        let (None, Some(first_offset)) = (result.fingerprint, result.first_offset) else { return Ok(()) };
+        let check = reads.amount_check.get_or_insert_with(|| AmountCheck::new(first_offset).into());
+        while let Some(offset) = check.next_offset {
+            let records = reads.logged_records.take().map_or_else(|| self.read_append_suffix(context, offset), Ok)?;
+            check.add_records(request, records);
         }
-        if let Some(entry) = context.get_log(self.id).get_unapplied_entries().find(|entry| entry.index == result.index)
-        {
-            return Ok(iterate_records(entry, first_offset).collect());
+        Ok(())
+    }
+
+    /// Returns the records from `offset` to the end of its append, or none if they are trimmed.
+    fn read_append_suffix(&self, context: &mut ShardContext, offset: u64) -> Result<Vec<Record>, EarlyExit> {
+        let has_offset = |entry: &&_| get_entry_offsets(entry).is_some_and(|offsets| offsets.contains(&offset));
+        if let Some(entry) = context.get_log(self.id).get_unapplied_entries().find(has_offset) {
+            return Ok(iterate_records(entry, offset).collect());
         }
         // The lowest limits select exactly one append.
-        match context.storage.read_records(self.id, first_offset, ReadLimits { max_records: 1, max_bytes: 0 }) {
+        match context.storage.read_records(self.id, offset, ReadLimits { max_records: 1, max_bytes: 0 }) {
             Ok(Lookup::Ready(page)) => Ok(page.iterate_records().collect()),
             Ok(Lookup::Pending(read_id)) => Err(EarlyExit::ReadDisk(read_id)),
             Err(_) => Ok(Vec::new()),

@@ -138,3 +138,28 @@ async fn group_whose_producer_state_exceeds_a_frame_gets_its_second_copy() {
     assert!(client.append(small_request).await.unwrap().deduplicated);
     assert_eq!(client.append(create_batch(1)).await.unwrap_err().code(), ErrorCode::ProducerExpired);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the binaries of the earlier releases"]
+async fn other_amount_under_a_sequence_of_the_first_release_is_refused() {
+    let (mut cluster, client) = start_first_release().await;
+    let create_payment = |sequence, deltas: [i64; 2]| AppendRequest {
+        records: deltas.map(|delta| NewRecord::add_to_balance("alice", delta, None)).to_vec(),
+        ..create_request("job".to_owned(), sequence, NewRecord::default())
+    };
+    for sequence in 1..=2 {
+        client.append(create_request("other".to_owned(), sequence, NewRecord::put("note", "text"))).await.unwrap();
+        client.append(create_payment(sequence, [100, 7])).await.unwrap();
+    }
+    for node in &mut cluster.nodes {
+        node.stop(Signal::TERM).await;
+    }
+    migrate_nodes(&mut cluster).await;
+    for sequence in 1..=2 {
+        for deltas in [[999, 7], [100, 8]] {
+            let error = client.append(create_payment(sequence, deltas)).await.unwrap_err();
+            assert_eq!(error.code(), ErrorCode::IdempotencyMismatch, "{error}");
+        }
+        assert!(client.append(create_payment(sequence, [100, 7])).await.unwrap().deduplicated);
+    }
+}

@@ -1,10 +1,10 @@
-"""After an upgrade from format version 1, another amount under a used sequence is reported as applied.
+"""After an upgrade from format version 1 and a trim, another amount under a used sequence is reported as applied.
 
 Steps:
 1. Start 2 nodes of release 0.1.0 with 1 group. A producer adds 100 with sequence 1.
    With --control, it does so after step 2.
 2. Stop every process, run `migrate`, start the current release, and run `finalize-upgrade`.
-3. The producer adds 999 with sequence 1.
+3. Trim that record. The producer adds 999 with sequence 1.
 
 Expected: an error, such as IDEMPOTENCY_MISMATCH.
 Duration: about 15 s.
@@ -41,6 +41,7 @@ with FaultCluster(binary=find_binary("TWINLOG_0_1")) as cluster:
     time.sleep(2)
     if IS_CONTROL:
         add_with_sequence_1(cluster, 100)
+    cluster.run_command("trim", "--group", 0, "--before", 1).check_returncode()
     try:
         reply = add_with_sequence_1(cluster, 999)
         outcome = f"success, balance {reply.balances[0]}, deduplicated {reply.deduplicated}"

@@ -1,0 +1,66 @@
+//! Checks the amounts of a request that repeats an append of version 1, which logs only the resulting balances.
+
+use bytes::Bytes;
+use twinlog_proto::v1 as api;
+
+use crate::Record;
+
+/// Bounds the reads for one repeat.
+const MAX_EARLIER_RECORDS: u64 = 1024;
+
+/// Walks back from an append to the previous balances of its keys.
+pub struct AmountCheck {
+    first_offset: u64,
+    /// The offset of the next read, or `None` at the end of the check.
+    pub next_offset: Option<u64>,
+    /// The records of the append. Empty if they cannot be read.
+    pub logged_records: Vec<Record>,
+    /// The balance that each key must have had before the visited records.
+    expected_balances: Vec<(Bytes, i128)>,
+    pub has_other_amount: bool,
+}
+
+impl AmountCheck {
+    pub fn new(first_offset: u64) -> Self {
+        let (logged_records, expected_balances) = Default::default();
+        Self {
+            first_offset,
+            next_offset: Some(first_offset),
+            logged_records,
+            expected_balances,
+            has_other_amount: false,
+        }
+    }
+
+    /// Takes the `records` from `next_offset` to the end of their append, or none if they cannot be read.
+    pub fn add_records(&mut self, request: &api::AppendRequest, records: Vec<Record>) {
+        let first_offset = records.first().map(|record| record.offset);
+        let Some(offset) = self.next_offset.take().filter(|offset| Some(*offset) == first_offset) else { return };
+        if offset == self.first_offset {
+            for (requested, logged) in request.records.iter().zip(&records).rev() {
+                self.visit_record(logged);
+                if let Some((change, balance)) = requested.add.zip(parse_balance(logged)) {
+                    self.expected_balances.push((logged.key.clone(), balance - i128::from(change.delta)));
+                }
+            }
+            self.logged_records = records;
+        } else {
+            self.visit_record(&records[0]);
+        }
+        if offset == 0 {
+            self.has_other_amount |= self.expected_balances.iter().any(|(_, balance)| *balance != 0);
+        } else if !self.expected_balances.is_empty() && self.first_offset - offset < MAX_EARLIER_RECORDS {
+            self.next_offset = Some(offset - 1);
+        }
+    }
+
+    fn visit_record(&mut self, record: &Record) {
+        if let Some(index) = self.expected_balances.iter().position(|(key, _)| *key == record.key) {
+            self.has_other_amount |= parse_balance(record) != Some(self.expected_balances.swap_remove(index).1);
+        }
+    }
+}
+
+fn parse_balance(record: &Record) -> Option<i128> {
+    if record.is_tombstone { Some(0) } else { str::from_utf8(&record.value).ok()?.parse().ok() }
+}
