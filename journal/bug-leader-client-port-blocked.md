@@ -1,8 +1,9 @@
-# A leader whose client port is unreachable keeps its groups for good, and the metrics call them paired
+# A leader whose client port was unreachable kept its groups for good
 
-- **Found by:** a model-run test of 0.3.0.
-- **Symptom:** A leader whose client port is unreachable keeps its groups, and no node can forward a call to it.
-- **Cause:** In 0.3.0: forwarding uses only the client port (twinlog-node/src/grpc/forwarding/stream.rs), and failure detection
-  only the peer link (twinlog-shard/src/peers/detector.rs). A follower's failed forwards never reach the leader.
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Found by:** A model-run test of 0.3.0.
+- **Symptom:** No node could forward a call to it, and the metrics called the groups paired.
+- **Cause:** Forwarding uses only the client port, and failure detection only the peer link.
+- **Fix:** If a node with healthy peer links has not answered a controller for 20 s, that makes its peers the preferred leaders. It
+  undoes that when the node answers. Many silent nodes in a rack change nothing.
+- **Tests:** `silent_node_with_healthy_links_gives_up_its_leaders_until_it_answers`, and the script of this name.
+- **Cost:** The groups fail for about 30 s first. After a restart of that controller, only `rebalance` returns the leaders.

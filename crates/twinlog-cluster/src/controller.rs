@@ -1,6 +1,10 @@
 //! The controller: it completes moves, empties draining and slow nodes, and rebuilds the replicas of dead nodes.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -15,7 +19,8 @@ use crate::{
     disk_space::FullNodeDetector,
     node_health::find_node_faults,
     placement::split_into_racks,
-    slow_nodes::{SlowNodeDetector, find_slow_nodes},
+    slow_nodes::{SlowNodeDetector, SlowStage, find_slow_nodes},
+    unreachable_leaders::UnreachableLeaderDetector,
 };
 
 /// The number of nodes of each rack that run the controller.
@@ -79,6 +84,11 @@ struct Detectors {
     dead_nodes: DeadNodeDetector,
     full_nodes: FullNodeDetector,
     slow_nodes: SlowNodeDetector,
+    /// The nodes whose acknowledgements have been slow recently. Without replicas they send none.
+    slow_link_node_ids: BTreeSet<u32>,
+    unreachable_leaders: UnreachableLeaderDetector,
+    /// When each destination and group of [`MovePlan::refused_moves`] was last seen.
+    refusal_times: BTreeMap<(u32, u32), Instant>,
     /// The metadata version at the latest round that succeeded.
     metadata_version: Option<u64>,
 }
@@ -108,9 +118,14 @@ async fn run_round(
     let dead_node_ids = detectors.dead_nodes.record_poll(&racks, &failed_node_ids, now, timeout);
     let full_node_ids = detectors.full_nodes.record_poll(&reports, now, timeout);
 
-    let slow_node_ids: Vec<u32> = find_slow_nodes(&reports).into_keys().collect();
-    report_slow_nodes(slow_node_ids.len());
-    nodes.retain(|node| slow_node_ids.contains(&node.node_id));
+    let slownesses = find_slow_nodes(&reports);
+    detectors.slow_link_node_ids.retain(|node_id| detectors.slow_nodes.is_watched(*node_id));
+    let slow_links = slownesses.iter().filter(|(_, slowness)| slowness.stage == SlowStage::Acknowledgement);
+    detectors.slow_link_node_ids.extend(slow_links.map(|(node_id, _)| node_id));
+    let emptied_node_ids =
+        detectors.slow_link_node_ids.difference(&used_node_ids).filter(|id| reports.contains_key(id));
+    report_slow_nodes(BTreeSet::from_iter(slownesses.keys().chain(emptied_node_ids)).len());
+    nodes.retain(|node| slownesses.contains_key(&node.node_id));
     let slow_reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &Default::default()).await;
     let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, now, timeout);
 
@@ -126,10 +141,27 @@ async fn run_round(
         || metadata.groups.iter().any(|placement| placement.leaving_node_id.is_some());
     if has_work {
         let limits = MoveLimits { max_moves_per_node: config.max_moves_per_node, max_moves: config.max_moves };
-        let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, ..MoveGoal::default() };
-        log_plan(&goal, &editor.advance_moves(&goal, limits).await?);
+        detectors.refusal_times.retain(|_, time| now - *time < timeout);
+        let refused_moves = detectors.refusal_times.keys().copied().collect();
+        let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, refused_moves, ..MoveGoal::default() };
+        let plan = editor.advance_moves(&goal, limits).await?;
+        detectors.refusal_times.extend(plan.refused_moves.iter().map(|refused_move| (*refused_move, now)));
+        log_plan(&goal, &plan);
     }
     detectors.metadata_version = Some(metadata.version);
+
+    // After a failed edit, the next round finds the same changes.
+    let mut detector = detectors.unreachable_leaders.clone();
+    let changes =
+        detector.record_poll(metadata, &racks, (&reports, &find_node_faults(metadata, &reports)), now, timeout);
+    if !changes.is_empty() {
+        editor.apply_changes(&changes).await?;
+        tracing::warn!(
+            group_count = changes.len(),
+            "changed preferred leaders, because a node's client port has failed or returned"
+        );
+    }
+    detectors.unreachable_leaders = detector;
     Ok(())
 }
 

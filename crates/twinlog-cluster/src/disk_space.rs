@@ -37,12 +37,19 @@ pub(crate) struct SpaceLedger<'a> {
     nodes: BTreeMap<u32, NodeSpace>,
     /// The nodes that are full, or have refused the data of a replica.
     short_node_ids: BTreeSet<u32>,
+    /// The nodes and groups for which the sizes have proved too low recently.
+    pub refused_moves: BTreeSet<(u32, u32)>,
 }
 
 impl<'a> SpaceLedger<'a> {
     /// Returns the ledger of the placement in `metadata`.
     pub fn new(metadata: &ClusterMetadata, reports: &NodeReports, replicas_by_group: &'a [GroupReplicas<'a>]) -> Self {
-        let mut ledger = Self { replicas_by_group, nodes: BTreeMap::new(), short_node_ids: BTreeSet::new() };
+        let mut ledger = Self {
+            replicas_by_group,
+            nodes: BTreeMap::new(),
+            short_node_ids: BTreeSet::new(),
+            refused_moves: BTreeSet::new(),
+        };
         for (&node_id, report) in reports {
             let Ok(status) = report else { continue };
             if is_short_of_space(status) {
@@ -93,7 +100,9 @@ impl<'a> SpaceLedger<'a> {
     pub fn can_add_group(&self, node_id: u32, group: usize) -> bool {
         let missing_bytes = self.get_missing_bytes(node_id, group);
         let needed_bytes = missing_bytes + missing_bytes / HEADROOM_DIVISOR;
-        !self.is_short(node_id) && self.nodes.get(&node_id).is_none_or(|node| node.spare_bytes >= needed_bytes)
+        !self.is_short(node_id)
+            && !self.refused_moves.contains(&(node_id, group as u32))
+            && self.nodes.get(&node_id).is_none_or(|node| node.spare_bytes >= needed_bytes)
     }
 
     /// Returns the space that `group` takes on `node_id` when that replica is complete.

@@ -20,6 +20,7 @@ mod retention;
 mod slow_nodes;
 mod status;
 mod store_rebuild;
+mod unreachable_leaders;
 mod upgrade;
 
 pub use admin_client::AdminClient;

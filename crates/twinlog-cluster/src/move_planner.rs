@@ -57,6 +57,8 @@ pub struct MoveGoal {
     /// The nodes that give up groups if they are short of disk space.
     pub full_node_ids: BTreeSet<u32>,
     pub slow_nodes: SlowNodeGoal,
+    /// The [`MovePlan::refused_moves`] of recent plans, which are not repeated.
+    pub refused_moves: BTreeSet<(u32, u32)>,
     /// Evens out the replica counts within each rack and the preferred leaders, and relieves every full node.
     pub rebalance: bool,
     pub requested_move: Option<RequestedMove>,
@@ -91,6 +93,9 @@ pub struct MovePlan {
     pub waiting_count: usize,
     /// The groups that should move, and for which no node has disk space.
     pub groups_without_space: BTreeSet<u32>,
+    /// The destination and the group of each move that this plan redirects for lack of disk space.
+    #[serde(skip)]
+    pub refused_moves: BTreeSet<(u32, u32)>,
     /// The groups whose preferred leader changes without a move.
     pub changed_leader_count: usize,
     /// Changes whenever the destination of a running move receives data.
@@ -114,7 +119,8 @@ pub fn plan_moves(
         }
     }
     let replicas_by_group = index_replicas(metadata, reports);
-    let space = SpaceLedger::new(metadata, reports, &replicas_by_group);
+    let mut space = SpaceLedger::new(metadata, reports, &replicas_by_group);
+    space.refused_moves.clone_from(&goal.refused_moves);
     let mut planner = Planner::new(metadata, &replicas_by_group, space, limits);
     let had_running_moves = planner.plan.running_count > 0;
     planner.finish_moves(metadata);

@@ -74,6 +74,8 @@ pub(crate) struct ShardContext {
     pub replica_deadlines: BTreeSet<(MonotonicTime, GroupId)>,
     /// How many more planned leadership transfers may start before the next tick.
     pub leadership_transfer_budget: usize,
+    /// The groups that wait only for that budget. Reconciling each of them at every tick would saturate the loop.
+    pub groups_awaiting_transfer: BTreeSet<GroupId>,
     /// An empty buffer that is reused for the outputs of replicas.
     pub replica_outputs: Vec<consensus::Output>,
 }

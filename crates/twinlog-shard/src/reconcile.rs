@@ -72,6 +72,13 @@ impl ReconcileState {
 impl Shard {
     pub(crate) fn reconcile_unconverged_groups(&mut self) {
         self.context.leadership_transfer_budget = LEADERSHIP_TRANSFERS_PER_TICK;
+        for _ in 0..LEADERSHIP_TRANSFERS_PER_TICK {
+            if let Some(group) =
+                self.context.groups_awaiting_transfer.pop_first().and_then(|id| self.groups.get_mut(id))
+            {
+                group.request_reconcile_at_tick(&mut self.context);
+            }
+        }
         let mut group_ids = mem::take(&mut self.context.unconverged_groups);
         group_ids.retain(|&group_id| {
             let group = self.groups.get_mut(group_id).filter(|group| !group.reconcile.is_converged);
@@ -359,9 +366,12 @@ impl Group {
             || (is_leaving_full_disk && now >= self.reconcile.next_transfer_at)
             || (is_peer_placed
                 && (is_less_damaged.is_some() || is_peer_ready)
-                && now >= self.reconcile.next_transfer_at
-                && context.leadership_transfer_budget > 0);
+                && now >= self.reconcile.next_transfer_at);
         let is_possible = status.group_state == GroupState::Paired && !peer.detector.get_report().is_stopping;
+        if is_due && is_possible && !is_stopping && !is_leaving_full_disk && context.leadership_transfer_budget == 0 {
+            context.groups_awaiting_transfer.insert(self.id);
+            return true;
+        }
         if is_due
             && is_possible
             && self.step_replica(context, |replica, step_context| replica.transfer_leadership(step_context)).is_ok()

@@ -27,6 +27,8 @@ impl Planner<'_> {
             if self.start_move(group, node_id, rack, &candidates) != MoveStart::Started {
                 self.plan.groups_without_space.insert(leader.group);
                 self.plan.blocked_count += 1;
+            } else {
+                self.plan.refused_moves.insert((node_id, leader.group));
             }
         }
     }
@@ -186,5 +188,22 @@ mod tests {
         let (metadata, reports) = create_cluster(6);
         let plan = create_plan(&metadata, &reports, &MoveGoal { rebalance: true, ..MoveGoal::default() });
         assert_eq!((plan.running_count, plan.waiting_count, plan.groups_without_space.len()), (0, 0, 6));
+    }
+
+    #[test]
+    fn group_does_not_return_to_a_destination_that_has_refused_it() {
+        let (mut metadata, mut reports) = create_cluster(1);
+        let mut goal = kill_node_3(&mut reports);
+        metadata.groups[0] = GroupPlacement { secondary_node_id: 4, leaving_node_id: Some(3), ..metadata.groups[0] };
+        for full_node_id in [4, 5] {
+            for node_id in [4, 5] {
+                let space =
+                    DiskSpace { full: node_id == full_node_id, spare_bytes: 2 * GROUP_BYTES, ..Default::default() };
+                get_node(&mut reports, node_id).disk_space = Some(space);
+            }
+            let plan = plan_moves(&metadata, &reports, &goal, MoveLimits::default()).unwrap();
+            (metadata.groups, goal.refused_moves) = (plan.groups, plan.refused_moves);
+            assert_eq!(metadata.groups[0].secondary_node_id, 5);
+        }
     }
 }

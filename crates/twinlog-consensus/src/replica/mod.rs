@@ -121,6 +121,7 @@ impl Replica {
         self.advance_campaign(context);
         self.advance_subterm(context);
         self.advance_transfer(context);
+        self.recheck_invalid_register(context);
     }
 
     /// Returns whether flushes and replication messages can only move indexes, so that they may skip `process_input`.

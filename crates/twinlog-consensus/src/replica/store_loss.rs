@@ -65,6 +65,17 @@ impl Replica {
         }
     }
 
+    /// Makes a follower read an invalid register again after each back-off, or it would report that for good.
+    pub(super) fn recheck_invalid_register(&mut self, context: &mut Context) {
+        if self.witness.error.is_some()
+            && !self.witness.is_observation_current
+            && !self.is_leader()
+            && self.campaign.is_none()
+        {
+            self.read_register(context, true);
+        }
+    }
+
     pub(super) fn record_newest_register(&mut self, context: &mut Context, register: &Register) {
         if self.get_newest_rank() != Some(register.get_rank()) {
             self.hard_state.newest_register = Some((register.store_id, register.get_rank()));

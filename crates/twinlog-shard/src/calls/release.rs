@@ -81,12 +81,19 @@ impl Group {
         )
     }
 
+    /// Returns whether an entry of this leader has two copies, so that the peer has no entry which the leader lacks.
+    fn has_paired_in_term(&self) -> bool {
+        let (term, two_copy_index) = (self.replica.get_epoch().term, self.replica.get_two_copy_index());
+        let mut runs = self.replica.get_log().get_runs().iter().rev().take_while(|run| run.epoch.term == term);
+        runs.any(|run| run.first_index <= two_copy_index)
+    }
+
     /// Queues `reply` until the entries of `basis` have committed.
     pub(super) fn queue_reply(
         &mut self,
         context: &mut ShardContext,
         caller: Caller,
-        reply: Reply,
+        mut reply: Reply,
         basis: ReplyBasis,
         min_copies: u32,
     ) {
@@ -95,7 +102,16 @@ impl Group {
             ReplyBasis::ExistingEntries(index) => (index, Some(self.start_leadership_proof(context, caller))),
         };
         let required_index = self.replica.get_log().get_last_index();
-        let needs_two_copies = min_copies == 2 && matches!(reply, Reply::Append(_));
+        let needs_two_copies = match &mut reply {
+            // This refusal cannot wait. A forced recovery from the peer would apply an attempt that only the peer has.
+            Reply::Error(error) if error.code() == ErrorCode::InsufficientCopies => {
+                error.logged &= own_index <= self.replica.get_two_copy_index() || self.has_paired_in_term();
+                error.deduplicated &= error.logged;
+                false
+            }
+            Reply::Error(error) => min_copies == 2 && error.logged,
+            reply => min_copies == 2 && matches!(reply, Reply::Append(_)),
+        };
         let now = context.now.monotonic;
         let pending = PendingReply {
             caller,

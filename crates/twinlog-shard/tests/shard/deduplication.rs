@@ -73,3 +73,37 @@ fn deposed_leader_reports_no_gap_for_a_sequence_that_its_successor_has_acknowled
     assert_eq!(pair.get_append_reply(first_id).copies, 1);
     assert_eq!(pair.get_error(second_id).code(), api::ErrorCode::Unavailable);
 }
+
+#[test]
+fn lack_of_copies_is_final_only_if_the_peer_can_have_no_other_attempt() {
+    for node_index in [LEADER, FOLLOWER] {
+        let mut pair = ShardPair::start(1);
+        pair.fail_over_to(node_index);
+        let request = api::AppendRequest {
+            min_copies: 2,
+            producer_id: "terminal".into(),
+            sequence: 1,
+            idempotency_key: "".into(),
+            ..create_payment("a", 5)
+        };
+        let call_id = pair.start_call(node_index, request.clone());
+        let error = pair.get_error(call_id);
+        assert_eq!((error.code(), error.logged), (api::ErrorCode::InsufficientCopies, node_index == LEADER));
+        pair.is_link_cut = false;
+        pair.run_for(Duration::from_secs(30));
+        let call_id = pair.start_call(LEADER, request);
+        assert!(pair.get_error(call_id).logged);
+    }
+}
+
+#[test]
+fn decline_of_a_write_that_needs_two_copies_waits_for_them() {
+    let mut pair = ShardPair::start(1);
+    pair.is_link_cut = true;
+    let call_id = pair.start_call(LEADER, api::AppendRequest { min_copies: 2, ..create_payment("a", -5) });
+    pair.fail_over_to(LEADER);
+    assert_eq!(pair.find_reply(call_id), None);
+    pair.is_link_cut = false;
+    pair.run_for(FAILOVER_TIME);
+    assert_eq!(pair.get_error(call_id).code(), api::ErrorCode::Overdraft);
+}

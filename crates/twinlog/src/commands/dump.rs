@@ -7,7 +7,8 @@ use anyhow::{Context, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::json;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex};
-use twinlog_state_machine::Command;
+use twinlog_proto::v1::{Header, Record};
+use twinlog_state_machine::{Command, iterate_records};
 use twinlog_storage::{OfflineReader, RealFileSystem, compute_checksum};
 
 use crate::arguments::OutputArguments;
@@ -110,14 +111,26 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         object["end_offset"] = offsets.end.into();
     }
     if let Some(records) = records.filter(|_| arguments.records) {
-        object["records"] = records
-            .map(|(offset, record)| {
-                let (key, value) = (BASE64_STANDARD.encode(record.key), BASE64_STANDARD.encode(record.value));
-                json!({ "offset": offset, "key_base64": key, "value_base64": value, "tombstone": record.is_tombstone })
-            })
-            .collect();
+        let records = iterate_records(entry, records.get_offsets().start);
+        object["records"] = records.map(|record| describe_record(record.into())).collect();
     }
     writeln!(output, "{object}").map_err(convert_stdout_error)
+}
+
+fn describe_record(record: Record) -> serde_json::Value {
+    let describe_header =
+        |header: &Header| json!({ "key": header.key, "value_base64": BASE64_STANDARD.encode(&header.value) });
+    json!({
+        "offset": record.offset,
+        "key_base64": BASE64_STANDARD.encode(record.key),
+        "value_base64": BASE64_STANDARD.encode(record.value),
+        "tombstone": record.tombstone,
+        "timestamp": record.timestamp,
+        "headers": Vec::from_iter(record.headers.iter().map(describe_header)),
+        "writer": record.writer,
+        "delta": record.delta,
+        "expires": record.expires,
+    })
 }
 
 #[cfg(test)]

@@ -40,7 +40,8 @@ fn check_applied_append(sent: &SentAppend, first_offset: u64, generation: &Gener
     let mut reject = |check, reason: &str| {
         report.add_violation(check, format!("the append at offset {first_offset} {reason}: {append:?}"));
     };
-    let has_logged_refusal = sent.iterate_attempts(generation.number).any(Attempt::is_logged_refusal);
+    let has_logged_refusal =
+        sent.iterate_attempts(generation.number).any(|attempt| super::identities::is_binding_refusal(sent, attempt));
     match sent.get_effective_start_us().filter(|_| !has_logged_refusal) {
         None => reject(Check::NotApplied, "was reported as not applied"),
         Some(start_us) if first_offset < generation.timeline.get_minimum_position(start_us) => {

@@ -33,7 +33,15 @@ pub fn check_identities(group: &GroupHistory, generation: &Generation, report: &
 
 fn has_outcome(sent: &SentAppend, generation: &Generation) -> bool {
     generation.log.first_offsets.contains_key(&sent.append.id)
-        || sent.iterate_attempts(generation.number).any(|attempt| attempt.reply.is_ok() || attempt.is_logged_refusal())
+        || sent
+            .iterate_attempts(generation.number)
+            .any(|attempt| attempt.reply.is_ok() || is_binding_refusal(sent, attempt))
+}
+
+/// Returns whether `attempt` of `sent` has a refusal in the log. A producer's lack of copies has one even without `logged`.
+pub(super) fn is_binding_refusal(sent: &SentAppend, attempt: &Attempt) -> bool {
+    attempt.is_logged_refusal()
+        || (sent.append.producer.is_some() && attempt.get_error_code() == Some(ErrorCode::InsufficientCopies))
 }
 
 /// `requests` share the identity of `sent`, and `bound_ids` are those of them that have an outcome.
@@ -55,10 +63,11 @@ fn find_refusal_defect(
     if bound_ids.contains(&sent.append.id) {
         return Some("the request that has the outcome got a mismatch");
     }
-    let other_requests = requests.iter().filter(|other| other.append.id != sent.append.id);
-    let may_have_bound =
-        |other: &&Attempt| other.start_us < attempt.end_us && (!other.is_not_applied() || other.is_logged_refusal());
-    if !other_requests.flat_map(|other| &other.attempts).any(may_have_bound) {
+    let may_have_bound = |other: &SentAppend| {
+        let mut earlier_attempts = other.attempts.iter().filter(|earlier| earlier.start_us < attempt.end_us);
+        earlier_attempts.any(|earlier| !earlier.is_not_applied() || is_binding_refusal(other, earlier))
+    };
+    if !requests.iter().any(|other| other.append.id != sent.append.id && may_have_bound(other)) {
         return Some("no request with other contents can have bound the identity");
     }
     None

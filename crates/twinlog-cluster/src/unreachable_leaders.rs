@@ -1,0 +1,97 @@
+//! Makes the peers of a node the preferred leaders while its client port is unreachable. Its peer links work, so no
+//! group fails over, and no call reaches the groups that it leads.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tokio::time::Instant;
+use twinlog_proto::v1::{ClusterMetadata, GroupPlacement};
+
+use crate::{MetadataChange, NodeReports, dead_nodes::is_rack_failure, node_health::NodeFault};
+
+/// A change of the leader copies nothing, so it need not wait for `dead_node_timeout`.
+const MAX_SILENCE: Duration = Duration::from_secs(20);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(300);
+
+#[derive(Clone)]
+struct SilentNode {
+    next_change_time: Instant,
+    /// The groups whose leadership this controller has taken from the node.
+    groups: BTreeSet<u32>,
+}
+
+/// Finds the nodes that do not answer the controller, although their peers find them healthy.
+#[derive(Clone, Default)]
+pub(crate) struct UnreachableLeaderDetector {
+    silent_nodes: BTreeMap<u32, SilentNode>,
+}
+
+impl UnreachableLeaderDetector {
+    /// Records one poll, and returns the changes of preferred leaders that are due. They repeat only rarely,
+    /// because another controller may reach other nodes.
+    pub fn record_poll(
+        &mut self,
+        metadata: &ClusterMetadata,
+        racks: &[Vec<u32>; 2],
+        (reports, faults): (&NodeReports, &BTreeMap<u32, NodeFault>),
+        now: Instant,
+        dead_node_timeout: Duration,
+    ) -> Vec<MetadataChange> {
+        let healthy_node_ids = reports.keys().copied().filter(|node_id| !faults.contains_key(node_id));
+        let (reachable_ids, silent_ids): (BTreeSet<u32>, _) = healthy_node_ids.partition(|id| reports[id].is_ok());
+        let has_common_cause = racks.iter().any(|rack| is_rack_failure(rack, &silent_ids));
+        let first_change_time = now + dead_node_timeout.min(MAX_SILENCE);
+        for &node_id in &silent_ids {
+            self.silent_nodes
+                .entry(node_id)
+                .or_insert(SilentNode { next_change_time: first_change_time, groups: [].into() });
+        }
+        let list_settled_groups =
+            || (0..).zip(&metadata.groups).filter(|(_, placement)| placement.leaving_node_id.is_none());
+        let mut changes = Vec::new();
+        for (&node_id, node) in &mut self.silent_nodes {
+            let is_silent = silent_ids.contains(&node_id) && !has_common_cause;
+            let is_due = is_silent && now >= node.next_change_time;
+            if is_due {
+                node.next_change_time = now + dead_node_timeout.min(MAX_REPEAT_INTERVAL);
+            } else if !is_silent {
+                node.next_change_time = first_change_time;
+            }
+            for (group, &GroupPlacement { primary_node_id, secondary_node_id, .. }) in list_settled_groups() {
+                let is_leaving = is_due && primary_node_id == node_id;
+                let is_returning = secondary_node_id == node_id && node.groups.contains(&group);
+                if (is_leaving || is_returning) && reachable_ids.contains(&secondary_node_id) {
+                    node.groups.insert(group);
+                    changes.push(MetadataChange::PreferLeader { group, node_id: secondary_node_id });
+                }
+            }
+        }
+        self.silent_nodes.retain(|node_id, _| reports.contains_key(node_id) && !reachable_ids.contains(node_id));
+        changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::tests::{create_healthy_reports, create_metadata};
+
+    #[test]
+    fn silent_node_with_healthy_links_gives_up_its_leaders_until_it_answers() {
+        let (mut metadata, mut detector) = (create_metadata(1, 4), UnreachableLeaderDetector::default());
+        let (start_time, timeout) = (Instant::now(), Duration::from_secs(900));
+        for (time_s, is_silent, expected_count) in
+            [(0, true, 2), (19, true, 2), (20, true, 0), (25, true, 0), (30, false, 2)]
+        {
+            let mut reports = create_healthy_reports(&metadata);
+            reports.extend(is_silent.then_some((0, Err("timeout".to_owned()))));
+            let now = start_time + Duration::from_secs(time_s);
+            for change in detector.record_poll(&metadata, &[vec![0], vec![1]], (&reports, &[].into()), now, timeout) {
+                change.apply_to(&mut metadata).unwrap();
+            }
+            assert_eq!(metadata.groups.iter().filter(|group| group.primary_node_id == 0).count(), expected_count);
+        }
+    }
+}
