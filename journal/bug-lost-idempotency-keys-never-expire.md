@@ -8,3 +8,5 @@
   rejected as the bound, because compaction drops them.
 - **Tests:** `unknown_idempotency_keys_of_a_lost_range_expire_without_a_later_key`, and the reproduction
   `lost_idempotency_keys_never_expire`.
+- **Remainder, fixed in pass 2:** From format version 4 the timestamp is stored with the losses and travels with snapshots, so a
+  restart no longer starts the window again. The test now has a restart.

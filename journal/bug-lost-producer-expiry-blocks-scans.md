@@ -1,9 +1,12 @@
-# A lost producer expiry counts as a lost key, so scans and exports fail for good
+# A lost producer expiry counted as a lost key, so scans and exports failed for good
 
-- **Found by:** a model-run test of 0.3.0.
-- **Symptom:** A lost expiry of a producer counts as a lost key at offset 0, so scans fail for good although no key is lost.
-- **Cause:** In 0.3.0: an expiry's row is `Record { offset: 0 }` (twinlog-state-machine/src/index.rs:71), and nothing supersedes
-  it. `find_lost_keys` (disk/losses/mod.rs:204) and `is_obsolete` (line 354) take it for a live key of the range that contains
-  offset 0.
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Found by:** A model-run test of 0.3.0.
+- **Symptom:** After the loss of a log's first block, scans failed although every key had been written again.
+- **Cause:** An expiry's row had the version of a record at offset 0, and nothing supersedes it.
+- **Fix:** From format version 4, key runs mark the rows of expiries. The losses note that the record at offset 0 is obsolete if a
+  salvage finds no unmarked row, or once that record's key is written. A first attempt compared the number of rows with the count
+  of expired producers instead. One of 3,200 storage seeds then read a live key as absent, with a count that matched by accident.
+- **Tests:** `lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0`, and the reproduction
+  `lost_producer_expiry_blocks_scans`.
+- **Cost:** A row kind and a field of the losses. An expiry that was indexed before version 4 can still block scans without
+  `allow_lost_keys`, since only its hash is left.

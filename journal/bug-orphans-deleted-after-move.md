@@ -8,3 +8,5 @@
 - **Tests:** `kept_orphaned_file_outlasts_its_group_and_keeps_no_large_file_on_a_full_disk`, and the reproduction
   `orphans_deleted_after_move`.
 - **Cost:** Such a file also stays after another replica has restored the range.
+- **WAL files of format version 4:** Their sector checksums interrupt entries, so the search missed those that span sectors. It
+  now reads a WAL file in both encodings (`orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_sectors`).

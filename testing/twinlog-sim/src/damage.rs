@@ -5,15 +5,16 @@
 use std::ops::Range;
 
 use rand::seq::IndexedRandom;
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{GroupId, Role};
 use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
 use twinlog_storage::FileSystem;
 
-use crate::Simulation;
+use crate::{Simulation, Violation, violation::require};
 
 impl Simulation {
     /// Deletes a random file of the node whose name contains `file_name_part`.
     pub(crate) fn delete_file(&mut self, node_id: u32, file_name_part: &str) {
+        self.restorable_offsets.clear();
         let node = &mut self.nodes[node_id as usize];
         let mut files = node.file_system.list_files().unwrap_or_default();
         files.retain(|(name, _)| name.contains(file_name_part));
@@ -48,6 +49,52 @@ impl Simulation {
     pub fn list_lost_offsets(&self, node_id: u32, group: u32) -> Vec<Range<u64>> {
         let storage = self.get_process(node_id).map(|process| process.shard.get_storage());
         storage.map_or_else(Vec::new, |storage| storage.list_lost_offsets(GroupId(group)))
+    }
+
+    /// Returns the offsets of the committed records that the node's replica has, unless they are lost or damaged.
+    fn get_stored_offsets(&self, node_id: u32, group: u32) -> Option<Range<u64>> {
+        let generation = self.checker.get_history(group as usize).0;
+        let replica = self.get_replica(node_id, group).filter(|replica| replica.get_status().role != Role::Stopped)?;
+        let log = self.get_process(node_id)?.shard.get_storage().get_log(GroupId(group))?;
+        let is_current = replica.get_log().get_last_epoch_start()?.generation == generation;
+        (is_current && !replica.has_pending_writes())
+            .then(|| log.get_compacted_offset()..log.get_state().get_next_offset())
+    }
+
+    /// Notes the records that another replica has lost, and that this node has on a disk without damage.
+    pub(crate) fn record_restorable_offsets(&mut self, node_id: u32) {
+        let is_member = self.get_metadata().find_node(node_id).is_some();
+        if !self.config.allows_lost_records || self.nodes[node_id as usize].is_corrupted || !is_member {
+            return;
+        }
+        for group in 0..self.config.group_count {
+            let Some(stored_offsets) = self.get_stored_offsets(node_id, group) else { continue };
+            let (generation, own_losses) =
+                (self.checker.get_history(group as usize).0, self.list_lost_offsets(node_id, group));
+            let losses: Vec<_> = (0..self.config.node_count).flat_map(|id| self.list_lost_offsets(id, group)).collect();
+            for offset in losses.into_iter().filter(|offsets| !own_losses.contains(offsets)).flatten() {
+                if stored_offsets.contains(&offset) && !own_losses.iter().any(|offsets| offsets.contains(&offset)) {
+                    self.restorable_offsets.insert((group, generation, offset), node_id);
+                }
+            }
+        }
+    }
+
+    /// Requires that no disk of a member has had the record that `node_id` has lost since the last fault of a disk.
+    pub(crate) fn verify_loss(&self, node_id: u32, group: u32, offset: u64) -> Result<(), Violation> {
+        let has_record = |other_id: &u32| {
+            self.get_stored_offsets(*other_id, group).is_some_and(|offsets| offsets.contains(&offset))
+                && self.find_lost_range(*other_id, group, offset).is_none()
+        };
+        let earlier_id = self.restorable_offsets.get(&(group, self.checker.get_history(group as usize).0, offset));
+        let mut member_ids = self.get_metadata().nodes.iter().map(|node| node.node_id);
+        let source_id = member_ids.find(|other_id| Some(other_id) == earlier_id || has_record(other_id));
+        require!(
+            source_id.is_none(),
+            Durability,
+            "group {group} on node {node_id}: offset {offset} is lost, although node {source_id:?} had an intact copy"
+        );
+        Ok(())
     }
 
     /// Returns the lost range of the node's replica that holds `offset`, if the simulation allows one.

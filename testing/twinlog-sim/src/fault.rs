@@ -97,6 +97,10 @@ pub enum Fault {
     FlushError {
         node_id: u32,
     },
+    /// Every read of a data file fails with EIO.
+    ReadErrors {
+        node_id: u32,
+    },
     /// Inverts one bit of a random file whose name contains `file_name_part`.
     FlipBit {
         node_id: u32,
@@ -163,6 +167,7 @@ impl Fault {
             Self::SlowJobs { .. } => "fault_slow_jobs",
             Self::FullDisk { .. } => "fault_full_disk",
             Self::FlushError { .. } => "fault_flush_error",
+            Self::ReadErrors { .. } => "fault_read_errors",
             Self::FlipBit { .. } => "fault_flip_bit",
             Self::DeleteFile { .. } => "fault_delete_file",
             Self::WrongClock { .. } => "fault_wrong_clock",
@@ -221,6 +226,7 @@ impl Simulation {
                 node.file_system.fail_next_flush();
                 node.flush_error_count += 1;
             }
+            Fault::ReadErrors { node_id } => self.nodes[node_id as usize].file_system.fail_reads(".data", 0..u64::MAX),
             Fault::FlipBit { node_id, file_name_part } => self.flip_bit(node_id, file_name_part),
             Fault::DeleteFile { node_id, file_name_part } => self.delete_file(node_id, file_name_part),
             Fault::KillRelay { index } => self.store.relays[index as usize].restart_process(),
@@ -248,6 +254,7 @@ impl Simulation {
                     self.cut_power(node_id);
                 }
             }
+            Fault::ReadErrors { node_id } => self.nodes[node_id as usize].file_system.end_read_errors(),
             Fault::WitnessStall => self.resume_stalled_requests(),
             Fault::Copy { node_id } => self.end_copy(fault_id, node_id),
             Fault::CrashDuringIo { node_id, .. } => self.nodes[node_id as usize].file_system.limit_operations(None),
@@ -325,6 +332,7 @@ impl Simulation {
     }
 
     fn replace_disk(&mut self, node_id: u32, image: DiskImage) {
+        self.restorable_offsets.clear();
         self.exit_process(node_id);
         let node = &mut self.nodes[node_id as usize];
         node.file_system.restore_image(image);
@@ -333,6 +341,7 @@ impl Simulation {
     }
 
     fn flip_bit(&mut self, node_id: u32, file_name_part: &str) {
+        self.restorable_offsets.clear();
         let node = &mut self.nodes[node_id as usize];
         let mut files = node.file_system.list_files().unwrap_or_default();
         files.retain(|(name, size)| name.contains(file_name_part) && *size > 0);

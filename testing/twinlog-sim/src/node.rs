@@ -375,6 +375,7 @@ impl Simulation {
             }
         }
         self.update_damaged_groups(key.node_id);
+        self.record_restorable_offsets(key.node_id);
         self.observe_counter_writer(key.node_id)
     }
 

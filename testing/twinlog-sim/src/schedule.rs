@@ -110,6 +110,9 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
     // A third of the seeds try to overload their nodes once.
     let mut overload_random = SmallRng::seed_from_u64(seed.rotate_left(16));
     let overload_index = overload_random.random_range(0..action_count * 3);
+    // A quarter of the seeds have one outage of a disk's reads.
+    let mut read_error_random = SmallRng::seed_from_u64(seed.rotate_left(40));
+    let read_error_index = read_error_random.random_range(0..action_count * 4);
     let mut stall_end_time = Duration::ZERO;
     for action_index in 0..action_count {
         schedule.wait()?;
@@ -118,6 +121,11 @@ fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
         }
         if action_index == overload_index && !actions.contains(&Action::FullDisk) {
             stall_end_time = schedule.simulation.overload_nodes(&mut overload_random);
+        }
+        if action_index == read_error_index {
+            let node_id = read_error_random.random_range(0..schedule.simulation.config.node_count);
+            let duration = Duration::from_millis(choose(&mut read_error_random, &[100, 2000, 15_000]));
+            schedule.simulation.inject_fault(Fault::ReadErrors { node_id }, duration);
         }
         let action = choose(&mut schedule.random, &actions);
         schedule.perform_action(action)?;

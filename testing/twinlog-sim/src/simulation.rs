@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_cluster::{build_initial_metadata, build_initial_registers};
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{Generation, GroupId};
 use twinlog_proto::v1::{ClusterMetadata, NodeInfo};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -46,6 +46,8 @@ pub struct Simulation {
     pub(crate) metadata_versions: BTreeMap<u64, Arc<ClusterMetadata>>,
     pub(crate) faults: BTreeMap<FaultId, Fault>,
     pub(crate) fault_count: u64,
+    /// For each group, generation and offset of a lost record, a node that has had it since the last fault of a disk.
+    pub(crate) restorable_offsets: BTreeMap<(u32, Generation, u64), u32>,
     /// The requests and replies that a cut holds back until it ends, with their sender and receiver.
     pub(crate) stalled_messages: Vec<(Target, Target, Event)>,
     pub(crate) statistics: Statistics,
@@ -92,6 +94,7 @@ impl Simulation {
             metadata_versions: BTreeMap::new(),
             faults: BTreeMap::new(),
             fault_count: 0,
+            restorable_offsets: BTreeMap::new(),
             stalled_messages: Vec::new(),
             statistics: Statistics::default(),
             digest: Xxh3::new(),

@@ -7,6 +7,7 @@ use twinlog_state_machine::{get_entry_offsets, verify_entry, visit_index_rows};
 
 use super::{losses::LostRange, pacing::PacedDisk};
 use crate::codec::{Decoder, decode_entries};
+use crate::wal::{self, sectors::FileEncoding};
 use crate::{OpenMode, PAGE_BYTES};
 
 /// The four varints before the command of an entry.
@@ -51,18 +52,34 @@ fn has_intact_data(entry: &Entry) -> bool {
 
 /// Returns false if the file `name` has no intact data with the index and the epoch of one of `lost_entries`.
 pub(super) async fn may_have_entries(disk: &PacedDisk, name: &str, lost_entries: &[LostEntries]) -> io::Result<bool> {
+    // Only the magic in the node file, which may be lost, tells the encoding of a WAL file.
+    let is_wal_file = name.split('.').nth(1) == Some(wal::FILE_EXTENSION);
+    Ok(search_file(disk, name, FileEncoding::Plain, lost_entries).await?
+        || (is_wal_file && search_file(disk, name, FileEncoding::Sectors, lost_entries).await?))
+}
+
+async fn search_file(
+    disk: &PacedDisk,
+    name: &str,
+    encoding: FileEncoding,
+    lost_entries: &[LostEntries],
+) -> io::Result<bool> {
     let file = disk.file_system.open_file(name, OpenMode::Read)?;
     let (size, step_bytes) = (file.get_size()?, disk.config.step_bytes);
     let read_bytes = |position: u64, length: u64| {
-        let mut bytes = vec![0; length.min(size - position) as usize];
+        let [start, end] =
+            [position, position + length].map(|position| encoding.advance_position(0, position as usize));
+        let mut bytes = vec![0; end.min(size).saturating_sub(start) as usize];
         disk.charge_bytes(bytes.len() as u64);
-        file.read_at(&mut bytes, position).map(|()| bytes)
+        file.read_at(&mut bytes, start.min(size))?;
+        encoding.remove_trailers(&mut bytes, start);
+        io::Result::Ok(bytes)
     };
     let mut candidate_bytes = 0;
     for start in (0..size).step_by(step_bytes as usize) {
         disk.yield_if_due().await;
         let bytes = read_bytes(start, step_bytes + MAX_HEADER_BYTES)?;
-        for position in start..size.min(start + step_bytes) {
+        for position in start..start + step_bytes.min(bytes.len() as u64) {
             let header = &bytes[(position - start) as usize..];
             let length = lost_entries.iter().find_map(|entries| entries.match_header(header));
             let Some(length) = length.filter(|length| *length <= size - position) else { continue };

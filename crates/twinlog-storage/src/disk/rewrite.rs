@@ -8,11 +8,12 @@ use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry,
 use super::key_run::{KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions_paced};
 use super::layout::{Layout, LayoutWriter};
 use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
+use super::losses::row_recovery::{RecoveredRows, recover_rows};
 use super::losses::salvage::{Salvaged, salvage_segments};
 use super::losses::{Losses, LostRange, update_rows};
 use super::read_retry::LossPolicy;
 use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
-use super::splice::Replacement;
+use super::splice::{RepairMethod, Replacement};
 use super::{JobError, ReadError, pacing::PacedDisk};
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
@@ -63,6 +64,7 @@ pub(crate) enum TaskOutput {
     VerifiedSegments,
     /// All segments of the layout after the replacement.
     Repaired(Arc<Replacement>, Vec<Segment>),
+    RecoveredRows(Arc<Replacement>, Option<RecoveredRows>),
     Salvaged(Salvaged),
     Filled(Option<Filled>),
     LostRows(Losses),
@@ -148,7 +150,7 @@ impl Task {
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
-                let mut rows = RowBatch::default();
+                let mut rows = RowBatch::new(disk.node_file.get_format_version());
                 scan_paced::<JobError>(disk, &layout.segments[positions.clone()], |entry| {
                     if entry.index > layout.indexed_index {
                         rows.add_entry(&disk.key_hasher, &entry);
@@ -169,6 +171,10 @@ impl Task {
             }
             Self::DropRetiredRuns => {
                 scan_paced(disk, &layout.segments, |_| Ok(())).await.map(|()| TaskOutput::VerifiedSegments)
+            }
+            Self::Repair(replacement) if replacement.method == RepairMethod::RecoverRows => {
+                let rows = recover_rows(disk, layout, &replacement.layout).await?;
+                Ok(TaskOutput::RecoveredRows(replacement, rows))
             }
             Self::Repair(replacement) => {
                 let segments = replacement.write_segments(layout, trim_point, writer).await?;

@@ -22,6 +22,8 @@ pub(crate) enum RepairMethod {
     WholePrefix,
     /// The key index of this replica is intact, and decides which of the compacted records are kept.
     FilterByIndex,
+    /// The range starts at index 1, and replaces nothing. It only tells the unknown rows of lost ranges.
+    RecoverRows,
 }
 
 /// The entries of another replica from `first_index` to the end of `layout`.
@@ -40,6 +42,7 @@ impl RepairMethod {
             Self::Uncompacted => first_index > layout.compacted_index && !has_lost_entries,
             Self::WholePrefix => last_index >= get_min_prefix_index(layout),
             Self::FilterByIndex => layout.is_indexed() && !has_lost_entries,
+            Self::RecoverRows => false,
         }
     }
 }

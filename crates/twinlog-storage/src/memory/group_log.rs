@@ -419,7 +419,10 @@ impl GroupLog {
     fn handle_layout_change(&mut self) {
         self.summary.compact_retaining_peer_epochs(self.stored.layout.compacted_index);
         self.compacted_offset = self.compute_compacted_offset();
-        if self.last_lost_index != self.stored.layout.losses.get_last_index() || self.max_lost_timestamp_ms == 0 {
+        if self.stored.layout.losses.max_timestamp_ms > 0 {
+            self.max_lost_timestamp_ms = self.stored.layout.losses.max_timestamp_ms;
+        } else if self.last_lost_index != self.stored.layout.losses.get_last_index() || self.max_lost_timestamp_ms == 0
+        {
             self.max_lost_timestamp_ms = self.state.get_last_timestamp_ms();
         }
         self.last_lost_index = self.stored.layout.losses.get_last_index();

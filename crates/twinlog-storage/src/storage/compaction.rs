@@ -336,6 +336,9 @@ impl Storage {
             TaskOutput::Repaired(replacement, segments) => {
                 return self.finish_repair(group_id, &planned.layout, &replacement, segments);
             }
+            TaskOutput::RecoveredRows(replacement, rows) => {
+                return self.finish_row_recovery(group_id, &planned.layout, &replacement, rows);
+            }
             TaskOutput::Salvaged(salvaged) => return self.finish_salvage(group_id, &planned.layout, salvaged),
             TaskOutput::Filled(filled) => return self.finish_fill(group_id, &planned.layout, filled),
             output => output,

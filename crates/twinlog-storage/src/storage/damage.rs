@@ -14,7 +14,7 @@ use super::damage_recheck::Recheck;
 use super::transfer::{LossSearch, SegmentRepair};
 use crate::disk::losses::{fill::Filled, salvage::Salvaged};
 use crate::disk::{ReadError, ReadErrorKind, layout::Layout, read_retry::LossPolicy, rewrite::Task};
-use crate::{Event, GroupLog};
+use crate::{Event, FormatVersion, GroupLog};
 
 /// The ticks for which a replica that has asked for its removal counts as reachable.
 const FORMER_REPLICA_TICK_COUNT: u32 = 6;
@@ -263,6 +263,7 @@ impl Storage {
             tracing::info!(%group_id, "forgetting lost records that a trim has made obsolete");
             self.update_layout(group_id, |layout| layout.forget_obsolete_losses(trim_point));
         }
+        self.store_loss_timestamp(group_id);
         let (damage, log) = (self.damage.get_mut(group_id)?, self.replicas.get_log(group_id).ok()?);
         let layout = &log.stored.layout;
         if layout.has_damaged_segments() {
@@ -277,6 +278,15 @@ impl Storage {
         }
         damage.has_updated_rows = !damage.has_updated_rows && layout.losses.needs_update(layout.last_index);
         damage.has_updated_rows.then_some(Task::UpdateLostRows)
+    }
+
+    /// Stores the bound from which the idempotency keys of the lost ranges expire. Each restart would raise it otherwise.
+    fn store_loss_timestamp(&mut self, group_id: GroupId) {
+        let Some(log) = self.get_log(group_id).filter(|_| self.format_version >= FormatVersion::V4) else { return };
+        let (losses, timestamp_ms) = (&log.stored.layout.losses, log.get_state().get_last_timestamp_ms());
+        if !losses.get_ranges().is_empty() && losses.max_timestamp_ms == 0 && timestamp_ms > 0 {
+            self.update_layout(group_id, |layout| layout.losses.max_timestamp_ms = timestamp_ms);
+        }
     }
 
     /// Applies the result of a repair, salvage or fill. Returns false if `apply` does, because its inputs are gone.

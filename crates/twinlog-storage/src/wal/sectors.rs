@@ -40,6 +40,20 @@ impl FileEncoding {
         (file_position / sector_bytes + length / payload_bytes) * sector_bytes + length % payload_bytes
     }
 
+    /// Reduces `bytes`, which start at `file_position` outside a trailer, to their part of the stream.
+    pub fn remove_trailers(self, bytes: &mut Vec<u8>, file_position: u64) {
+        if self == Self::Plain {
+            return;
+        }
+        let (skipped_bytes, mut stream_length) = (file_position as usize % SECTOR_BYTES, 0);
+        for start in (0..skipped_bytes + bytes.len()).step_by(SECTOR_BYTES) {
+            let payload = start.saturating_sub(skipped_bytes)..bytes.len().min(start + PAYLOAD_BYTES - skipped_bytes);
+            bytes.copy_within(payload.clone(), stream_length);
+            stream_length += payload.len();
+        }
+        bytes.truncate(stream_length);
+    }
+
     /// Appends `bytes` to the stream in `buffer`, and leaves space for the trailers that [`seal_sectors`] fills in.
     pub fn append_bytes(self, buffer: &mut AlignedBuffer, mut bytes: &[u8]) {
         while self == Self::Sectors
@@ -94,14 +108,6 @@ pub(crate) fn decode_file(mut contents: Vec<u8>, magic: [u8; 8]) -> (Bytes, Sect
     };
     let sectors = (0..).step_by(SECTOR_BYTES).zip(contents.chunks(SECTOR_BYTES));
     let validity = SectorValidity(sectors.map(is_valid).collect());
-    if validity.get_encoding() == FileEncoding::Sectors {
-        let (file_length, mut stream_length) = (contents.len(), 0);
-        for start in (0..file_length).step_by(SECTOR_BYTES) {
-            let end = file_length.min(start + PAYLOAD_BYTES);
-            contents.copy_within(start..end, stream_length);
-            stream_length += end - start;
-        }
-        contents.truncate(stream_length);
-    }
+    validity.get_encoding().remove_trailers(&mut contents, 0);
     (contents.into(), validity)
 }

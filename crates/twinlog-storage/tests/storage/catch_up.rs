@@ -279,8 +279,12 @@ fn slow_link_carries_each_chunk_once() {
     const BYTES_PER_ROUND: usize = 1;
     let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
     let (mut link_queue, mut sent_bytes) = (std::collections::VecDeque::new(), 0);
-    pair.start_transfer();
-    for _ in 0..100_000 {
+    for round in 0..100_000 {
+        // The load on the link causes suspicions, after each of which the offer is repeated.
+        if round % 300 == 0 && round < 3000 {
+            pair.nodes[0].put_keys(GROUP, &mut pair.log, [0]);
+            pair.start_transfer();
+        }
         let [sender, receiver] = &mut pair.nodes;
         sender.run_for(Duration::from_millis(10));
         link_queue.extend(sender.events.drain(..).filter_map(|event| match event {
@@ -304,5 +308,24 @@ fn slow_link_carries_each_chunk_once() {
         pair.run_node(1);
     }
     assert_eq!(pair.outcomes, [TransferOutcome::Completed(pair.log.get_last_index())]);
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+    pair.nodes[0].run_checkpoint();
     assert!(pair.nodes[0].get_metric("transfer_sent_bytes") < pair.nodes[0].get_metric("segment_bytes") * 11 / 10);
+}
+
+#[test]
+fn offers_that_a_full_disk_refuses_do_not_end_its_repair() {
+    let config = StorageConfig { min_free_disk_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(300, config);
+    pair.transfer_snapshot();
+    pair.disks[1].set_capacity(Some(pair.disks[1].get_used_bytes() + (512 << 10)));
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 300..400);
+    pair.damage_record(1, 150);
+    pair.nodes[1].run_for(Duration::from_secs(10));
+    assert!(pair.nodes[1].storage.is_damaged(GROUP));
+    pair.run_until(|pair| {
+        pair.start_transfer();
+        !pair.nodes[1].storage.is_damaged(GROUP)
+    });
+    assert_eq!(pair.nodes[1].get_metric("repairs"), 1);
 }

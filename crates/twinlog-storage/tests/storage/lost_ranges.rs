@@ -1,22 +1,24 @@
 //! Damage that no replica can repair as a whole: only the damaged records are lost, and those fail loudly.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
 use twinlog_state_machine::{CommandEncoder, IndexKey, ProducerId, RecordRef, TimeMarkCommand};
 use twinlog_storage::{
-    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError,
-    TransferOutcome,
+    Event, FileSystem, FormatVersion, KeyDetail, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig,
+    StorageError, TransferOutcome,
 };
 
 use crate::model::create_idempotent_result;
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
+use crate::scans::ModelScan;
 
 /// Enough for a pass of the scrub, the failure of the repair, and the salvage.
 const SALVAGE_ROUND_COUNT: usize = 1200;
 const EMPTY_NODE_ID: NodeId = NodeId(2);
+const EXPIRED_PRODUCER_ID: ProducerId = ProducerId(7);
 
 fn create_pair(record_count: u64) -> NodePair {
     NodePair::new(record_count, StorageConfig::new_for_simulation())
@@ -73,8 +75,10 @@ impl NodePair {
     fn salvage_without_index(&mut self, node: usize, offset: u64) {
         self.damage_record(node, offset);
         self.delete_index_files(node);
-        let mut empty_node = TestNode::open(&Default::default());
         let node = &mut self.nodes[node];
+        let (disk, config) = (Arc::new(SimulatedFileSystem::default()), StorageConfig::new_for_simulation());
+        let mut empty_node =
+            TestNode::try_open_at_version(disk, config, 0, 1, node.storage.get_format_version()).unwrap();
         for _ in 0..SALVAGE_ROUND_COUNT {
             node.storage.start_repair(GROUP, &[EMPTY_NODE_ID]);
             deliver_messages(node, NodeId(0), &mut empty_node);
@@ -354,9 +358,11 @@ fn replica_that_has_lost_unknown_keys_is_damaged_until_its_peer_has_refilled_it(
 
 #[test]
 fn peer_with_entries_that_cannot_be_restored_is_neither_overwritten_nor_removed() {
-    let mut pair = create_compacted_pair();
-    // Without this tombstone and the index, nothing tells that the peer's record of key 50 is deleted.
-    pair.delete_key_and_compact(50);
+    let mut pair = NodePair::new_at_version(100, StorageConfig::new_for_simulation(), FormatVersion::V3);
+    pair.delete_key_and_compact(10);
+    pair.transfer_snapshot();
+    // Without these tombstones and the index, nothing tells that the peer's records of their keys are deleted.
+    [50, 52].into_iter().for_each(|key_number| pair.delete_key_and_compact(key_number));
     pair.salvage_without_index(0, 51);
     // Node 1 receives the offer for an empty node, as it would from release 0.2.0.
     pair.nodes[0].storage.start_transfer(GROUP, EMPTY_NODE_ID, Bytes::new()).unwrap();
@@ -367,6 +373,13 @@ fn peer_with_entries_that_cannot_be_restored_is_neither_overwritten_nor_removed(
     assert_key_is_lost(&mut pair.nodes[0], 50, 51);
     assert_eq!(pair.nodes[1].storage.list_lost_offsets(GROUP), []);
     assert_eq!(read_offset(&mut pair.nodes[1], 51, ALL_VALUES), Ok(Some(51)));
+
+    // Format version 4 restores them, and only the keys of that block still fail.
+    pair.nodes[0].storage.raise_format_version(FormatVersion::V4);
+    let key_numbers = pair.combine_replicas(100);
+    assert!(key_numbers.contains(&52) && key_numbers.len() <= 5, "{key_numbers:?}");
+    pair.salvage_and_transfer();
+    pair.check_through_rewrites(|node| assert_key_is_lost(node, 52, 52));
 }
 
 #[test]
@@ -474,12 +487,15 @@ fn replicas_whose_missing_files_overlap_give_up_only_the_overlap() {
     });
 }
 
-#[test]
-fn repair_from_a_peer_that_has_lost_the_entry_of_an_expiry_keeps_the_expiry() {
+/// Returns a pair in which node 1 has lost the entry of an expiry, and has forgotten that range.
+fn create_pair_with_forgotten_expiry() -> NodePair {
     let mut pair = NodePair::new(20, create_config_with_one_segment());
     let node = &mut pair.nodes[0];
     node.put_keys(GROUP, &mut pair.log, [99; 10]);
-    node.commit_entry(GROUP, pair.log.push_command(CommandEncoder::default().encode_producer_expiry(&[ProducerId(7)])));
+    node.commit_entry(
+        GROUP,
+        pair.log.push_command(CommandEncoder::default().encode_producer_expiry(&[EXPIRED_PRODUCER_ID])),
+    );
     node.put_keys(GROUP, &mut pair.log, [99; 100]);
     node.run_checkpoint();
     pair.transfer_snapshot();
@@ -490,14 +506,19 @@ fn repair_from_a_peer_that_has_lost_the_entry_of_an_expiry_keeps_the_expiry() {
     pair.commit_on_both(trim);
     pair.nodes.iter_mut().for_each(TestNode::run_checkpoint);
     assert_eq!((pair.nodes[1].get_metric("salvages"), pair.nodes[1].get_metric("lost_offsets")), (1, 0));
+    pair
+}
 
+#[test]
+fn repair_from_a_peer_that_has_lost_the_entry_of_an_expiry_keeps_the_expiry() {
+    let mut pair = create_pair_with_forgotten_expiry();
     pair.damage_record(0, 5);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     pair.delete_index_files(0);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     let node = &mut pair.nodes[0];
     assert_eq!(read_offset(node, 5, ALL_VALUES), Ok(Some(5)));
-    assert!(node.read_index(GROUP, IndexKey::ExpiredProducer(ProducerId(7))).unwrap().is_some());
+    assert!(node.read_index(GROUP, IndexKey::ExpiredProducer(EXPIRED_PRODUCER_ID)).unwrap().is_some());
 }
 
 #[test]
@@ -612,6 +633,9 @@ fn unknown_idempotency_keys_of_a_lost_range_expire_without_a_later_key() {
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     let node = &mut pair.nodes[0];
     node.put_keys(GROUP, &mut pair.log, 0..50);
+    // A restart must not raise the timestamp from which the window counts.
+    node.run_checkpoint();
+    *node = TestNode::open(&pair.disks[0]);
     assert!(node.read_index(GROUP, IndexKey::Idempotency(b"new payment")).is_err());
     // The payment has the offset and the timestamp 50.
     for (start_offset, min_timestamp_ms, expected_index) in
@@ -673,6 +697,20 @@ fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
             find_bytes(&disk, "orphan", &format_value(GROUP, 50));
         }
     }
+}
+
+#[test]
+fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_sectors() {
+    let mut pair = create_pair(10);
+    pair.transfer_snapshot();
+    let entry = pair.log.push_records(&[(format_key(10), Some(format_value(GROUP, 10).repeat(12)))], None);
+    pair.commit_on_both(entry);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(0, 10);
+    pair.refill_receiver_without_manifest(false);
+    pair.nodes[1].storage.delete_orphaned_files();
+    pair.run_rounds(300);
+    assert!(find_bytes(&pair.disks[1], "kept.orphan", &format_value(GROUP, 10)).0.contains(".wal."));
 }
 
 #[test]
@@ -740,4 +778,127 @@ fn answer_that_the_peer_lacks_a_range_ends_with_its_process_or_after_five_second
     pair.run_until(|pair| !pair.nodes[1].storage.is_damaged(GROUP));
     pair.nodes[1].run_for(Duration::from_millis(5010));
     assert!(pair.nodes[1].storage.is_damaged(GROUP));
+}
+
+impl NodePair {
+    /// Checks that both replicas have every entry again. Returns the keys below `key_count` that fail on node 0.
+    fn combine_replicas(&mut self, key_count: u64) -> Vec<u64> {
+        self.run_rounds(3 * SALVAGE_ROUND_COUNT);
+        for node in &self.nodes {
+            assert!(!node.storage.is_damaged(GROUP) && node.storage.list_lost_offsets(GROUP).is_empty());
+        }
+        let expected = self.log.compute_state(self.log.get_last_index()).latest_records;
+        let has_failed = |number: &u64| {
+            let expected_offset = expected.get(&format_key(*number)[..]).map(|record| record.offset);
+            let result = read_offset(&mut self.nodes[0], *number, ALL_VALUES);
+            result.map(|offset| assert_eq!(offset, expected_offset, "key {number}")).is_err()
+        };
+        (0..key_count).filter(has_failed).collect()
+    }
+
+    fn try_scan(&mut self, node: usize) -> Result<u64, StorageError> {
+        let scan = ModelScan::new("", ReadLimits { max_records: 50, max_bytes: usize::MAX });
+        scan.run_to_end(&mut self.nodes[node], GROUP, &self.log)
+    }
+}
+
+#[test]
+fn replicas_that_have_lost_different_blocks_and_their_indexes_combine_their_entries() {
+    let mut pair = create_compacted_pair();
+    pair.salvage_without_index(0, 30);
+    pair.salvage_without_index(1, 70);
+    assert_eq!(pair.combine_replicas(100), []);
+    pair.nodes.iter_mut().for_each(|node| node.verify_group(GROUP, &pair.log));
+}
+
+/// Returns a pair in which only node 1 has dropped the record of key 10 and its tombstone, which is at offset 50.
+fn create_pair_with_one_dropped_tombstone() -> NodePair {
+    let mut pair = create_pair(50);
+    let records = [(format_key(10), None), (format_key(51), Some(format_value(GROUP, 51)))];
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 52..100);
+    pair.nodes[0].run_checkpoint();
+    pair.transfer_snapshot();
+    pair.salvage_without_index(0, 51);
+    let trim = pair.log.push_command(CommandEncoder::default().encode_trim(100));
+    pair.commit_on_both(trim);
+    pair.nodes.iter_mut().for_each(|node| node.run_for(Duration::from_secs(60)));
+    pair
+}
+
+#[test]
+fn tombstone_that_one_replica_has_lost_and_the_other_has_dropped_still_deletes_its_key() {
+    let mut pair = create_pair_with_one_dropped_tombstone();
+    pair.salvage_without_index(1, 80);
+    assert_eq!(pair.combine_replicas(100), []);
+    pair.check_through_rewrites(|node| assert_eq!(read_offset(node, 10, ALL_VALUES), Ok(None)));
+}
+
+#[test]
+fn only_keys_of_which_no_replica_knows_the_tombstone_fail_until_they_are_written() {
+    let mut pair = create_pair_with_one_dropped_tombstone();
+    pair.damage_record(1, 9);
+    pair.salvage_without_index(1, 11);
+    let key_numbers = pair.combine_replicas(100);
+    assert!(key_numbers.contains(&10) && key_numbers.iter().all(|number| (6..15).contains(number)), "{key_numbers:?}");
+    pair.check_through_rewrites(|node| assert_key_is_lost(node, 10, 10));
+    assert!(matches!(pair.try_scan(0), Err(StorageError::Lost { .. })));
+    let entry = pair.log.push_records(&Vec::from_iter((6..15).map(|number| (format_key(number), Some(vec![1])))), None);
+    pair.commit_on_both(entry);
+    for node in &mut pair.nodes {
+        node.run_checkpoint();
+        node.verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn peer_that_has_only_the_row_of_an_expiry_restores_unknown_keys_and_that_row() {
+    let mut pair = create_pair_with_forgotten_expiry();
+    // The expiry is between these records.
+    pair.damage_record(0, 19);
+    pair.salvage_without_index(0, 129);
+    assert_eq!(pair.combine_replicas(100), []);
+    pair.check_through_rewrites(|node| {
+        assert!(node.read_index(GROUP, IndexKey::ExpiredProducer(EXPIRED_PRODUCER_ID)).unwrap().is_some());
+    });
+}
+
+#[test]
+fn damaged_page_of_a_small_run_costs_only_the_keys_of_that_run() {
+    let mut pair = NodePair::new(1000, create_config_with_one_segment());
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, [5, 1001, 1002]);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(0, 1000);
+    let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
+    let image = pair.disks[0].save_image().0;
+    let (name, _) = image.iter().rfind(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap();
+    pair.disks[0].flip_bit(name, 5);
+    pair.salvage_and_transfer();
+    pair.check_through_rewrites(|node| {
+        assert_key_is_lost(node, 5, 1000);
+        assert_eq!((0..1000).filter(|number| read_offset(node, *number, ALL_VALUES) != Ok(Some(*number))).count(), 1);
+    });
+}
+
+#[test]
+fn lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0() {
+    for key in [Vec::new(), format_key(0)] {
+        let mut pair = NodePair::new(0, create_config_with_one_segment());
+        let node = &mut pair.nodes[0];
+        node.commit_entry(GROUP, pair.log.push_records(&[(key.clone(), Some(format_value(GROUP, 0)))], None));
+        // With the repeated ID, the count of expiries equals that of the rows at offset 0.
+        let expiry = CommandEncoder::default().encode_producer_expiry(&[EXPIRED_PRODUCER_ID; 2]);
+        node.commit_entry(GROUP, pair.log.push_command(expiry));
+        node.run_checkpoint();
+        pair.damage_record(0, 0);
+        pair.salvage_and_transfer();
+        assert_eq!([0, 1].map(|node| pair.try_scan(node).is_ok()), [key.is_empty(); 2]);
+        let entry = pair.log.push_records(&[(format_key(0), Some(vec![1]))], None);
+        pair.commit_on_both(entry);
+        pair.nodes.iter_mut().for_each(TestNode::run_checkpoint);
+        assert_eq!([0, 1].map(|node| pair.try_scan(node)), [Ok(2), Ok(2)]);
+        pair.check_through_rewrites(|node| {
+            assert!(node.read_index(GROUP, IndexKey::ExpiredProducer(EXPIRED_PRODUCER_ID)).unwrap().is_some());
+        });
+    }
 }

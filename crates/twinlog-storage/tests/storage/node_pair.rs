@@ -1,10 +1,10 @@
 //! Two nodes with a replica of one group, which exchange the messages of transfers and repairs.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_storage::{Event, SimulatedFileSystem, StorageConfig, TransferOutcome};
+use twinlog_storage::{Event, FormatVersion, SimulatedFileSystem, StorageConfig, TransferOutcome};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, find_bytes, format_value};
@@ -20,8 +20,21 @@ pub struct NodePair {
 impl NodePair {
     /// Node 0 has `record_count` records in segments, and node 1 an empty replica.
     pub fn new(record_count: u64, config: StorageConfig) -> Self {
+        Self::new_at_version(record_count, config, FormatVersion::NEWEST)
+    }
+
+    pub fn new_at_version(record_count: u64, config: StorageConfig, version: FormatVersion) -> Self {
         let disks: [SimulatedFileSystem; 2] = Default::default();
-        let mut nodes = [0, 1].map(|node| TestNode::open_with_config(&disks[node], config.clone(), node as u32));
+        let mut nodes = [0, 1].map(|node| {
+            TestNode::try_open_at_version(
+                Arc::new(disks[node].clone()),
+                config.clone(),
+                node as u32,
+                u64::MAX - 1 - node as u64,
+                version,
+            )
+            .unwrap()
+        });
         let mut log = nodes[0].create_group(GROUP);
         nodes[0].put_keys(GROUP, &mut log, 0..record_count);
         nodes[0].run_checkpoint();

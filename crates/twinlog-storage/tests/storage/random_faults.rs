@@ -55,7 +55,6 @@ struct Member {
     has_had_capacity_limit: bool,
     /// Set once damage may have destroyed every copy of an entry.
     loss_kind: Option<losses::LossKind>,
-    has_had_losses: [bool; GROUP_COUNT],
 }
 
 struct Simulation {
@@ -89,7 +88,6 @@ impl Member {
             model: NodeModel::default(),
             has_had_capacity_limit: false,
             loss_kind: None,
-            has_had_losses: Default::default(),
             history,
             results: Vec::new(),
             reads: BTreeMap::new(),
@@ -488,8 +486,6 @@ impl Simulation {
                     self.coverage.contains_key("bit flips"),
                     "data of group {group_id} was damaged without a bit flip"
                 );
-                member.has_had_losses[group_id.0 as usize] |=
-                    !member.node.storage.list_lost_offsets(group_id).is_empty();
                 member.node.storage.start_repair(group_id, &[NodeId(1 - member_index as u32)]);
             }
             Event::Failed { .. } => self.crash_member(member_index),
@@ -573,7 +569,7 @@ impl Simulation {
                     member.get_applied_index(group) == last_index
                         && !member.node.storage.is_damaged(get_group_id(group))
                 };
-                self.members.iter().all(is_complete) || (round >= 1000 && self.may_need_operator(group))
+                self.members.iter().all(is_complete)
             };
             let has_reads = self.members.iter().any(|member| !member.reads.is_empty());
             // The first rounds give the scrub time for a whole pass.

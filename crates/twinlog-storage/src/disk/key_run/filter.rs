@@ -9,13 +9,13 @@ use super::KeyHash;
 const WORDS_PER_BLOCK: usize = 8;
 pub(super) const BLOCK_BYTES: usize = size_of::<Block>();
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(align(64))]
 struct Block([u64; WORDS_PER_BLOCK]);
 
 /// A set of hashes with false positives: 1% at 10 bits per key, and 0.1% at 16.
-#[derive(Clone, PartialEq, Eq)]
-pub(super) struct KeyFilter {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct KeyFilter {
     blocks: Arc<[Block]>,
 }
 

@@ -15,6 +15,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 
+pub(crate) use self::filter::KeyFilter;
 pub(crate) use self::format::Geometry;
 pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row};
 pub(crate) use self::search::{find_rows, find_versions, find_versions_paced};
@@ -40,6 +41,22 @@ pub(crate) struct KeyRun {
     pub summaries: ResidentSummaries,
     /// True if a stored summary could not be read. The pages are enough to write the run again.
     pub has_damaged_summary: bool,
+}
+
+/// The hashes that unreadable pages of a run may have had.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct HashGap {
+    pub hashes: RangeInclusive<KeyHash>,
+    /// The filter of the pages' partition, if it is intact.
+    pub filter: Option<KeyFilter>,
+}
+
+impl HashGap {
+    pub const ALL: Self = Self { hashes: KeyHash::MIN..=KeyHash::MAX, filter: None };
+
+    pub fn contains_hash(&self, hash: KeyHash) -> bool {
+        self.hashes.contains(&hash) && self.filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
+    }
 }
 
 impl PartialEq for KeyRun {
@@ -108,12 +125,19 @@ impl KeyRun {
         disk: &PacedDisk,
         policy: LossPolicy,
         mut visit: impl FnMut(KeyRow),
-    ) -> Result<Vec<RangeInclusive<KeyHash>>, ReadError> {
+    ) -> Result<Vec<HashGap>, ReadError> {
         let reader = match ExtentReader::open(disk, self.extent) {
-            Err(error) => return policy.confirm_loss(disk, error).await.map(|()| vec![KeyHash::MIN..=KeyHash::MAX]),
+            Err(error) => return policy.confirm_loss(disk, error).await.map(|()| vec![HashGap::ALL]),
             Ok(reader) => reader,
         };
-        let (mut gaps, mut gap_start, mut previous_hash) = (Vec::new(), None, KeyHash::MIN);
+        let (mut gaps, mut previous_hash) = (Vec::new(), KeyHash::MIN);
+        // The partitions of the unreadable pages since `previous_hash`.
+        let mut partitions = Vec::new();
+        let create_gap = |partition, hashes| {
+            // Without a seed, only the lost pages could show that the summary is that of this run.
+            let summary = self.geometry.checksum_seed.and_then(|_| self.read_summary(&reader, partition, true).ok());
+            HashGap { hashes, filter: summary.and_then(|summary| summary.filter) }
+        };
         let mut checker = PageChecker::new(disk, self);
         for page_number in 0..self.geometry.get_page_count() {
             disk.pace_bytes(self.geometry.page_bytes).await;
@@ -126,16 +150,17 @@ impl KeyRun {
             });
             if let Err(error) = result {
                 policy.confirm_loss(disk, error).await?;
-                gap_start = Some(previous_hash);
+                partitions.push(page_number / self.geometry.partition_page_count);
+                partitions.dedup();
                 continue;
             }
             for (hash, version) in rows {
-                gaps.extend(gap_start.take().map(|start| start..=hash));
+                gaps.extend(partitions.drain(..).map(|partition| create_gap(partition, previous_hash..=hash)));
                 previous_hash = hash;
                 visit((hash, version));
             }
         }
-        gaps.extend(gap_start.map(|start| start..=KeyHash::MAX));
+        gaps.extend(partitions.into_iter().map(|partition| create_gap(partition, previous_hash..=KeyHash::MAX)));
         Ok(gaps)
     }
 

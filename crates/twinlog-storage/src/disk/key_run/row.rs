@@ -5,6 +5,8 @@ use siphasher::sip128::SipHasher13;
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{EntrySummary, IndexKey, RowTarget, visit_index_rows, visit_inline_rows};
 
+use crate::FormatVersion;
+
 pub(crate) const HASH_BYTES: usize = 16;
 /// The size of the output of [`put_row`].
 pub(crate) const ROW_BYTES: usize = 24;
@@ -46,10 +48,14 @@ impl Version {
     const FLAG_BITS: u32 = Self::KIND_BITS + 1;
     const EXPIRING_RECORD: u64 = 1;
     const RESULT: u64 = 2;
+    const UNCONFIRMED_RECORD: u64 = 3;
     const TOMBSTONE: u64 = 4;
+    const EXPIRY: u64 = 5;
 
     /// The version in the row of an expired producer. It equals that of a record at offset 0.
     pub const PRODUCER_EXPIRY: Self = Self::new(RowTarget::PRODUCER_EXPIRY);
+    /// Replaces it in key runs from format version 4 on, so that a salvage can tell the two apart. The target is the same.
+    pub const MARKED_EXPIRY: Self = Self(Self::EXPIRY);
 
     pub const fn new(target: RowTarget) -> Self {
         let (position, flags) = match target {
@@ -61,10 +67,20 @@ impl Version {
         Self(position << Self::FLAG_BITS | flags)
     }
 
+    /// Returns the version of a record that a lost tombstone may have deleted. Only the rows of losses have one, from
+    /// format version 4 on. It is between those of the record and of a tombstone at `offset`.
+    pub fn new_unconfirmed(offset: u64) -> Self {
+        Self(offset << Self::FLAG_BITS | Self::UNCONFIRMED_RECORD)
+    }
+
+    pub fn is_unconfirmed(self) -> bool {
+        self == Self::new_unconfirmed(self.get_offset())
+    }
+
     pub fn get_target(self) -> RowTarget {
         let position = self.0 >> Self::FLAG_BITS;
         match self.0 % (1 << Self::FLAG_BITS) {
-            0 => RowTarget::Record { offset: position },
+            0 | Self::UNCONFIRMED_RECORD | Self::EXPIRY => RowTarget::Record { offset: position },
             Self::EXPIRING_RECORD => RowTarget::ExpiringRecord { offset: position },
             Self::RESULT => RowTarget::Result { index: LogIndex(position) },
             _ => RowTarget::Tombstone { offset: position },
@@ -168,9 +184,14 @@ struct BatchRow {
 pub(crate) struct RowBatch {
     rows: Vec<BatchRow>,
     commands: Vec<u8>,
+    marks_expiries: bool,
 }
 
 impl RowBatch {
+    pub fn new(format_version: FormatVersion) -> Self {
+        Self { marks_expiries: format_version >= FormatVersion::V4, ..Self::default() }
+    }
+
     pub fn clear_rows(&mut self) {
         self.rows.clear();
         self.commands.clear();
@@ -180,6 +201,9 @@ impl RowBatch {
     pub fn add_entry(&mut self, key_hasher: &KeyHasher, entry: &Entry) -> EntrySummary {
         visit_inline_rows(entry, |key, target, record| {
             let mut row = BatchRow::from((key_hasher.hash_index_key(key), Version::new(target)));
+            if self.marks_expiries && matches!(key, IndexKey::ExpiredProducer(_)) {
+                row.version = Version::MARKED_EXPIRY;
+            }
             if let (Some(record), Ok(start)) = (record, u32::try_from(self.commands.len())) {
                 record.put_command(&mut self.commands);
                 match self.commands.len() - start as usize {
@@ -242,6 +266,6 @@ impl From<KeyRow> for BatchRow {
 
 impl FromIterator<KeyRow> for RowBatch {
     fn from_iter<T: IntoIterator<Item = KeyRow>>(rows: T) -> Self {
-        Self { rows: rows.into_iter().map(BatchRow::from).collect(), commands: Vec::new() }
+        Self { rows: rows.into_iter().map(BatchRow::from).collect(), ..Self::default() }
     }
 }

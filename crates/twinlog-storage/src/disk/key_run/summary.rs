@@ -26,7 +26,7 @@ pub(super) struct PartitionSummary {
     last_hash: KeyHash,
     /// The prefix of the last hash of each page.
     page_prefixes: Arc<[u32]>,
-    filter: Option<KeyFilter>,
+    pub filter: Option<KeyFilter>,
 }
 
 impl PartitionSummary {

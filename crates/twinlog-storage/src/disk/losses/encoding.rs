@@ -8,7 +8,7 @@ use twinlog_consensus::LogIndex;
 
 use super::{Losses, LostRange, UnknownRows};
 use crate::DecodeError;
-use crate::disk::key_run::{KeyHash, ROW_BYTES, decode_row, put_row};
+use crate::disk::key_run::{HashGap, KeyFilter, KeyHash, ROW_BYTES, decode_row, put_row};
 
 const MALFORMED: DecodeError = DecodeError("the lost ranges of a replica are malformed");
 
@@ -22,6 +22,12 @@ struct LossesV2 {
     examined_index: u64,
     #[prost(bool, tag = "4")]
     needs_tombstone_rows: bool,
+    /// From version 4.
+    #[prost(bool, tag = "5")]
+    is_first_record_obsolete: bool,
+    /// From version 4.
+    #[prost(uint64, tag = "6")]
+    max_timestamp_ms: u64,
 }
 
 #[derive(Message)]
@@ -49,6 +55,9 @@ struct UnknownRowsV2 {
     may_have_expiries: bool,
     #[prost(bool, tag = "4")]
     may_have_results: bool,
+    /// From version 4: the key filters by the position of their interval.
+    #[prost(btree_map = "uint32, bytes", tag = "5")]
+    filters: BTreeMap<u32, Vec<u8>>,
 }
 
 #[derive(Message)]
@@ -77,6 +86,8 @@ impl Losses {
             row_sets,
             examined_index: self.examined_index.0,
             needs_tombstone_rows: self.needs_tombstone_rows,
+            is_first_record_obsolete: self.is_first_record_obsolete,
+            max_timestamp_ms: self.max_timestamp_ms,
         };
         stored.encode_to_vec().into()
     }
@@ -94,7 +105,14 @@ impl Losses {
             return Err(MALFORMED);
         }
         let examined_index = LogIndex(stored.examined_index);
-        Ok(Self { ranges, rows, examined_index, needs_tombstone_rows: stored.needs_tombstone_rows })
+        Ok(Self {
+            ranges,
+            rows,
+            examined_index,
+            needs_tombstone_rows: stored.needs_tombstone_rows,
+            is_first_record_obsolete: stored.is_first_record_obsolete,
+            max_timestamp_ms: stored.max_timestamp_ms,
+        })
     }
 }
 
@@ -104,11 +122,12 @@ fn encode_range(range: &LostRange) -> LostRangeV2 {
         hash_words: rows
             .hashes
             .iter()
-            .flat_map(|hashes| [hashes.start(), hashes.end()])
+            .flat_map(|gap| [gap.hashes.start(), gap.hashes.end()])
             .flat_map(|hash| [hash.0, hash.1])
             .collect(),
         may_have_expiries: rows.may_have_expiries,
         may_have_results: rows.may_have_results,
+        filters: (0..).zip(&rows.hashes).filter_map(|(position, gap)| Some((position, encode_filter(gap)?))).collect(),
     });
     LostRangeV2 {
         first_index: range.first_index.0,
@@ -117,6 +136,12 @@ fn encode_range(range: &LostRange) -> LostRangeV2 {
         end_offset: range.offsets.end,
         unknown_rows,
     }
+}
+
+fn encode_filter(gap: &HashGap) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    gap.filter.as_ref()?.encode(&mut bytes);
+    Some(bytes)
 }
 
 fn decode_range(stored: LostRangeV2) -> Result<LostRange, DecodeError> {
@@ -133,9 +158,13 @@ fn decode_range(stored: LostRangeV2) -> Result<LostRange, DecodeError> {
 
 fn decode_unknown_rows(stored: UnknownRowsV2) -> Result<UnknownRows, DecodeError> {
     let (intervals, []) = stored.hash_words.as_chunks::<4>() else { return Err(MALFORMED) };
+    let decode_gap = |(position, words): (u32, &[u64; 4])| HashGap {
+        hashes: KeyHash(words[0], words[1])..=KeyHash(words[2], words[3]),
+        filter: stored.filters.get(&position).and_then(|bytes| KeyFilter::decode(bytes)),
+    };
     Ok(UnknownRows {
         secret: stored.secret.try_into().map_err(|_| MALFORMED)?,
-        hashes: intervals.iter().map(|words| KeyHash(words[0], words[1])..=KeyHash(words[2], words[3])).collect(),
+        hashes: (0..).zip(intervals).map(decode_gap).collect(),
         may_have_expiries: stored.may_have_expiries,
         may_have_results: stored.may_have_results,
     })
@@ -150,7 +179,7 @@ mod tests {
 
     #[test]
     fn encoding_of_version_2_is_fixed() {
-        let hashes = vec![KeyHash(5, 6)..=KeyHash(7, 8)];
+        let hashes = vec![HashGap { hashes: KeyHash(5, 6)..=KeyHash(7, 8), filter: None }];
         let unknown_rows = UnknownRows { secret: [9; 16], hashes, may_have_expiries: true, may_have_results: true };
         let range = LostRange {
             first_index: LogIndex(1),
@@ -172,6 +201,18 @@ mod tests {
             "0b0b0b0b0b0b0b0b12180c000000000000000d000000000000001d00000000000000180a2001"
         );
         assert_eq!(text, expected_text);
+        assert_eq!(Losses::decode(&losses.encode()), Ok(losses));
+    }
+
+    #[test]
+    fn fields_of_version_4_are_stored() {
+        let hashes =
+            vec![HashGap::ALL, HashGap { filter: Some(KeyFilter::build(&[KeyHash(1, 2)], 1)), ..HashGap::ALL }];
+        let unknown_rows =
+            Some(UnknownRows { secret: [3; 16], hashes, may_have_expiries: true, may_have_results: true });
+        let ranges = vec![LostRange { first_index: LogIndex(4), last_index: LogIndex(5), offsets: 6..7, unknown_rows }];
+        let mut losses = Losses { ranges, is_first_record_obsolete: true, max_timestamp_ms: 8, ..Losses::default() };
+        losses.insert_row([9; 16], KeyHash(10, 11), Version::new_unconfirmed(12));
         assert_eq!(Losses::decode(&losses.encode()), Ok(losses));
     }
 }

@@ -1,7 +1,7 @@
 //! Puts entries that another replica still had into a lost range.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     sync::Arc,
 };
@@ -105,8 +105,8 @@ pub(crate) async fn fill_lost_range(
     let segments = write_segments(&mut writer.segments, &entries, compacted_index).await?;
 
     let mut losses = layout.losses.clone();
-    let mut rows = losses.restore_rows(disk, range, found);
-    losses.remove_range(range, found);
+    let (mut rows, unconfirmed_offsets) = losses.restore_rows(disk, range, found);
+    losses.remove_range(range, found, &unconfirmed_offsets);
     losses.needs_tombstone_rows |= found.lacks_tombstones() || layout.dropped_tombstone_index >= *found.indexes.start();
     losses.remove_unneeded_tombstones();
     if layout.is_indexed() {
@@ -120,8 +120,9 @@ pub(crate) async fn fill_lost_range(
 
 impl Losses {
     /// Returns the rows of `found` that may enter the key index, sorted by hash, and removes them from the losses. Each
-    /// other record was superseded, possibly by a tombstone that is lost or dropped, and gets a tombstone row.
-    fn restore_rows(&mut self, disk: &Disk, range: &LostRange, found: &FoundEntries) -> Vec<KeyRow> {
+    /// other record was superseded, possibly by a tombstone that is lost or dropped, and gets a tombstone row. Also
+    /// returns the offsets of the records whose rows are unconfirmed, and stay.
+    fn restore_rows(&mut self, disk: &Disk, range: &LostRange, found: &FoundEntries) -> (Vec<KeyRow>, BTreeSet<u64>) {
         let mut latest_rows = BTreeMap::<KeyHash, (LossKey, RowTarget)>::new();
         for entry in &found.entries {
             visit_index_rows(entry, |key, target| {
@@ -129,12 +130,16 @@ impl Losses {
                 latest_rows.insert(hash, (self.hash_key(key).with_own_hash(disk, hash), target));
             });
         }
-        let mut rows = Vec::new();
+        let (mut rows, mut unconfirmed_offsets) = (Vec::new(), BTreeSet::new());
         for (hash, (key, target)) in latest_rows {
             let version = Version::new(target);
-            let is_unknown = range.unknown_rows.as_ref().is_some_and(|rows| rows.contains_key(&key));
+            let is_unknown = range.is_unknown(&key);
             let is_tombstone = matches!(target, RowTarget::Tombstone { .. });
-            if key.kind != KeyKind::Record || is_tombstone || is_unknown || self.find_row(&key) == Some(version) {
+            if self.find_row(&key) == Some(Version::new_unconfirmed(version.get_offset())) {
+                unconfirmed_offsets.insert(version.get_offset());
+                rows.push((hash, version));
+            } else if key.kind != KeyKind::Record || is_tombstone || is_unknown || self.find_row(&key) == Some(version)
+            {
                 self.remove_rows(&key, version);
                 rows.push((hash, version));
             } else {
@@ -144,11 +149,11 @@ impl Losses {
                 rows.push((hash, tombstone));
             }
         }
-        rows
+        (rows, unconfirmed_offsets)
     }
 
-    /// Takes `found` out of `range`. An expiring record that the other replica has dropped leaves a tombstone row.
-    fn remove_range(&mut self, range: &LostRange, found: &FoundEntries) {
+    /// Takes `found` out of `range`. A record that the other replica has dropped leaves a tombstone row.
+    fn remove_range(&mut self, range: &LostRange, found: &FoundEntries, unconfirmed_offsets: &BTreeSet<u64>) {
         let offsets = found.entries.iter().filter_map(get_entry_offsets).reduce(|first, last| first.start..last.end);
         self.ranges =
             self.ranges.iter().flat_map(|range| range.subtract(found.indexes.clone(), offsets.as_ref())).collect();
@@ -158,12 +163,12 @@ impl Losses {
                 if !range.contains_target(target) || self.ranges.iter().any(|part| part.contains_target(target)) {
                     return true;
                 }
-                if let RowTarget::ExpiringRecord { offset } = target {
+                let Some(offset) = target.get_offset() else { return false };
+                if *version != Version::PRODUCER_EXPIRY && !unconfirmed_offsets.contains(&offset) {
                     *version = Version::new(RowTarget::Tombstone { offset });
-                    self.needs_tombstone_rows = true;
-                    return true;
+                    self.needs_tombstone_rows |= matches!(target, RowTarget::ExpiringRecord { .. });
                 }
-                matches!(target, RowTarget::Tombstone { .. }) || *version == Version::PRODUCER_EXPIRY
+                true
             });
         }
     }

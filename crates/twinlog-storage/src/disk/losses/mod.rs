@@ -6,6 +6,7 @@
 
 mod encoding;
 pub(crate) mod fill;
+pub(crate) mod row_recovery;
 pub(crate) mod salvage;
 
 use std::{
@@ -17,11 +18,12 @@ use std::{
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{IndexKey, RowTarget, TrimPoint, visit_index_rows};
 
-use super::key_run::{KeyHash, KeyHasher, Version};
+use super::key_run::{HashGap, KeyHash, KeyHasher, Version};
 use super::layout::Layout;
 use super::pacing::PacedDisk;
 use super::segment::scan_paced;
 use super::{Disk, ReadError};
+use crate::FormatVersion;
 
 type Secret = [u8; 16];
 
@@ -40,7 +42,7 @@ pub(crate) struct LostRange {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct UnknownRows {
     secret: Secret,
-    hashes: Vec<RangeInclusive<KeyHash>>,
+    hashes: Vec<HashGap>,
     /// False if the intact entries are known to hold all expiries of producers.
     may_have_expiries: bool,
     /// False if the lost entries are known to hold no idempotency key.
@@ -52,12 +54,18 @@ struct UnknownRows {
 pub(crate) struct Losses {
     /// In log order, and disjoint.
     ranges: Vec<LostRange>,
-    /// The rows of lost entries. A tombstone also marks a record in the segments whose own tombstone is lost.
+    /// The rows of lost entries. A tombstone also marks a record in the segments whose own tombstone is lost, and an
+    /// unconfirmed version one for which no replica knows that.
     rows: BTreeMap<Secret, Arc<BTreeMap<KeyHash, Version>>>,
     /// The rows that the entries up to this index supersede have been removed.
     examined_index: LogIndex,
     /// Set once the tombstone rows stand for tombstones that no repair can bring back.
     needs_tombstone_rows: bool,
+    /// From format version 4: set once the record at offset 0 is known not to be the latest of a key. The rows with its
+    /// version are then those of expiries.
+    is_first_record_obsolete: bool,
+    /// From format version 4: no entry of the ranges has a higher timestamp. 0 if that is not known.
+    pub max_timestamp_ms: u64,
 }
 
 /// The hashes of one key under the secrets of a replica's losses.
@@ -81,9 +89,18 @@ enum KeyKind {
 pub(crate) struct LostOffsets(pub Range<u64>);
 
 impl LostRange {
+    fn contains_index(&self, index: LogIndex) -> bool {
+        (self.first_index..=self.last_index).contains(&index)
+    }
+
+    /// Returns whether it is unknown if the range had a row for `key`.
+    fn is_unknown(&self, key: &LossKey) -> bool {
+        self.unknown_rows.as_ref().is_some_and(|rows| rows.contains_key(key))
+    }
+
     fn contains_target(&self, target: RowTarget) -> bool {
         match target {
-            RowTarget::Result { index } => (self.first_index..=self.last_index).contains(&index),
+            RowTarget::Result { index } => self.contains_index(index),
             _ => target.get_offset().is_some_and(|offset| self.offsets.contains(&offset)),
         }
     }
@@ -130,7 +147,7 @@ impl LostRange {
 
 impl UnknownRows {
     fn contains_key(&self, key: &LossKey) -> bool {
-        key.get_hash(&self.secret).is_none_or(|hash| self.hashes.iter().any(|hashes| hashes.contains(&hash)))
+        key.get_hash(&self.secret).is_none_or(|hash| self.hashes.iter().any(|hashes| hashes.contains_hash(hash)))
     }
 }
 
@@ -149,6 +166,10 @@ impl LossKey {
         key.hashes.push((get_own_secret(disk), hash));
         key
     }
+}
+
+fn describe_record(version: Version) -> LostOffsets {
+    LostOffsets(version.get_offset()..version.get_offset() + 1)
 }
 
 fn get_own_secret(disk: &Disk) -> Secret {
@@ -207,12 +228,18 @@ impl Losses {
             !range.offsets.is_empty()
                 && (range.unknown_rows.is_some() || targets.any(|target| range.contains_target(target)))
         };
-        self.ranges.iter().find(has_keys).map(LostRange::describe)
+        let find_unconfirmed = || self.iterate_versions().find(|version| version.is_unconfirmed()).map(describe_record);
+        self.ranges.iter().find(has_keys).map(LostRange::describe).or_else(find_unconfirmed)
+    }
+
+    fn iterate_versions(&self) -> impl Iterator<Item = Version> {
+        self.rows.values().flat_map(|rows| rows.values().copied())
     }
 
     fn iterate_targets(&self, trim_point: TrimPoint) -> impl Iterator<Item = RowTarget> {
-        let targets = self.rows.values().flat_map(|rows| rows.values()).map(|version| version.get_target());
-        targets.filter(move |target| target.is_live(trim_point))
+        let is_expiry = |target| self.is_first_record_obsolete && target == RowTarget::PRODUCER_EXPIRY;
+        let targets = self.iterate_versions().map(Version::get_target);
+        targets.filter(move |target| target.is_live(trim_point) && !is_expiry(*target))
     }
 
     /// Returns the hashes of `key` that a lookup needs. Without losses, this allocates nothing.
@@ -253,11 +280,20 @@ impl Losses {
                 return Err(range.describe());
             }
         }
-        Ok(version)
+        version.filter(|version| version.is_unconfirmed()).map_or(Ok(version), |version| Err(describe_record(version)))
     }
 
     fn find_row(&self, key: &LossKey) -> Option<Version> {
-        self.rows.iter().filter_map(|(secret, rows)| rows.get(&key.get_hash(secret)?).copied()).max()
+        // A row for offset 0 outlasts its range, because it may be that of an expiry.
+        let is_outdated = |row: &Version| {
+            (key.kind, *row) == (KeyKind::Record, Version::PRODUCER_EXPIRY)
+                && !self.ranges.iter().any(|range| range.offsets.contains(&0))
+        };
+        self.iterate_rows(key).max().filter(|row| !is_outdated(row))
+    }
+
+    fn iterate_rows(&self, key: &LossKey) -> impl Iterator<Item = Version> {
+        self.rows.iter().filter_map(|(secret, rows)| rows.get(&key.get_hash(secret)?).copied())
     }
 
     fn insert_row(&mut self, secret: Secret, hash: KeyHash, version: Version) {
@@ -298,18 +334,24 @@ impl Losses {
         self.ranges.iter().any(|range| range.unknown_rows.is_some())
     }
 
-    fn remove_superseded_rows(&mut self, entry: &Entry) {
-        visit_index_rows(entry, |key, target| self.remove_rows(&self.hash_key(key), Version::new(target)));
+    fn remove_superseded_rows(&mut self, entry: &Entry, format_version: FormatVersion) {
+        visit_index_rows(entry, |key, target| {
+            let (key, version) = (self.hash_key(key), Version::new(target));
+            self.is_first_record_obsolete |= format_version >= FormatVersion::V4
+                && (key.kind == KeyKind::Record && version > Version::PRODUCER_EXPIRY)
+                && self.iterate_rows(&key).any(|row| row == Version::PRODUCER_EXPIRY);
+            self.remove_rows(&key, version);
+        });
     }
 }
 
 /// Returns the losses of `layout` without the rows that later entries supersede.
 pub(crate) async fn update_rows(disk: &PacedDisk, layout: &Layout) -> Result<Losses, ReadError> {
-    let mut losses = layout.losses.clone();
+    let (mut losses, format_version) = (layout.losses.clone(), disk.node_file.get_format_version());
     let examined_index = std::mem::replace(&mut losses.examined_index, layout.last_index);
     scan_paced::<ReadError>(disk, &layout.segments[layout.find_segment_after(examined_index)..], |entry| {
         if entry.index > examined_index {
-            losses.remove_superseded_rows(&entry);
+            losses.remove_superseded_rows(&entry, format_version);
         }
         Ok(())
     })

@@ -1,22 +1,24 @@
 //! Rewrites damaged segments without their unreadable blocks, and records what those held as far as the key index tells.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{IndexKey, RowTarget, TrimPoint, visit_index_rows};
 
 use super::{Losses, LostRange, UnknownRows, get_own_secret};
-use crate::DecodeError;
-use crate::disk::key_run::{KeyHash, KeyRow, KeyRun, Version};
+use crate::disk::key_run::{HashGap, KeyFilter, KeyHash, KeyRow, KeyRun, Version};
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacing::PacedDisk;
 use crate::disk::read_retry::LossPolicy;
 use crate::disk::segment::{DamagedRange, Segment, SegmentBuilder, scan_intact_blocks};
 use crate::disk::{JobError, ReadError};
+use crate::{DecodeError, FormatVersion};
 
 /// Bounds the rows of one salvage to 6 MB of the manifest. With more, every key counts as possibly lost.
-const MAX_ROW_COUNT: usize = 250_000;
+pub(super) const MAX_ROW_COUNT: usize = 250_000;
 const MAX_INTERVAL_COUNT: usize = 1024;
+/// Bounds the key filters of one salvage in the manifest, which has a copy for each range.
+const MAX_FILTER_BYTES: usize = 1 << 20;
 /// The bytes of the memory budget for each key that is compared with the key index in one pass.
 const BUDGET_BYTES_PER_KEY: u64 = 1024;
 
@@ -94,12 +96,23 @@ pub(crate) async fn salvage_segments(
     let mut unknown_hashes = analysis.unknown_hashes;
     if rows.len() > MAX_ROW_COUNT || unknown_hashes.len() > MAX_INTERVAL_COUNT {
         rows.clear();
-        unknown_hashes = vec![KeyHash::MIN..=KeyHash::MAX];
+        unknown_hashes = vec![HashGap::ALL];
     }
+    let mut remaining_bytes = MAX_FILTER_BYTES / new_ranges.len();
+    // The newest runs are the smallest, and each of their pages spans the most hashes.
+    for gap in unknown_hashes.iter_mut().rev() {
+        gap.filter.take_if(|filter| filter.get_byte_count() > remaining_bytes);
+        remaining_bytes -= gap.filter.as_ref().map_or(0, KeyFilter::get_byte_count);
+    }
+    let has_first_record = |ranges: &[LostRange]| ranges.iter().any(|range| range.offsets.contains(&0));
+    losses.is_first_record_obsolete |= disk.node_file.get_format_version() >= FormatVersion::V4
+        && (has_first_record(&new_ranges) && !has_first_record(&losses.ranges))
+        && (unknown_hashes.is_empty() && indexed_index == layout.last_index)
+        && rows.values().all(|version| *version != Version::PRODUCER_EXPIRY);
+    losses.max_timestamp_ms = 0;
     let secret = get_own_secret(disk);
     for range in &mut new_ranges {
-        let hashes =
-            if range.last_index > indexed_index { vec![KeyHash::MIN..=KeyHash::MAX] } else { unknown_hashes.clone() };
+        let hashes = if range.last_index > indexed_index { vec![HashGap::ALL] } else { unknown_hashes.clone() };
         let may_have_expiries = intact_expiry_count != expired_producer_count;
         if !hashes.is_empty() {
             range.unknown_rows = Some(UnknownRows { secret, hashes, may_have_expiries, may_have_results });
@@ -108,7 +121,7 @@ pub(crate) async fn salvage_segments(
     losses.examined_index =
         if losses.rows.is_empty() { indexed_index } else { losses.examined_index.min(indexed_index) };
     for (hash, version) in rows {
-        losses.insert_row(secret, hash, version);
+        losses.insert_row(secret, hash, Version::new(version.get_target()));
     }
     losses.ranges.extend(new_ranges.iter().cloned());
     losses.ranges.sort_by_key(|range| range.first_index);
@@ -144,7 +157,7 @@ struct Analysis<'a> {
     indexed_index: LogIndex,
     trim_point: TrimPoint,
     /// The hashes of the pages that cannot be read.
-    unknown_hashes: Vec<RangeInclusive<KeyHash>>,
+    unknown_hashes: Vec<HashGap>,
 }
 
 impl Analysis<'_> {
@@ -164,10 +177,10 @@ impl Analysis<'_> {
         let (mut rows, mut expiries, mut has_overflowed) = (BTreeMap::new(), BTreeMap::new(), false);
         // The runs are ordered from old to new, so a row supersedes those that were visited before.
         self.scan_index(|(hash, version)| {
-            // A record at offset 0 has the version of an expiry.
+            // A record at offset 0 has the target of an expiry.
             expiries.remove(&hash);
             rows.remove(&hash);
-            if version == Version::PRODUCER_EXPIRY {
+            if version.get_target() == RowTarget::PRODUCER_EXPIRY {
                 expiries.insert(hash, version);
             } else if ranges.iter().any(|range| range.contains_target(version.get_target())) {
                 has_overflowed |= rows.len() >= MAX_ROW_COUNT;
@@ -178,7 +191,7 @@ impl Analysis<'_> {
         })
         .await?;
         if has_overflowed {
-            self.unknown_hashes = vec![KeyHash::MIN..=KeyHash::MAX];
+            self.unknown_hashes = vec![HashGap::ALL];
             rows.clear();
         }
         rows.append(&mut expiries);
@@ -200,7 +213,7 @@ impl Analysis<'_> {
             let visit_entry = |entry: Entry| {
                 visit_index_rows(&entry, |key, target| {
                     let (hash, version) = (key_hasher.hash_index_key(key), Version::new(target));
-                    if rows.get(&hash) == Some(&version) {
+                    if rows.get(&hash).is_some_and(|row| row.get_target() == target) {
                         rows.remove(&hash);
                     }
                     match key {
@@ -238,7 +251,7 @@ impl Analysis<'_> {
         })
         .await?;
         for (hash, version) in latest_versions {
-            if !self.unknown_hashes.iter().any(|hashes| hashes.contains(&hash)) {
+            if !self.unknown_hashes.iter().any(|hashes| hashes.contains_hash(hash)) {
                 deleted_keys.insert(hash, Version::new(RowTarget::Tombstone { offset: version.get_offset() }));
             }
         }

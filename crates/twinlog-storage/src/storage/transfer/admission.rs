@@ -179,10 +179,14 @@ impl Storage {
 
     /// Drops what is staged of a snapshot that takes at least `min_bytes`, and starts to free the trimmed records.
     fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, last_index: LogIndex, min_bytes: u64) {
+        let has_staged_data = self.get_log(group_id).is_some_and(|log| log.stored.staged.is_some());
+        if has_staged_data && !self.transfers.receiver.is_repairing(group_id) {
+            self.discard_snapshot(group_id);
+        }
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         if last_index <= log.get_applied_index() {
             // Entries have overtaken the offer, so no later offer or entry would end a shortage.
-            return self.discard_snapshot(group_id);
+            return;
         }
         if !self.has_shortage(log) {
             tracing::warn!(
@@ -194,9 +198,6 @@ impl Storage {
         }
         let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id, min_bytes };
         self.transfers.admission.shortages.insert(group_id, shortage);
-        if log.stored.staged.is_some() {
-            self.discard_snapshot(group_id);
-        }
         self.compaction.add_candidates([group_id]);
         // The space may be that of another group's trimmed entries.
         self.compaction.add_candidates(std::mem::take(&mut self.transfers.holds).into_keys());

@@ -85,7 +85,8 @@ impl Storage {
             let entries = LostEntries { ranges: losses.get_ranges().to_vec(), summary: offer.summary.clone() };
             self.transfers.offered_losses.insert(group_id, entries);
         }
-        let Some(log) = self.get_log(group_id).filter(|log| !has_lost_entries(log, &offer, &losses)) else {
+        let Some(log) = self.replicas.get_log(group_id).ok().filter(|log| !has_lost_entries(log, &offer, &losses))
+        else {
             self.send_message(
                 group_id,
                 peer,
@@ -93,6 +94,9 @@ impl Storage {
             );
             return Ok(());
         };
+        if self.transfers.receiver.extend_download(group_id, peer, &offer, state.get_start_offset()) {
+            return Ok(());
+        }
         let own = StagedData {
             layout: (*log.stored.layout).clone(),
             last_epoch: Some(log.stored.checkpoint.summary.get_last_position().epoch),

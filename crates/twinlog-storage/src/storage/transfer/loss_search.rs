@@ -15,7 +15,6 @@ use super::message::{ChunkHeader, ChunkRequest, Message};
 use super::receiver::decode_chunk_entries;
 use super::sender::get_generation;
 use crate::disk::losses::fill::{FoundEntries, SourceCompaction};
-use crate::disk::splice::RepairMethod;
 use crate::{GroupLog, Storage};
 
 /// The ticks after which an unanswered request is repeated.
@@ -38,6 +37,8 @@ pub(in crate::storage) struct LossSearch {
     pass: Option<Pass>,
     /// Entries that wait for a job to store them.
     found_entries: Option<Arc<FoundEntries>>,
+    /// The ID of the last request for a loss report, and the last lost entry that its node is known to have.
+    pub(super) report_request: Option<(u64, LogIndex)>,
 }
 
 /// One pass over the lost ranges, with one node.
@@ -150,16 +151,15 @@ impl Storage {
     /// Continues the pass if the found entries have been restored. Otherwise starts a refill from their node.
     pub(in crate::storage) fn finish_found_entries(&mut self, group_id: GroupId, is_restored: bool) {
         let Some(search) = self.damage.get_mut(group_id).map(|damage| &mut damage.search) else { return };
-        if search.found_entries.take().is_none() || is_restored {
-            return;
-        }
+        let Some(found) = search.found_entries.take().filter(|_| !is_restored) else { return };
         let Some(peer) = search.pass.as_ref().map(|pass| pass.peer) else { return };
-        if search.results.get(&peer).is_none_or(|result| !result.has_lost_entries) {
+        let is_first_attempt = search.results.get(&peer).is_none_or(|result| !result.has_lost_entries);
+        if is_first_attempt {
             tracing::warn!(%group_id, %peer, "another replica has lost entries that only a refill of the log restores");
         }
         search.finish_pass(true);
         if self.transfers.receiver.get_download(group_id).is_none() {
-            self.start_range_repair(group_id, peer, RepairMethod::WholePrefix, LogIndex(1), LogIndex(1));
+            self.start_refill(group_id, peer, *found.indexes.end(), is_first_attempt);
         }
     }
 
@@ -253,8 +253,8 @@ impl Storage {
     }
 }
 
-/// Returns the first part of `request` that `log` has and knows to be committed.
-pub(super) fn narrow_request(log: &GroupLog, request: ChunkRequest) -> Option<ChunkRequest> {
+/// Returns the last index up to the end of `request` that `log` knows to be committed.
+pub(super) fn find_last_committed_index(log: &GroupLog, request: ChunkRequest) -> LogIndex {
     let summary = log.get_summary();
     let mut last_index = request.last_index.min(log.get_applied_index());
     if let Some(epoch) = request.last_epoch {
@@ -266,7 +266,13 @@ pub(super) fn narrow_request(log: &GroupLog, request: ChunkRequest) -> Option<Ch
             last_index = last_index.max(candidate_index);
         }
     }
-    let layout = &log.stored.layout;
+    last_index
+}
+
+/// Returns the first part of `request` that `log` has and knows to be committed.
+pub(super) fn narrow_request(log: &GroupLog, request: ChunkRequest) -> Option<ChunkRequest> {
+    let (summary, layout, last_index) =
+        (log.get_summary(), &log.stored.layout, find_last_committed_index(log, request));
     let mut gaps: Vec<_> =
         layout.losses.get_ranges().iter().map(|range| (range.first_index, range.last_index)).collect();
     let stored_part = find_first_part(request.first_index, last_index, &gaps)?;

@@ -59,6 +59,16 @@ pub(super) struct ChunkHeader {
     pub checksum: u32,
 }
 
+/// What a replica has lost of its log, which chunks with the same prefix do not show.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LossReport {
+    /// Its `last_index` is lowered to the last requested entry that the replica knows to be committed.
+    pub request: ChunkRequest,
+    pub prefix: Prefix,
+    /// The encoded `Losses`.
+    pub losses: Bytes,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Message {
     Offer(Offer),
@@ -85,6 +95,10 @@ pub(super) enum Message {
     RequestAvailableChunk(ChunkRequest),
     /// From version 4: like `ChunkUnavailable`, after an I/O error that may end.
     ChunkUnreadable(ChunkRequest),
+    /// From version 4: asks for a `LossReport`.
+    RequestLossReport(ChunkRequest),
+    /// From version 4.
+    LossReport(LossReport),
 }
 
 impl Message {

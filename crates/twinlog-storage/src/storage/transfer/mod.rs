@@ -6,6 +6,7 @@ mod download;
 mod loss_search;
 mod message;
 mod receiver;
+mod refill;
 mod repair;
 mod sender;
 
@@ -126,6 +127,8 @@ impl Storage {
                     self.handle_unavailable_chunk(group_id, peer, request);
                 }
             }
+            Message::RequestLossReport(request) => self.send_loss_report(group_id, peer, request),
+            Message::LossReport(report) => self.handle_loss_report(group_id, peer, &report)?,
             Message::ChunkUnreadable(request) => {
                 if let Some(damage) = self.damage.get_mut(group_id) {
                     damage.repair.postpone_salvage();

@@ -179,6 +179,44 @@ impl Receiver {
         self.downloads.get(&group_id)
     }
 
+    pub(super) fn is_repairing(&self, group_id: GroupId) -> bool {
+        self.get_download(group_id).is_some_and(|download| matches!(download.goal, Goal::Repair { .. }))
+    }
+
+    /// Lets the group's download go on to the end of `offer`, if that only extends the snapshot that it receives. A
+    /// sender repeats its offer after each suspicion of this node, and a new download would discard the chunks in transit.
+    pub(super) fn extend_download(
+        &mut self,
+        group_id: GroupId,
+        peer: NodeId,
+        offer: &Offer,
+        start_offset: u64,
+    ) -> bool {
+        let Some(download) = self.downloads.get_mut(&group_id) else { return false };
+        let Goal::Snapshot { offer: earlier, .. } = &download.goal else { return false };
+        let end = earlier.summary.get_last_position();
+        let is_extension = (download.peer, earlier.prefix.id) == (peer, offer.prefix.id)
+            && offer.summary.get_position(end.index) == Some(end);
+        if !is_extension || download.is_staged() {
+            return false;
+        }
+        (download.request.last_index, download.request.last_epoch) = (offer.summary.get_last_index(), None);
+        download.goal = Goal::Snapshot { offer: Box::new(offer.clone()), start_offset };
+        // The request may have been lost with a connection.
+        (download.timeout_tick_count, download.silent_tick_count) = (INITIAL_TIMEOUT_TICK_COUNT, 0);
+        if download.request_tick_count.is_none() && download.request.first_index > end.index {
+            self.peers.entry(peer).or_default().waiting.push_back(group_id);
+        }
+        true
+    }
+
+    /// Makes the group's download fail once its sender no longer has `prefix`.
+    pub(super) fn require_prefix(&mut self, group_id: GroupId, prefix: Prefix) {
+        if let Some(download) = self.downloads.get_mut(&group_id) {
+            download.prefix = Some(prefix);
+        }
+    }
+
     pub(super) fn confirm_when_durable(
         &mut self,
         sequence: WriteSequence,
@@ -260,7 +298,10 @@ impl Storage {
         staged: StagedData,
         last_index: LogIndex,
     ) {
-        self.abandon_download(group_id);
+        // A refused offer is repeated every few seconds, so it must not end a repair.
+        if !self.transfers.receiver.is_repairing(group_id) {
+            self.abandon_download(group_id);
+        }
         let mut is_exclusive = false;
         if let Goal::Snapshot { offer, start_offset } = &goal {
             if !self.admit_offer(group_id, offer, *start_offset, &staged.layout) {
@@ -270,6 +311,7 @@ impl Storage {
             }
             is_exclusive = self.get_log(group_id).is_some_and(|log| self.has_shortage(log));
         }
+        self.abandon_download(group_id);
         let Ok(log) = self.replicas.get_log_mut(group_id) else { return };
         let request = ChunkRequest {
             download_id: self.transfers.allocate_id(),
@@ -380,8 +422,7 @@ impl Storage {
 
     /// Ends a download that its sender cannot serve.
     fn reject_download(&mut self, group_id: GroupId, cause: &str) {
-        let download = self.transfers.receiver.get_download(group_id);
-        let is_repair = download.is_some_and(|download| matches!(download.goal, Goal::Repair { .. }));
+        let is_repair = self.transfers.receiver.is_repairing(group_id);
         self.fail_download(group_id, cause);
         if is_repair {
             self.refuse_repair(group_id);
@@ -406,15 +447,16 @@ impl Storage {
         let Some(download) = receiver.downloads.get_mut(&group_id) else { return };
         let is_compacted = request.first_index <= header.prefix.compacted_index;
         if let Goal::Repair { first_index, scope: ChunkScope::Available, .. } = &mut download.goal {
-            download.request.last_index = request.last_index;
+            (download.request.last_index, download.request.last_epoch) = (request.last_index, request.last_epoch);
             // The received entries have no gap, so only the first chunk may start later.
             if download.request.first_index == *first_index {
                 *first_index = request.first_index;
                 download.request.first_index = request.first_index;
             }
         }
-        let mut is_valid = (request.first_index, request.last_index)
-            == (download.request.first_index, download.request.last_index)
+        // A snapshot may have been extended since the request.
+        let mut is_valid = request.first_index == download.request.first_index
+            && (request.last_index == download.request.last_index || matches!(download.goal, Goal::Snapshot { .. }))
             && (request.first_index..=request.last_index).contains(&header.last_index)
             && is_compacted == chunk.is_compacted();
         if let Goal::Repair { method, scope, .. } = &download.goal {
@@ -422,7 +464,8 @@ impl Storage {
             let may_lack_expiries = has_expiries
                 && *scope == ChunkScope::Available
                 && request.first_index <= header.prefix.dropped_tombstone_index;
-            is_valid &= header.generation == own_generation && !chunk.is_partial && !may_lack_expiries;
+            let lacks_losses = chunk.is_partial && *method != RepairMethod::RecoverRows;
+            is_valid &= header.generation == own_generation && !lacks_losses && !may_lack_expiries;
             if is_valid && is_compacted && *method == RepairMethod::Uncompacted {
                 let method = RepairMethod::WholePrefix;
                 return self.start_range_repair(group_id, peer, method, request.first_index, request.last_index);
@@ -441,7 +484,6 @@ impl Storage {
         download.chunks.push(chunk);
         download.is_large |=
             matches!(download.goal, Goal::Snapshot { .. }) && byte_count >= self.disk.config.transfer_chunk_bytes;
-        download.request = request;
         (download.request.first_index, download.silent_tick_count) = (header.last_index.get_next(), 0);
         // Finishing one group after another restores second copies soonest, and keeps few buffers open.
         let queue = receiver.peers.entry(peer).or_default();

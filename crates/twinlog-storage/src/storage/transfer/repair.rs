@@ -260,7 +260,7 @@ impl Storage {
         let Goal::Repair { method, first_index, .. } = download.goal else { return None };
         let stored = &self.get_log(group_id)?.stored;
         let layout = stored.staged.as_ref()?.layout.clone();
-        (layout.reference_index <= stored.layout.last_index)
+        (layout.reference_index.max(layout.losses.get_reference_index()) <= stored.layout.last_index)
             .then(|| Arc::new(Replacement { method, first_index, layout }))
     }
 
@@ -271,6 +271,11 @@ impl Storage {
             return;
         }
         // The peer dropped records for later ones that are not in the segments here yet.
+        let goal = self.transfers.receiver.get_download(group_id).map(|download| &download.goal);
+        if matches!(goal, Some(Goal::Repair { method: RepairMethod::RecoverRows, .. })) {
+            // Those were applied when the download started. Under load, a repeat would need later ones again.
+            return self.request_checkpoint();
+        }
         let Some(log) = self.get_log(group_id) else { return };
         if log.stored.staged.as_ref().is_some_and(|staged| staged.layout.reference_index > log.get_applied_index()) {
             // A leader with lost ranges sends those only after this replica has salvaged its segments.

@@ -128,7 +128,7 @@ impl Storage {
         }
     }
 
-    fn describe_prefix(&self, layout: &Layout) -> Prefix {
+    pub(super) fn describe_prefix(&self, layout: &Layout) -> Prefix {
         let Layout { compacted_index, reference_index, dropped_tombstone_index, full_compaction_offset, .. } = *layout;
         let contents = (self.identity.storage_id, compacted_index, reference_index, layout.count_retained_records(0));
         let mut identity = Vec::from(encode_value(&contents));

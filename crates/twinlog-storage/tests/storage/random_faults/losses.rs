@@ -106,20 +106,6 @@ pub fn install_snapshot_without_loss(storage: &mut Storage, group_id: GroupId) -
 }
 
 impl Simulation {
-    /// Returns whether a replica may have lost segments and index together, while its peer is behind or has had losses.
-    /// Their entries cannot always be combined, and then both are kept.
-    pub fn may_need_operator(&self, group: usize) -> bool {
-        let group_id = get_group_id(group);
-        [[LEADER, FOLLOWER], [FOLLOWER, LEADER]].into_iter().any(|indexes| {
-            let [member, peer] = indexes.map(|index| &self.members[index]);
-            let is_peer_behind = peer.get_applied_index(group) < member.get_applied_index(group);
-            member.loss_kind == Some(LossKind::AnyFile)
-                && member.has_had_losses[group]
-                && member.node.storage.is_damaged(group_id)
-                && (is_peer_behind || peer.has_had_losses[group])
-        })
-    }
-
     pub fn run_loss_phases(&mut self) {
         let loss_kind = if self.random.random_bool(0.6) { LossKind::Segments } else { LossKind::AnyFile };
         self.members.iter_mut().for_each(|member| member.loss_kind = Some(loss_kind));
@@ -130,11 +116,8 @@ impl Simulation {
         }
         self.overwrite_all_keys();
         (0..1000).for_each(|_| self.run_step(true));
-        for (group, failures) in self.verify_losses(loss_kind).iter().enumerate() {
-            for (member, failures) in self.members.iter().zip(failures) {
-                let is_behind = member.get_applied_index(group) < self.committed[group].get_last_index();
-                assert!(failures.keys.is_empty() || is_behind, "overwritten keys still fail: {failures:?}");
-            }
+        for failures in self.verify_losses(loss_kind).iter().flatten() {
+            assert!(failures.keys.is_empty(), "overwritten keys still fail: {failures:?}");
         }
     }
 
