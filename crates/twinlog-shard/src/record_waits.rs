@@ -12,11 +12,16 @@ use crate::group::Group;
 
 /// Solo leaders log no further call after this time without a confirmation, because uncommitted entries stay in memory.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nor do they log while unconfirmed commands take this fraction of the memory budget. Paired groups need the rest of the
+/// quarter that uncommitted entries may take.
+const MEMORY_BUDGET_DIVISOR: u64 = 16;
 
 /// The ends of the logs that one write of the record commits.
 struct EntryBatch {
     request_id: WriteRequestId,
     requested_at: MonotonicTime,
+    /// The value of [`RecordWaits::logged_bytes`] before the first entry.
+    start_bytes: u64,
     positions: Vec<(ReplicaHandle, LogPosition)>,
 }
 
@@ -27,6 +32,9 @@ pub(crate) struct RecordWaits {
     new_positions: Vec<(ReplicaHandle, LogPosition)>,
     /// Set if a pair has acknowledged a write with one copy in this loop iteration. No reply waits for that record.
     pub has_unrecorded_reply: bool,
+    /// The total size of the commands that solo leaders have logged, and its value at the last request.
+    pub logged_bytes: u64,
+    requested_bytes: u64,
     /// In the order of their requests.
     batches: VecDeque<EntryBatch>,
     last_confirmed_at: MonotonicTime,
@@ -55,14 +63,19 @@ impl RecordWaits {
         if mem::take(&mut self.has_unrecorded_reply) {
             writer.request_write(now);
         }
-        if self.new_positions.is_empty() {
+        let start_bytes = mem::replace(&mut self.requested_bytes, self.logged_bytes);
+        if self.new_positions.is_empty() && start_bytes == self.logged_bytes {
             return;
         }
         let (request_id, positions) = (writer.request_write(now), mem::take(&mut self.new_positions));
         match self.batches.back_mut().filter(|batch| batch.request_id == request_id) {
             Some(batch) => batch.positions.extend(positions),
-            None => self.batches.push_back(EntryBatch { request_id, requested_at: now, positions }),
+            None => self.batches.push_back(EntryBatch { request_id, requested_at: now, start_bytes, positions }),
         }
+    }
+
+    fn get_unconfirmed_bytes(&self) -> u64 {
+        self.logged_bytes - self.batches.front().map_or(self.requested_bytes, |batch| batch.start_bytes)
     }
 
     fn is_confirmation_overdue(&self, now: MonotonicTime) -> bool {
@@ -120,10 +133,13 @@ impl Group {
 
     /// Returns whether the leader may log a call. Otherwise the group is resumed after the next confirmation.
     pub fn check_record_progress(&self, context: &mut ShardContext) -> bool {
-        let is_overdue = self.is_solo() && context.record_waits.is_confirmation_overdue(context.now.monotonic);
-        if is_overdue {
-            context.record_waits.waiting_groups.insert(self.id);
+        let waits = &mut context.record_waits;
+        let must_wait = self.is_solo()
+            && (waits.is_confirmation_overdue(context.now.monotonic)
+                || waits.get_unconfirmed_bytes() >= context.storage.get_memory_budget_bytes() / MEMORY_BUDGET_DIVISOR);
+        if must_wait {
+            waits.waiting_groups.insert(self.id);
         }
-        !is_overdue
+        !must_wait
     }
 }

@@ -27,7 +27,9 @@ impl Shard {
         };
         group.calls.append_disk_read_count = group.calls.append_disk_read_count.saturating_sub(1);
         match result {
-            Ok(()) if group.can_serve_calls(context) => group.continue_append(context, append),
+            Ok(()) if group.can_serve_calls(context) && group.check_record_progress(context) => {
+                group.continue_append(context, append)
+            }
             Ok(()) => group.calls.parked.push_front(append.call.into()),
             Err(error) => context.refuse_call(append.call.caller, error),
         }

@@ -14,6 +14,9 @@ impl Group {
             .ok()?;
         self.tail.as_mut()?.apply_command(index, &command);
         self.credit_catch_up(context, command.len());
+        if self.is_solo() {
+            context.record_waits.logged_bytes += command.len() as u64;
+        }
         Some(index)
     }
 }

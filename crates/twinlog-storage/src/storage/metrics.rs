@@ -60,6 +60,11 @@ impl LayoutTotals {
 }
 
 impl Storage {
+    /// Returns the configured `memory_budget_bytes`.
+    pub fn get_memory_budget_bytes(&self) -> u64 {
+        self.disk.config.memory_budget_bytes
+    }
+
     /// Returns the memory that producers take and may take.
     pub fn get_producer_memory(&self) -> ProducerMemory {
         ProducerMemory {
