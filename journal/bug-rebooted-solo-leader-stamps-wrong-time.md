@@ -5,5 +5,9 @@
   correction.
 - **Cause:** In 0.3.0: twinlog-shard/src/time/node_clock.rs:22,82-84,245-251 follows the own clock only up to 2 hours past the
   log, and otherwise continues from the log.
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Fix:** Replies of the CAS service now have its time, and those of S3 have `Date`. Until its first confirmation, a node stamps with the
+  earlier of that and its own clock, unless its logs contradict it. No age depends on it. A store whose clock is behind now makes those
+  timestamps early, by the downtime at most.
+- **Remains on etcd,** whose replies have no time. There, 3 days of downtime and a clock that is 3 days ahead give the same disk, clock and store.
+- **Test:** `rebooted_node_stamps_with_the_time_that_its_clock_and_the_store_have_reached`, and the reproduction of this name.
+  `rebooted_solo_leader_on_etcd_stamps_wrong_time` is expected to fail.

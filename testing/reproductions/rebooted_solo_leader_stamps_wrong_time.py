@@ -20,13 +20,15 @@ from support import create_stub, log_pb2, report_result
 NODE_NAMES = ("node-0", "node-1")
 
 
-def measure_timestamp_error_s(case):
+def measure_timestamp_error_s(case, uses_etcd):
     with FaultCluster() as cluster:
         for name in NODE_NAMES:
             (cluster.directory / f"{name}.clock").write_bytes(
                 struct.pack("q", -3 * 86_400 if case == "downtime" else 0)
             )
-        cluster.start_led_by_node_0()
+        if uses_etcd:
+            cluster.start_etcd()
+        cluster.start_led_by_node_0(has_cas_service=not uses_etcd)
         cluster.append_payment(0, 1)
         time.sleep(6)
         cluster.cut_power("node-1")
@@ -49,7 +51,14 @@ def measure_timestamp_error_s(case):
         )
 
 
-errors_s = {case: measure_timestamp_error_s(case) for case in ("downtime", "clock-ahead")}
-report_result(
-    "timestamp errors within 60 s", f"timestamp errors in seconds {errors_s}", max(map(abs, errors_s.values())) <= 60
-)
+def check_timestamps(uses_etcd):
+    errors_s = {case: measure_timestamp_error_s(case, uses_etcd) for case in ("downtime", "clock-ahead")}
+    report_result(
+        "timestamp errors within 60 s",
+        f"timestamp errors in seconds {errors_s}",
+        max(map(abs, errors_s.values())) <= 60,
+    )
+
+
+if __name__ == "__main__":
+    check_timestamps(uses_etcd=False)

@@ -116,7 +116,10 @@ impl Executor {
         let execution = async {
             if is_read_only(&request) { self.execute_reads(request).await } else { self.execute_writes(request).await }
         };
-        let reply = timeout(COMMIT_TIMEOUT, execution).await;
+        let mut reply = timeout(COMMIT_TIMEOUT, execution).await;
+        if let Ok(Reply::Outcomes(outcomes)) = &mut reply {
+            outcomes.unix_ms = std::time::UNIX_EPOCH.elapsed().ok().map(|elapsed| elapsed.as_millis() as u64);
+        }
         reply.unwrap_or_else(|_| Reply::Unavailable(format!("no majority answered within {COMMIT_TIMEOUT:?}")))
     }
 

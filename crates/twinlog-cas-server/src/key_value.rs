@@ -65,7 +65,7 @@ impl KeyValueMap {
             }
             outcome
         });
-        WitnessOutcomes { outcomes: outcomes.collect() }
+        WitnessOutcomes { outcomes: outcomes.collect(), unix_ms: None }
     }
 
     fn apply_operation(&mut self, operation: WitnessOperation) -> WitnessOutcome {

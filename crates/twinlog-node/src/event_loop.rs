@@ -100,7 +100,11 @@ impl EventLoop {
         let now = self.clock.read_time();
         for event in events {
             if let Some(input) = self.convert_event(event) {
+                let is_record_reply = matches!(input, Input::RecordCallCompleted { reading: Some(_), .. });
                 self.shard.handle_input(now, input);
+                if is_record_reply && let Some(unix_ms) = self.witness.get_store_unix_ms() {
+                    self.shard.handle_store_time(unix_ms);
+                }
             }
         }
         self.shard.poll_outputs(now, &mut outputs);

@@ -62,6 +62,10 @@ impl Store for DelayedStore {
         self.store.probe().await
     }
 
+    fn get_time(&self) -> Option<std::time::SystemTime> {
+        self.store.get_time()
+    }
+
     fn get_probe_spacing(&self) -> Option<Duration> {
         self.store.get_probe_spacing()
     }

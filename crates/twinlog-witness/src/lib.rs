@@ -15,6 +15,7 @@ mod race_check;
 mod register_chain;
 mod relay_client;
 mod store;
+mod store_clock;
 mod witness;
 mod write_check;
 

@@ -1,6 +1,6 @@
 //! The records of the nodes in the store (R17), and how often a node writes its own.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::timeout;
 use twinlog_consensus::{
@@ -26,6 +26,11 @@ impl Witness {
         let reading = result.and_then(|outcomes| convert_record_outcomes(key, request, outcomes));
         // The poll of the metadata reports a store that stays unreachable.
         reading.inspect_err(|error| tracing::debug!(%error, "a call on the node's record failed")).ok()
+    }
+
+    /// Returns [`crate::Store::get_time`] as a Unix time in ms.
+    pub fn get_store_unix_ms(&self) -> Option<u64> {
+        self.get_store().get_time()?.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
     }
 
     /// Gives the identity `store_id` a new version, if the store has it. Each node sees that in its next call on its

@@ -134,6 +134,11 @@ pub trait Store: Send + Sync {
         None
     }
 
+    /// Returns the latest time that the store's wall clock can show now, if its replies contain a time.
+    fn get_time(&self) -> Option<std::time::SystemTime> {
+        None
+    }
+
     /// Frees the space of values that were overwritten at least `min_age` ago, if the store needs that. Call it regularly.
     async fn compact_history(&self, _min_age: Duration) -> Result<(), StoreError> {
         Ok(())

@@ -15,6 +15,10 @@ impl StoreClock {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).replace((time, instant)).is_none()
     }
 
+    pub fn clear_time(&self) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = None;
+    }
+
     /// Returns the latest time that the store's clock can show now.
     pub fn get_time(&self) -> Option<SystemTime> {
         let (time, instant) = (*self.0.lock().unwrap_or_else(PoisonError::into_inner))?;

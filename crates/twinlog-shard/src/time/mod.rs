@@ -27,6 +27,11 @@ impl Shard {
     pub fn restore_saved_time(&mut self, unix_ms: u64) {
         self.context.clock.restore_saved_time(self.context.now, unix_ms);
     }
+
+    /// Reports that the wall clock of the witness store shows at most `unix_ms` at the time of the last input.
+    pub fn handle_store_time(&mut self, unix_ms: u64) {
+        self.context.clock.record_store_time(self.context.now, unix_ms);
+    }
 }
 
 impl Group {

@@ -170,6 +170,17 @@ impl NodeClock {
         }
     }
 
+    /// Compares the own clock with the store's, which shows at most `unix_ms`, while no confirmed time is known. The time
+    /// that both have reached is plausible after any downtime. It confirms nothing, so no age depends on it.
+    pub fn record_store_time(&mut self, now: Now, unix_ms: u64) {
+        let store_origin_ms = self.compute_origin_ms(now, unix_ms);
+        let origin_ms = self.compute_origin_ms(now, now.unix_ms).min(store_origin_ms + self.max_offset_ms);
+        let Some(origins_ms) = &mut self.plausible_origins_ms else { return };
+        *origins_ms = *origins_ms.start()..=origin_ms.max(*origins_ms.end());
+        self.adopt_plausible_origin(origin_ms);
+        self.compare_clocks(now);
+    }
+
     /// Stops echoing an uptime that may be of an earlier process of `node_id`.
     pub fn handle_link_established(&mut self, node_id: NodeId) {
         self.peers.entry(node_id).or_default().last_uptime_ms = 0;
@@ -394,6 +405,22 @@ mod tests {
     #[test]
     fn lone_clock_far_ahead_of_the_log_does_not_reach_timestamps() {
         assert_eq!(boot_with_offsets(91 * DAY_MS, &[], Some(1000)), (-1000, false));
+    }
+
+    #[test]
+    fn rebooted_node_stamps_with_the_time_that_its_clock_and_the_store_have_reached() {
+        for (own_offset_ms, store_offset_ms, stored_age_ms, expected_error_ms) in [
+            (0, 0, 3 * DAY_MS, 0),
+            (DAY_MS / 24, 0, 1000, 500),
+            (91 * DAY_MS, 0, 3 * DAY_MS, 500),
+            (0, 91 * DAY_MS, 3 * DAY_MS, 0),
+            (0, -91 * DAY_MS, 1000, 0),
+        ] {
+            let now = read_clocks(0, own_offset_ms);
+            let mut clock = create_clock(now, Some(stored_age_ms));
+            clock.record_store_time(now, (START_MS + store_offset_ms) as u64);
+            assert_eq!(set_offsets(&mut clock, own_offset_ms, &[]), (expected_error_ms, false));
+        }
     }
 
     #[test]

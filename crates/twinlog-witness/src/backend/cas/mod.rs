@@ -4,7 +4,7 @@ mod connection;
 mod framing;
 mod session;
 
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,7 +19,9 @@ use twinlog_proto::v1::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig};
+use crate::{
+    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, store_clock::StoreClock,
+};
 
 /// A process that takes longer to name its release counts as down.
 const RELEASE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -51,6 +53,7 @@ pub(crate) struct CasStore {
     prefix: String,
     network: Network,
     endpoints: Vec<String>,
+    clock: StoreClock,
     operation_session: Session,
     /// Probes have their own connection, so that they never queue behind operations (R9).
     probe_session: Session,
@@ -65,6 +68,7 @@ impl CasStore {
             prefix: config.prefix.clone(),
             network: network.clone(),
             endpoints: config.endpoints.clone(),
+            clock: StoreClock::default(),
             operation_session: create_session(),
             probe_session: create_session(),
             probe_spacing: config.probe_budget.is_none().then(watch::Sender::default),
@@ -98,11 +102,14 @@ impl Store for CasStore {
         let written_versions: Vec<_> =
             operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
-        match self
-            .operation_session
-            .send_request(witness_request::Kind::Execute(WitnessOperations { operations }))
-            .await?
+        let (request, sent_at) = (witness_request::Kind::Execute(WitnessOperations { operations }), Instant::now());
+        let reply = self.operation_session.send_request(request).await?;
+        if let witness_reply::Kind::Outcomes(reply) = &reply
+            && let Some(unix_ms) = reply.unix_ms
         {
+            self.clock.record_time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms), sent_at);
+        }
+        match reply {
             witness_reply::Kind::Outcomes(reply) if reply.outcomes.len() == written_versions.len() => Ok(reply
                 .outcomes
                 .into_iter()
@@ -135,6 +142,10 @@ impl Store for CasStore {
             }
         };
         futures::future::try_join_all(self.endpoints.iter().map(check_process).collect::<Vec<_>>()).await.map(drop)
+    }
+
+    fn get_time(&self) -> Option<SystemTime> {
+        self.clock.get_time()
     }
 
     fn get_probe_spacing(&self) -> Option<Duration> {

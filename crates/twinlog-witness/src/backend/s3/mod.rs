@@ -265,6 +265,10 @@ impl Store for S3Store {
 
     /// A signed `GET` of a key that no request has named before, so no cache has an answer to it. The reply to a `HEAD`
     /// has no body that tells it from a proxy's. Each request in flight has its own connection.
+    fn get_time(&self) -> Option<std::time::SystemTime> {
+        self.transport.get_time()
+    }
+
     async fn probe(&self) -> Result<(), StoreError> {
         let path = self.get_path(&Key::new_temporary());
         match self.get_object(&path).await? {

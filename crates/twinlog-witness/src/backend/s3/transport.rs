@@ -5,7 +5,7 @@
 //! the store's time and applies nothing, so the request is signed again with that time and resent.
 
 use std::{
-    sync::{Arc, Mutex, OnceLock, PoisonError, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -31,6 +31,7 @@ use super::{
     BoxedError, ContentDigest,
     http_client::{HttpSettings, ReloadingClient},
 };
+use crate::store_clock::StoreClock;
 
 /// Far below S3's limit, and far above the latency of a request.
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(120);
@@ -50,19 +51,31 @@ struct Signer {
     region: String,
     /// Weak, because a provider can own a client of this transport.
     credentials: OnceLock<Weak<dyn CredentialProvider<Credential = AwsCredential>>>,
-    /// The store's time at an instant. `None` until the store has refused the local time.
-    store_clock: Mutex<Option<(SystemTime, Instant)>>,
+    /// Without a time until the store has refused the local one.
+    store_clock: StoreClock,
+    /// From the `Date` of every response.
+    response_clock: StoreClock,
 }
 
 impl Transport {
     pub fn new(region: String, settings: HttpSettings) -> Self {
-        let signer = Signer { region, credentials: OnceLock::new(), store_clock: Mutex::new(None) };
+        let signer = Signer {
+            region,
+            credentials: OnceLock::new(),
+            store_clock: StoreClock::default(),
+            response_clock: StoreClock::default(),
+        };
         Self { signer: Arc::new(signer), settings: Arc::new(settings) }
     }
 
     /// Returns to the local clock. The time that was taken for the store's may be a proxy's.
     pub fn forget_store_time(&self) {
-        *self.signer.store_clock.lock().unwrap_or_else(PoisonError::into_inner) = None;
+        self.signer.store_clock.clear_time();
+    }
+
+    /// See [`crate::Store::get_time`].
+    pub fn get_time(&self) -> Option<SystemTime> {
+        self.signer.response_clock.get_time()
     }
 
     /// Call it before the first request.
@@ -80,14 +93,8 @@ impl HttpConnector for Transport {
 }
 
 impl Signer {
-    fn get_store_time(&self) -> Option<SystemTime> {
-        let (time, instant) = (*self.store_clock.lock().unwrap_or_else(PoisonError::into_inner))?;
-        Some(time + instant.elapsed())
-    }
-
     fn set_store_time(&self, time: SystemTime) {
-        let mut store_clock = self.store_clock.lock().unwrap_or_else(PoisonError::into_inner);
-        if store_clock.replace((time, Instant::now())).is_none() {
+        if self.store_clock.record_time(time, Instant::now()) {
             let store_time = httpdate::fmt_http_date(time);
             tracing::warn!(store_time, "the clock differs from that of the S3 store, so requests use the store's time");
         }
@@ -135,7 +142,7 @@ impl HttpService for Service {
         let mut resend_count = 0;
         loop {
             let mut attempt = request.clone();
-            let store_time = self.signer.get_store_time();
+            let store_time = self.signer.store_clock.get_time();
             if let Some(time) = store_time {
                 let result = self.signer.replace_signature(&mut attempt, time).await;
                 result.map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
@@ -143,7 +150,12 @@ impl HttpService for Service {
             // It stays outside the signature, because a proxy may change it.
             attempt.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
             let signature_time = store_time.unwrap_or_else(SystemTime::now);
+            let sent_at = Instant::now();
             let response = self.client.get_client().execute(attempt).await?;
+            if let Some(time) = parse_response_time(&response) {
+                // The header omits the fraction of the second.
+                self.signer.response_clock.record_time(time + Duration::from_secs(1), sent_at);
+            }
             match find_differing_time(&response, signature_time) {
                 Some(time) if resend_count < MAX_RESEND_COUNT => self.signer.set_store_time(time),
                 _ => return check_success(&request, response).await,
@@ -185,7 +197,11 @@ fn find_differing_time(response: &HttpResponse, signature_time: SystemTime) -> O
     if !matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST) {
         return None;
     }
-    let store_time = httpdate::parse_http_date(response.headers().get(DATE)?.to_str().ok()?).ok()?;
+    let store_time = parse_response_time(response)?;
     let difference = store_time.duration_since(signature_time).unwrap_or_else(|error| error.duration());
     (difference > MAX_CLOCK_DIFFERENCE).then_some(store_time)
+}
+
+fn parse_response_time(response: &HttpResponse) -> Option<SystemTime> {
+    httpdate::parse_http_date(response.headers().get(DATE)?.to_str().ok()?).ok()
 }
