@@ -337,16 +337,61 @@ async fn clock_that_is_20_minutes_off_fails_no_request() {
     }
 }
 
-/// A test cannot safely change its own environment, so it runs again in a process that has the variable.
+/// A test cannot safely change its own environment, so it runs again in a process that has only `variables`.
+async fn run_in_environment(test_name: &str, variables: &[(&str, &str)]) {
+    let mut command = tokio::process::Command::new(std::env::current_exe().unwrap());
+    let output =
+        command.args(["--exact", test_name]).env_clear().envs(variables.iter().copied()).output().await.unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("ok. 1 passed"), "{text}");
+}
+
+#[tokio::test]
+async fn temporary_credentials_are_renewed_once_the_store_reports_their_expiry() {
+    if let Ok(url) = std::env::var("TWINLOG_TEST_S3_ENDPOINT") {
+        let config = WitnessConfig {
+            backend: Backend::S3,
+            bucket: Some("witness".into()),
+            endpoints: vec![url],
+            ..WitnessConfig::default()
+        };
+        let witness = connect(&config);
+        assert!(witness.probe().await.unwrap_err().to_string().contains("ExpiredToken"));
+        return assert_eq!(witness.probe().await, Ok(()));
+    }
+    let (directory, is_renewal) = (TempDir::new().unwrap(), AtomicBool::new(false));
+    let proxy = Proxy::start(&create_config(&directory), move |head| {
+        if head.starts_with("GET /credentials") {
+            let token = if is_renewal.swap(true, Ordering::Relaxed) { "current" } else { "expired" };
+            let body = format!(
+                r#"{{"AccessKeyId":"a","SecretAccessKey":"b","Token":"{token}","Expiration":"2099-01-01T00:00:00Z"}}"#
+            );
+            ProxyAction::RespondWithBody("200 OK".into(), body.into())
+        } else if head.contains("x-amz-security-token: current") {
+            ProxyAction::RespondNoSuchKey
+        } else {
+            ProxyAction::RespondWithBody("400 Bad Request".into(), b"<Error><Code>ExpiredToken</Code></Error>".into())
+        }
+    })
+    .await;
+    let url = &proxy.config.endpoints[0];
+    let variables = [
+        ("TWINLOG_TEST_S3_ENDPOINT", url.as_str()),
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &format!("{url}/credentials")),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "/dev/null"),
+    ];
+    run_in_environment("s3::temporary_credentials_are_renewed_once_the_store_reports_their_expiry", &variables).await;
+}
+
 #[tokio::test]
 async fn region_comes_from_the_environment_with_a_username_too() {
     let expected_region = "eu-test-7";
     if std::env::var("AWS_REGION").as_deref() != Ok(expected_region) {
-        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        command.args(["--exact", "s3::region_comes_from_the_environment_with_a_username_too"]);
-        let output = command.env("AWS_REGION", expected_region).output().unwrap();
-        let text = String::from_utf8_lossy(&output.stdout);
-        assert!(text.contains("ok. 1 passed"), "{text}");
+        run_in_environment(
+            "s3::region_comes_from_the_environment_with_a_username_too",
+            &[("AWS_REGION", expected_region)],
+        )
+        .await;
         return;
     }
     let directory = TempDir::new().unwrap();

@@ -5,6 +5,7 @@
 
 mod files;
 mod http_client;
+mod renewal;
 mod resolver;
 mod secret;
 mod transport;
@@ -27,6 +28,7 @@ use url::Url;
 use self::{
     files::ReloadingFile,
     http_client::{HttpSettings, parse_certificates},
+    renewal::RenewableProvider,
     resolver::Resolver,
     secret::SecretProvider,
     transport::Transport,
@@ -65,6 +67,7 @@ impl ContentDigest {
 pub(crate) struct S3Store {
     client: AmazonS3,
     transport: Transport,
+    credential_provider: Arc<RenewableProvider>,
     /// `None` if the credentials come from the environment.
     secret_provider: Option<Arc<SecretProvider>>,
     prefix: String,
@@ -109,7 +112,7 @@ impl S3Store {
         let _already_installed = rustls::crypto::ring::default_provider().install_default();
         let transport =
             Transport::new(region.clone(), HttpSettings { resolver: Resolver::new(host.into(), port), ca_file });
-        let client = builder
+        let builder = builder
             .with_region(region)
             .with_http_connector(transport.clone())
             .with_bucket_name(config.bucket.clone().unwrap_or_default())
@@ -118,13 +121,16 @@ impl S3Store {
             // The bulk call that would delete a single key needs further permissions.
             .with_disable_bulk_delete(true)
             // A resent write would conflict with itself and be reported as not applied.
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .build()
-            .map_err(|error| describe_error(&error))?;
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let credential_provider =
+            Arc::new(RenewableProvider::new(builder.clone()).map_err(|error| describe_error(&error))?);
+        let client =
+            builder.with_credentials(credential_provider.clone()).build().map_err(|error| describe_error(&error))?;
         transport.set_credentials(client.credentials());
         Ok(Self {
             client,
             transport,
+            credential_provider,
             secret_provider,
             prefix: config.prefix.clone(),
             faults,
@@ -138,20 +144,20 @@ impl S3Store {
     }
 
     /// Applies injected link faults to a request, because the HTTP client opens its own sockets. Replaces a
-    /// secret that the store refuses.
+    /// secret, time or token that the store refuses.
     async fn send_request<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         self.faults.traverse_outbound(&self.address).await;
         let secret = self.secret_provider.as_ref().map(|provider| (provider, provider.get_active_secret()));
         let response = request.await;
-        if let (Some((provider, secret)), Err(error)) = (secret, &response)
-            && error.to_string().contains("<Code>SignatureDoesNotMatch</Code>")
+        let error_text = response.as_ref().err().map(Error::to_string).unwrap_or_default();
+        if let Some((provider, secret)) = secret
+            && error_text.contains("<Code>SignatureDoesNotMatch</Code>")
         {
             provider.replace_secret(&secret);
-        }
-        if let Err(error @ Error::PermissionDenied { .. }) = &response
-            && error.to_string().contains("<Code>RequestTimeTooSkewed</Code>")
-        {
+        } else if error_text.contains("<Code>RequestTimeTooSkewed</Code>") {
             self.transport.forget_store_time();
+        } else if error_text.contains("<Code>ExpiredToken</Code>") {
+            self.credential_provider.discard_credentials();
         }
         self.faults.traverse_inbound(&self.address).await;
         response
