@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{GroupId, LogIndex};
 use twinlog_state_machine::TrimPoint;
 
 use super::rewrite_plans::{
@@ -173,6 +173,13 @@ impl Storage {
         self.transfers.is_compaction_held(group_id) && !lacks_space
     }
 
+    /// Returns whether `planned` is a merge that may drop forgotten idempotency keys from a prefix that a peer receives.
+    fn changes_held_prefix(&self, planned: &PlannedTask) -> bool {
+        matches!(planned.task, Task::MergeSegments(_))
+            && planned.trim_point.idempotency_start_index > LogIndex(0)
+            && self.is_compaction_held(planned.group_id)
+    }
+
     fn examine_sparse_group(&mut self, group_id: GroupId) {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let state = &mut self.compaction;
@@ -263,6 +270,9 @@ impl Storage {
         let mut batch = std::mem::take(&mut self.compaction.batch);
         let batch_bytes = std::mem::take(&mut self.compaction.batch_bytes);
         self.compaction.first_file_id = Some(self.disk.get_next_file_id());
+        for planned in batch.iter_mut().filter(|planned| self.changes_held_prefix(planned)) {
+            planned.trim_point.idempotency_start_index = LogIndex(0);
+        }
 
         let mut metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         if batch.iter().any(|planned| matches!(planned.task, Task::Compact { .. })) {
@@ -322,6 +332,9 @@ impl Storage {
                 return self.report_read_error(group_id, &error);
             }
         };
+        if self.changes_held_prefix(planned) {
+            return;
+        }
         let is_held = self.is_compaction_held(group_id);
         let max_trim_offset = self.get_log(group_id).map_or(0, |log| self.get_known_trim_offset(log));
         let Some(log) = self.replicas.get_incarnation(group_id, planned.incarnation) else { return };

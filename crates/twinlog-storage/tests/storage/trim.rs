@@ -6,7 +6,7 @@ use twinlog_consensus::GroupId;
 use twinlog_state_machine::{CommandEncoder, RecordRef};
 use twinlog_storage::{FileSystem, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError};
 
-use crate::model::create_header;
+use crate::model::{create_header, create_idempotent_result};
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
 
@@ -189,4 +189,31 @@ fn neither_a_merge_nor_a_transfer_delays_retention_by_more_than_a_day() {
     let limits = RetentionLimits { min_timestamp_ms: Some(HOUR_MS), max_bytes: None };
     let offsets = pair.nodes.each_ref().map(|node| node.storage.get_log(GROUP).unwrap().get_retention_offset(limits));
     assert_eq!(offsets, [Some(1); 2]);
+}
+
+#[test]
+fn expiry_of_idempotency_keys_restarts_no_transfer() {
+    let mut pair = NodePair::new(0, StorageConfig { segment_bytes: 1 << 20, ..StorageConfig::new_for_simulation() });
+    let node = &mut pair.nodes[0];
+    let mut logs = [(GROUP, pair.log.clone()), (OTHER_GROUP, node.create_group(OTHER_GROUP))];
+    for number in 0..400 {
+        let (group_id, log) = &mut logs[usize::from(number % 8 > 0)];
+        let records = [RecordRef::default()].into_iter();
+        node.commit_entry(*group_id, log.push_append(Some(create_idempotent_result(&format_key(number))), records));
+    }
+    // The compacted segments share a file, which becomes sparse when the other group drops its keys.
+    for (group_id, log) in &mut logs {
+        node.commit_entry(*group_id, log.push_command(CommandEncoder::default().encode_trim(log.get_next_offset())));
+    }
+    node.run_checkpoint();
+    let snapshot_index = node.get_last_index(GROUP);
+    pair.start_transfer();
+    pair.run_node(0);
+    for (group_id, log) in &mut logs {
+        let expiry = CommandEncoder::default().encode_idempotency_key_expiry(log.get_last_index().get_next());
+        pair.nodes[0].commit_entry(*group_id, log.push_command(expiry));
+    }
+    pair.nodes[0].run_for(Duration::from_secs(10));
+    pair.run_until(|pair| !pair.outcomes.is_empty());
+    assert_eq!(pair.outcomes, [twinlog_storage::TransferOutcome::Completed(snapshot_index)]);
 }
