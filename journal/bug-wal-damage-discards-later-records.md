@@ -4,5 +4,13 @@
 - **Symptom:** One corrupt WAL record on each replica, at different offsets, loses all later records, which are intact on both.
 - **Cause:** In 0.3.0: twinlog-storage/src/recovery.rs:195 skips every later `Append` of a damaged group. Both replicas are then
   old (line 86), so none can lead or refill the other.
-- **Fix:** Open. No fix was tried in pass 1.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Fix:** At format version 4, recovery keeps those entries as *detached*, and the manifest holds them. An old replica without a
+  leader asks the group's other nodes for each gap, and appends whatever is known to follow its log by log matching. If a forced
+  recovery comes first, the detached entries are archived for `dump --archived`.
+- **Options not taken:** Parity pages in the WAL would cover one page in a stripe, and not the unfinished stripe. A lost range needs
+  the applied state after it. Ending the old state after a restoration would need proof that the damage destroyed no vote, and
+  that nothing else made the replica old. So the operator still forces a recovery, which then keeps every record.
+- **Tests:** `tests/storage/detached_entries.rs`, the model's `restore-entries` scenarios, and the reproduction of this name.
+- **Cost:** Two transfer messages. Until the replica is refilled or restored, each manifest repeats its detached entries.
+- **What remains:** If no other replica has the damaged entry, the later ones can only be exported. Nothing is kept if the damage
+  has destroyed the first entry of the log.

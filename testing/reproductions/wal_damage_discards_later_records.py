@@ -7,11 +7,20 @@
 import sys
 import time
 
+import wal_support
 from file_fault_support import IS_CONTROL, Cluster
 from support import report_result
 
 IS_SOLO = "--solo" in sys.argv and not IS_CONTROL
 RECORD_COUNT = 300
+
+
+def corrupt_value(cluster, node_id, value):
+    path, position = wal_support.find_bytes(cluster.directory / f"node-{node_id}", value)
+    with open(path, "r+b") as file:
+        file.seek(position)
+        file.write(bytes([value[0] ^ 0xFF]))
+
 
 with Cluster() as cluster:
     cluster.start_cluster(1)
@@ -24,16 +33,20 @@ with Cluster() as cluster:
     time.sleep(2)
     for node_id in (0, 1):
         cluster.stop_process(f"node-{node_id}")
-    cluster.corrupt_value(0, "*.wal", b"<value-0020>")
+    corrupt_value(cluster, 0, b"<value-0020>")
     if not IS_CONTROL and not IS_SOLO:
-        cluster.corrupt_value(1, "*.wal", b"<value-0100>")
+        corrupt_value(cluster, 1, b"<value-0100>")
     for node_id in (0, 1):
         cluster.start_node(node_id)
     records, error = cluster.read_records(40)
     got = f"{len(records)} records, error {error}"
     if error:
         print(cluster.run_command("cluster", "status").stdout)
-        print(cluster.run_checked("cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss"))
+        print(
+            cluster.run_checked(
+                "cluster", "recover", "--group", 0, "--keep-node", int(not IS_SOLO), "--accept-data-loss"
+            )
+        )
         records, error = cluster.read_records()
         got += f"; after a forced recovery that keeps the longer log: {len(records)} records, error {error}"
     report_result(

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime, NodeId, Role};
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId, Role, Verification};
 
 use crate::Shard;
 use crate::context::ShardContext;
@@ -62,7 +62,7 @@ impl Shard {
     /// Starts or continues the repair of a group from the connected nodes that may have a replica of it.
     pub(crate) fn handle_repair_request(&mut self, group_id: GroupId) {
         let context = &mut self.context;
-        let Some(group) = self.groups.get(group_id) else { return };
+        let Some(group) = self.groups.get_mut(group_id) else { return };
         let placed_node_ids =
             context.get_placement(group_id).into_iter().flat_map(|placement| placement.list_node_ids());
         let mut sources = Vec::new();
@@ -70,6 +70,9 @@ impl Shard {
             if context.peers.get_healthy_replica(node_id).is_some() && !sources.contains(&node_id) {
                 sources.push(node_id);
             }
+        }
+        if context.storage.has_detached_entries(group_id) {
+            group.reattach_entries(context, &sources);
         }
         context.storage.start_repair(group_id, &sources);
         let now = context.now.monotonic;
@@ -173,6 +176,24 @@ impl Shard {
 }
 
 impl Group {
+    /// Restores the entries that followed damage in the WAL while no leader refills this replica.
+    fn reattach_entries(&mut self, context: &mut ShardContext, sources: &[NodeId]) {
+        let status = self.replica.get_status();
+        // The manifest holds the entries, and the refill may need that space.
+        let lacks_space =
+            context.storage.get_pressure().is_disk_full || context.storage.lacks_space_for_snapshot(self.id);
+        if status.verification == Verification::Verified || (status.leader.is_some() && lacks_space) {
+            return context.storage.release_detached_entries(self.id, Some(status.generation));
+        }
+        while self.replica.can_restore_entries()
+            && let Some(entries) = context.storage.take_restorable_entries(self.id, sources)
+            && self.step_replica(context, |replica, step_context| replica.restore_entries(step_context, entries.into()))
+        {
+            let last_index = self.replica.get_log().get_last_index().0;
+            tracing::info!(group = self.id.0, last_index, "restored entries after damage in the WAL");
+        }
+    }
+
     /// Returns whether this replica is refilled. If the orphaned files leave no space for that, a leader without known
     /// damage suffices.
     fn supersedes_orphans(&self, context: &ShardContext) -> bool {

@@ -12,6 +12,7 @@ use crate::disk::node_file::NodeFile;
 use crate::disk::{Disk, data_file, parse_file_number};
 use crate::file_system::{add_file_name, is_file_error};
 use crate::memory::ReplicaTable;
+use crate::memory::detached_entries::{DetachedEntries, FragmentCollector};
 use crate::memory::key_cache::KeyCache;
 use crate::wal::format::{FRAME_HEADER_BYTES, NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
@@ -68,6 +69,7 @@ pub(crate) fn recover_directory(
     let mut replay = Replay::new(key_hasher);
     replay.replicas.quarantined = manifest.quarantined_replicas;
     replay.replicas.node_state = manifest.node_state;
+    replay.replicas.detached = manifest.detached_entries;
     for replica in manifest.replicas {
         replay.replicas.insert_replica(replica).map_err(describe_damage)?;
     }
@@ -126,7 +128,7 @@ pub(crate) fn recover_directory(
     let last_defective_file_number =
         (may_lack_writes || has_damaged_end).then(|| last_number.max(first_number + u64::from(reader.has_end_frame())));
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
-    let Replay { mut replicas, damaged_group_ids, has_damage, has_gap } = replay;
+    let Replay { mut replicas, damaged_group_ids, collectors, has_damage, has_gap } = replay;
     if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
         // The error may be transient, and a replica that has become old stays so.
         if may_hide_last_frames || has_damage {
@@ -137,6 +139,13 @@ pub(crate) fn recover_directory(
     for group_id in damaged_group_ids {
         tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");
         let _ = replicas.raise_disk_status(group_id, DiskStatus::RolledBack);
+    }
+    for (group_id, collector) in collectors.into_iter().filter(|_| node_file.get_format_version() >= FormatVersion::V4)
+    {
+        let start = replicas.get_log(group_id).ok().and_then(|log| log.get_summary().get_last_epoch_start());
+        let Some(generation) = start.map(|start| start.generation) else { continue };
+        let create_empty = || Arc::new(DetachedEntries { generation, fragments: Vec::new() });
+        collector.finish(Arc::make_mut(replicas.detached.entry(group_id).or_insert_with(create_empty)));
     }
 
     // A file that is referred to but missing keeps its ID, so that no new file is mistaken for it.
@@ -215,6 +224,8 @@ pub(crate) struct Replay {
     replicas: ReplicaTable,
     /// The groups that have lost a write. Each keeps the log that it had before that write.
     damaged_group_ids: BTreeSet<GroupId>,
+    /// The entries that such a group has appended since.
+    collectors: BTreeMap<GroupId, FragmentCollector>,
     has_damage: bool,
     has_gap: bool,
 }
@@ -224,6 +235,7 @@ impl Replay {
         Self {
             replicas: ReplicaTable::new(key_hasher),
             damaged_group_ids: BTreeSet::new(),
+            collectors: BTreeMap::new(),
             has_damage: false,
             has_gap: false,
         }
@@ -235,6 +247,7 @@ impl Replay {
                 tracing::warn!(last_sequence = sequence.0, "WAL records of unknown groups are damaged or missing");
                 let affected = self.replicas.get_logs().filter(|log| log.stored.checkpoint.sequence < sequence);
                 self.damaged_group_ids.extend(affected.map(|log| log.get_group_id()));
+                self.collectors.values_mut().for_each(FragmentCollector::end_fragment);
                 (self.has_damage, self.has_gap) = (true, true);
             }
             WalItem::Record(_, (_, Ok(WalRecord::Empty))) => {}
@@ -263,6 +276,7 @@ impl Replay {
                     record.map_err(Into::into).and_then(|record| self.apply_record(sequence, group_id, record))
                 {
                     tracing::warn!(%group_id, sequence = sequence.0, %error, "a WAL record is damaged");
+                    self.collectors.entry(group_id).and_modify(FragmentCollector::end_fragment);
                     self.damaged_group_ids.insert(group_id);
                     self.has_damage = true;
                 }
@@ -279,7 +293,12 @@ impl Replay {
         let is_damaged = self.damaged_group_ids.contains(&group_id);
         match record {
             WalRecord::Empty | WalRecord::NodeState(_) => {}
-            WalRecord::Append { .. } | WalRecord::Truncate { .. } if is_damaged => {}
+            WalRecord::Append { entries, .. } if is_damaged => {
+                self.collectors.entry(group_id).or_default().append_entries(entries)
+            }
+            WalRecord::Truncate { last_kept_index } if is_damaged => {
+                self.collectors.entry(group_id).or_default().truncate_log(last_kept_index)
+            }
             WalRecord::Append { applied_index, entries } => {
                 self.replicas.append_entries(group_id, &entries)?;
                 self.replicas.apply_entries(group_id, applied_index)?;

@@ -44,6 +44,11 @@ pub enum Action {
     VerifyFence(NodeIndex),
     /// Compacts the node's log up to its commit index.
     Compact(NodeIndex),
+    /// Gives an old replica the entry that follows its log in the log of `source` (R10).
+    RestoreEntry {
+        node: NodeIndex,
+        source: NodeIndex,
+    },
     SendSnapshot {
         leader: NodeIndex,
         follower: NodeIndex,
@@ -113,6 +118,7 @@ pub enum Budget {
     RecheckFence,
     Compact,
     Snapshot,
+    RestoreEntry,
     CallTimeout,
     Disconnect,
     Duplicate,
@@ -166,6 +172,7 @@ impl Action {
             Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
             Self::InvalidateDisk(..) => Budget::InvalidateDisk,
             Self::Compact(_) => Budget::Compact,
+            Self::RestoreEntry { .. } => Budget::RestoreEntry,
             Self::SendSnapshot { .. } => Budget::Snapshot,
             Self::TimeOutCall(_) => Budget::CallTimeout,
             Self::Disconnect(..) => Budget::Disconnect,

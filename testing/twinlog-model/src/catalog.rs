@@ -70,6 +70,8 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("rebuild-after-reboot", SOLO, &[(NewStore, 1), (Reboot, 1), (LogReport, 2)]).with_liveness(),
         Scenario::new("snapshot", SOLO, &[(Compact, 1), (Snapshot, 1), (Crash, 1), (Pair, 1)]).with_liveness(),
         Scenario::new("invalidate", SOLO, &[(InvalidateDisk, 1), (RecheckFence, 1), (Pair, 1)]).with_liveness(),
+        Scenario::new("restore-entries", PAIRED, &[(Append, 1), (InvalidateDisk, 1), (Crash, 1), (RestoreEntry, 1)])
+            .with_liveness(),
         Scenario::new("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]).with_liveness(),
     ]
 }
@@ -119,6 +121,16 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         ),
         Scenario::new("invalidate-paired", PAIRED, &[(InvalidateDisk, 1), (Fence, 1), (Campaign, 1), (Append, 1)])
             .with_liveness(),
+        Scenario::new(
+            "restore-entries-recovery",
+            PAIRED,
+            &[(Fence, 1), (Append, 1), (DetectedOldDisk, 1), (RestoreEntry, 2), (Retire, 1), (ForcedRecovery, 1)],
+        ),
+        Scenario::new(
+            "restore-entries-rejoin",
+            PAIRED,
+            &[(Fence, 1), (Pair, 1), (Append, 1), (DetectedOldDisk, 1), (RestoreEntry, 3), (Campaign, 1)],
+        ),
         Scenario::new("old-voter", LEADERLESS, &[(Campaign, 2), (DiskBackup, 1), (OldDisk, 1)]),
         Scenario::new("replacement", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
         Scenario::new(

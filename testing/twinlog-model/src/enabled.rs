@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, DiskCheckResult, GroupState, PeerHealth, Register, RegisterRequest, Replica,
+    BlockedReason, CommitMode, DiskCheckResult, Entry, GroupState, PeerHealth, Register, RegisterRequest, Replica,
     ReplicationSet, Role, StoreId, Verification,
 };
 
@@ -63,6 +63,11 @@ impl World {
             actions.push(Action::Campaign(index, PeerHealth::Failed));
             actions.extend((status.role == Role::Follower).then_some(Action::Campaign(index, PeerHealth::Healthy)));
         }
+        for source in (0..self.nodes.len()).filter(|_| replica.can_restore_entries()) {
+            actions.extend(
+                self.find_restorable_entry(index, source).map(|_| Action::RestoreEntry { node: index, source }),
+            );
+        }
         let Some(mode) = status.commit_mode else { return };
         actions.push(Action::Read(index));
         actions.extend((mode == CommitMode::Solo).then_some(Action::RecheckFence(index)));
@@ -87,6 +92,16 @@ impl World {
             let is_behind = progress.durable_index < node.applied_index;
             actions.extend(is_behind.then_some(Action::SendSnapshot { leader: index, follower }));
         }
+    }
+
+    /// Returns the entry of `source` that follows the log of node `index`, if both logs have one generation.
+    pub(crate) fn find_restorable_entry(&self, index: NodeIndex, source: NodeIndex) -> Option<&Entry> {
+        let [disk, source_disk] = [index, source].map(|index| self.nodes[index].get_cached_disk());
+        let previous = disk.summary.get_last_position();
+        let is_continued = source_disk.contains(previous)
+            && disk.summary.get_last_epoch_start()?.generation
+                == source_disk.summary.get_last_epoch_start()?.generation;
+        source_disk.get_entry(previous.index.get_next()).filter(|_| is_continued)
     }
 
     fn list_node_faults(&self, index: NodeIndex, actions: &mut Vec<Action>) {

@@ -162,6 +162,12 @@ impl World {
                 self.get_history_mut().has_lost_storage = true;
                 self.call_replica(node, |replica, context| replica.invalidate_disk(context, verdict))
             }
+            Action::RestoreEntry { node, source } => {
+                let entries = self.find_restorable_entry(node, source).cloned().into_iter().collect();
+                self.call_replica(node, |replica, context| {
+                    replica.restore_entries(context, entries);
+                })
+            }
             Action::Compact(node) => self.compact_log(node),
             Action::Restart { node, kind, kept_write_count } => self.restart_node(node, kind, kept_write_count),
             Action::Retire(node) => {

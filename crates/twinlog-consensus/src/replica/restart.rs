@@ -2,8 +2,8 @@
 
 use super::Replica;
 use crate::{
-    Ballot, Context, DiskCheckResult, Epoch, HardState, LogIndex, LogPosition, LogSummary, MessageBody, Output,
-    ProcessId, Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
+    Ballot, Context, DiskCheckResult, Entries, Entry, EntryPayload, Epoch, HardState, LogIndex, LogPosition,
+    LogSummary, MessageBody, Output, ProcessId, Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
 };
 
 /// Invalidates the verification targets in flight (R10.4). It is large, so that the sum is no other process's boot ID
@@ -60,6 +60,30 @@ impl Replica {
             replica.hard_state.verification = replica.hard_state.verification.max(verification);
             replica.save_hard_state(context);
         });
+    }
+
+    /// Returns whether [`Self::restore_entries`] accepts entries: the replica is old, and no leader of its term has
+    /// learned of its log.
+    pub fn can_restore_entries(&self) -> bool {
+        self.hard_state.verification == Verification::RolledBack
+            && self.following.leader.is_none()
+            && !self.is_suspended()
+            && !self.disk.is_installing_snapshot()
+    }
+
+    /// Appends `entries`, which follow the last entry of this log in some log of its generation, as uncommitted (R10).
+    /// The replica stays old, so they count only if a forced recovery keeps it. Returns false if it refuses them.
+    pub fn restore_entries(&mut self, context: &mut Context, entries: Entries) -> bool {
+        let is_of_other_generation = |entry: &Entry| matches!(&entry.payload, EntryPayload::EpochStart(start) if start.generation != self.hard_state.generation);
+        let Ok(last) = Entry::check_sequence(self.log.get_last_position(), &entries) else { return false };
+        let is_accepted = self.can_restore_entries() && !entries.iter().any(is_of_other_generation);
+        if is_accepted {
+            self.process_input(context, |replica, context| {
+                replica.adopt_term(context, last.epoch.term);
+                replica.write_entries(context, entries);
+            });
+        }
+        is_accepted
     }
 
     /// R10.1: an unverified replica reads the register before it does anything else.

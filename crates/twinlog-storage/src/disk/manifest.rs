@@ -24,6 +24,7 @@ use super::layout::Layout;
 use super::pacing::PacedDisk;
 use super::parse_file_number;
 use crate::codec::decode_value;
+use crate::memory::detached_entries::DetachedEntries;
 use crate::{DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
 
 pub(crate) const FILE_NAME: &str = "manifest";
@@ -98,6 +99,8 @@ pub(crate) struct Manifest {
     pub quarantined_replicas: Vec<Arc<QuarantinedReplica>>,
     /// The last `WalRecord::NodeState` up to `durable_sequence`.
     pub node_state: Bytes,
+    /// Empty before format version 4.
+    pub detached_entries: BTreeMap<GroupId, Arc<DetachedEntries>>,
 }
 
 /// The use of the data files after a manifest was published.

@@ -1,5 +1,6 @@
 //! All replicas of a node, and their memory. Calls and the replay of the WAL change them through the same methods.
 
+use std::collections::BTreeMap;
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId, LogIndex};
 use twinlog_state_machine::AppliedState;
 
+use super::detached_entries::DetachedEntries;
 use super::key_cache::CacheId;
 use super::memtable::Slot;
 use super::{Arena, GroupLog};
@@ -22,6 +24,7 @@ pub(crate) type Garbage = Vec<Box<dyn Send>>;
 pub(crate) struct ReplicaTable {
     logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
     pub quarantined: Vec<Arc<QuarantinedReplica>>,
+    pub detached: BTreeMap<GroupId, Arc<DetachedEntries>>,
     /// The state that belongs to no replica.
     pub node_state: Bytes,
     /// The groups that the next checkpoint must capture. A removed group can remain.
@@ -54,6 +57,7 @@ impl ReplicaTable {
         Self {
             logs: HashMap::default(),
             quarantined: Vec::new(),
+            detached: BTreeMap::new(),
             node_state: Bytes::new(),
             dirty_group_ids: Vec::new(),
             garbage: Vec::new(),
@@ -288,6 +292,7 @@ impl ReplicaTable {
             replicas,
             quarantined_replicas: self.quarantined.clone(),
             node_state: self.node_state.clone(),
+            detached_entries: self.detached.clone(),
         }
     }
 }

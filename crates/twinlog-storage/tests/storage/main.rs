@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod damage_durability;
+mod detached_entries;
 mod directory;
 mod disk_faults;
 mod key_index;

@@ -89,7 +89,7 @@ fn create_sample_manifest() -> Manifest {
         durable_sequence: WriteSequence(40),
         replicas: vec![empty_replica, create_sample_replica()],
         quarantined_replicas: vec![Arc::new(quarantined)],
-        node_state: Bytes::new(),
+        ..Manifest::default()
     }
 }
 
@@ -124,4 +124,13 @@ fn version_2_stores_the_idempotency_keys_of_a_segment() {
     let bytes = v2::encode_manifest(&manifest);
     assert!(bytes.windows(4).any(|window| window == [10 << 3, 41, 11 << 3, 42]));
     assert_eq!(Manifest::decode(FormatVersion::V2, &bytes), Ok(manifest));
+}
+
+#[test]
+fn detached_entries_have_their_golden_bytes() {
+    let detached = DetachedEntries { generation: Generation(2), fragments: vec![create_sample_entries(); 2] };
+    let manifest = Manifest { detached_entries: [(GroupId(1), Arc::new(detached))].into(), ..Manifest::default() };
+    let bytes = v2::encode_manifest(&manifest);
+    assert_golden_bytes(FormatVersion::V4, "manifest-detached-entries", &bytes);
+    assert_eq!(Manifest::decode(FormatVersion::V4, &bytes), Ok(manifest));
 }

@@ -1,6 +1,7 @@
 //! The manifest of format version 1: the postcard encoding of these definitions. They are frozen, so a field that
 //! version 1 does not store is `#[serde(skip)]`, and has its default after a read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use crate::disk::{
     layout::Layout,
     segment::{IdempotencyKeys, Segment},
 };
+use crate::memory::detached_entries::DetachedEntries;
 use crate::{DiskStatus, WriteSequence};
 
 // The WAL still writes this one.
@@ -39,6 +41,8 @@ struct ManifestV1 {
     quarantined_replicas: Vec<Arc<QuarantinedReplica>>,
     #[serde(skip)]
     node_state: Bytes,
+    #[serde(skip)]
+    detached_entries: BTreeMap<GroupId, Arc<DetachedEntries>>,
 }
 
 #[derive(Deserialize)]

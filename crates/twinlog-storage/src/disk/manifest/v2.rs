@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use twinlog_consensus::{Entry, Epoch, GroupId, Subterm, Term};
+use twinlog_consensus::{Entry, Epoch, Generation, GroupId, Subterm, Term};
 
 use super::layout_v2::LayoutV2;
 use super::{Checkpoint, Manifest, QuarantinedReplica, StagedData, StoredReplica, WalStart};
 use crate::codec::{decode_entries, decode_value, encode_value, put_entry};
+use crate::memory::detached_entries::DetachedEntries;
 use crate::{DecodeError, WriteSequence};
 
 const MALFORMED: DecodeError = DecodeError("a protobuf message is malformed");
@@ -49,6 +50,37 @@ struct ManifestV2 {
     quarantined_replicas: Vec<QuarantinedReplicaV2>,
     #[prost(bytes = "bytes", tag = "6")]
     node_state: Bytes,
+    #[prost(message, repeated, tag = "7")]
+    detached_entries: Vec<DetachedEntriesV4>,
+}
+
+#[derive(Message)]
+struct DetachedEntriesV4 {
+    #[prost(uint32, tag = "1")]
+    group_id: u32,
+    #[prost(uint64, tag = "2")]
+    generation: u64,
+    /// In the encoding of segments.
+    #[prost(bytes = "bytes", repeated, tag = "3")]
+    fragments: Vec<Bytes>,
+}
+
+impl From<(&GroupId, &Arc<DetachedEntries>)> for DetachedEntriesV4 {
+    fn from((group_id, detached): (&GroupId, &Arc<DetachedEntries>)) -> Self {
+        let fragments = detached.fragments.iter().map(|entries| encode_entries(entries)).collect();
+        Self { group_id: group_id.0, generation: detached.generation.0, fragments }
+    }
+}
+
+impl TryFrom<DetachedEntriesV4> for (GroupId, Arc<DetachedEntries>) {
+    type Error = DecodeError;
+
+    fn try_from(stored: DetachedEntriesV4) -> Result<Self, DecodeError> {
+        let fragments = stored.fragments.iter().map(|bytes| decode_entries(bytes).collect());
+        let fragments = fragments.collect::<Result<_, _>>()?;
+        let detached = DetachedEntries { generation: Generation(stored.generation), fragments };
+        Ok((GroupId(stored.group_id), Arc::new(detached)))
+    }
 }
 
 impl From<&Manifest> for ManifestV2 {
@@ -60,6 +92,7 @@ impl From<&Manifest> for ManifestV2 {
             replicas: manifest.replicas.iter().map(Into::into).collect(),
             quarantined_replicas: manifest.quarantined_replicas.iter().map(|replica| replica.as_ref().into()).collect(),
             node_state: manifest.node_state.clone(),
+            detached_entries: manifest.detached_entries.iter().map(Into::into).collect(),
         }
     }
 }
@@ -79,6 +112,7 @@ impl TryFrom<ManifestV2> for Manifest {
             replicas: stored.replicas.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             quarantined_replicas: quarantined_replicas.collect::<Result<_, _>>()?,
             node_state: stored.node_state,
+            detached_entries: stored.detached_entries.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
         })
     }
 }

@@ -10,7 +10,7 @@ mod tests;
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogSummary};
+use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogPosition, LogSummary};
 
 use crate::codec::{compute_checksum, put_value};
 use crate::{DecodeError, FormatVersion};
@@ -46,6 +46,14 @@ pub(super) struct ChunkRequest {
     pub last_index: LogIndex,
     /// The epoch of the committed entry at `last_index`, if the requester still knows it.
     pub last_epoch: Option<Epoch>,
+}
+
+/// Asks for the entries after `previous` up to `last_index`, which need not be committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct GapRequest {
+    pub generation: Generation,
+    pub previous: LogPosition,
+    pub last_index: LogIndex,
 }
 
 /// Describes all entries that the sender has from the requested index to `last_index`.
@@ -99,6 +107,13 @@ pub(super) enum Message {
     RequestLossReport(ChunkRequest),
     /// From version 4.
     LossReport(LossReport),
+    /// From version 4. There is no answer if the receiver has none of the entries.
+    RequestGap(GapRequest),
+    /// From version 4: the first of the requested entries follow.
+    GapEntries {
+        request: GapRequest,
+        checksum: u32,
+    },
 }
 
 impl Message {

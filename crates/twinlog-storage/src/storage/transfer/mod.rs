@@ -5,6 +5,7 @@ mod admission;
 mod download;
 mod loss_search;
 mod message;
+mod reattachment;
 mod receiver;
 mod refill;
 mod repair;
@@ -43,6 +44,7 @@ pub(super) struct Transfers {
     pub receiver: receiver::Receiver,
     pub tick_timer: Timer,
     admission: admission::Admission,
+    reattachment: reattachment::Reattachment,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
     /// The lost ranges of each group's latest offer, until a snapshot is installed, also if the group has moved away.
@@ -61,6 +63,7 @@ impl Transfers {
             receiver: Default::default(),
             tick_timer: Timer::Stopped,
             admission: Default::default(),
+            reattachment: Default::default(),
             holds: BTreeMap::new(),
             offered_losses: BTreeMap::new(),
             sending_node_ids: BTreeSet::new(),
@@ -102,6 +105,10 @@ impl Storage {
             Message::Offer(offer) => self.handle_offer(group_id, peer, offer, Losses::default())?,
             Message::OfferWithLosses(offer, losses) => {
                 self.handle_offer(group_id, peer, offer, Losses::decode(&losses)?)?
+            }
+            Message::RequestGap(request) => self.handle_gap_request(group_id, peer, request),
+            Message::GapEntries { request, checksum } => {
+                self.handle_gap_entries(group_id, request, checksum, &entries)?
             }
             Message::Probe { transfer_id } => self.handle_probe(group_id, peer, transfer_id),
             Message::InProgress { transfer_id } => self.transfers.sender.record_progress(group_id, peer, transfer_id),
@@ -158,6 +165,7 @@ impl Storage {
     pub(super) fn poll_transfers(&mut self) {
         if self.transfers.tick_timer.poll_expiry(self.now) {
             self.tick_sender();
+            self.tick_reattachment();
             let sending_node_ids = std::mem::take(&mut self.transfers.sending_node_ids);
             self.tick_receiver(&sending_node_ids);
             self.tick_damage(&sending_node_ids);
@@ -171,7 +179,7 @@ impl Storage {
         self.poll_receiver();
         let transfers = &mut self.transfers;
         let is_active = transfers.sender.has_transfers() || transfers.receiver.count_downloads() > 0;
-        if is_active || !transfers.holds.is_empty() || !self.damage.is_empty() {
+        if is_active || !transfers.holds.is_empty() || !self.damage.is_empty() || !self.replicas.detached.is_empty() {
             transfers.tick_timer.ensure_started(TICK_INTERVAL);
         }
     }

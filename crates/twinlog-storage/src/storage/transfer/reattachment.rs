@@ -1,0 +1,177 @@
+//! Joins a log to its [detached entries](crate::memory::detached_entries), with the missing ones from another replica.
+//!
+//! A leader refills an old replica by itself. This is for a group without one, in which each log may have a gap of its own.
+
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
+
+use bytes::Bytes;
+use twinlog_consensus::{Entry, Generation, GroupId, LogPosition, NodeId};
+
+use super::message::{GapRequest, Message};
+use super::sender::get_generation;
+use crate::codec::{compute_checksum, decode_entries, get_payload_bytes, put_entry};
+use crate::disk::manifest::QuarantinedReplica;
+use crate::disk::{Disk, ReadError, segment::Scan};
+use crate::memory::detached_entries::DetachedEntries;
+use crate::{DecodeError, Event, JobClass, Storage, WriteSequence};
+
+/// A request beyond this number is ignored, and repeated at the requester's next tick.
+const MAX_RUNNING_READ_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Reattachment {
+    /// The latest answer for each group, and the position that its entries follow.
+    received_entries: BTreeMap<GroupId, (LogPosition, Vec<Entry>)>,
+    running_read_count: usize,
+}
+
+impl Storage {
+    /// Returns whether recovery has found intact entries of the group that damage in the WAL separates from its log.
+    pub fn has_detached_entries(&self, group_id: GroupId) -> bool {
+        self.replicas.detached.contains_key(&group_id)
+    }
+
+    /// Returns the next entries that continue the group's log toward the end of its detached entries. If this node has
+    /// none, it asks `sources`, and an answer causes [`Event::RepairNeeded`].
+    pub fn take_restorable_entries(&mut self, group_id: GroupId, sources: &[NodeId]) -> Option<Vec<Entry>> {
+        let received = self.transfers.reattachment.received_entries.remove(&group_id);
+        self.drop_attached_fragments(group_id)?;
+        let (log, detached) = (self.get_log(group_id)?, self.replicas.detached.get(&group_id)?);
+        let (generation, previous) = (detached.generation, log.get_summary().get_last_position());
+        let own_entries = self.collect_chunk(detached.find_successors(previous).iter());
+        let received_entries = received.filter(|(position, _)| *position == previous).map(|(_, entries)| entries);
+        let entries = [own_entries].into_iter().chain(received_entries).find(|entries| !entries.is_empty());
+        if entries.is_none() {
+            // With the first entry of a fragment in the log, the others are known to follow it.
+            let first_indexes = detached.fragments.iter().filter_map(|fragment| Some(fragment.first()?.index));
+            let last_index = first_indexes.filter(|index| *index > previous.index).min()?;
+            let message = Message::RequestGap(GapRequest { generation, previous, last_index });
+            sources.iter().for_each(|peer| self.send_message(group_id, *peer, &message));
+        }
+        entries
+    }
+
+    /// Ends the wait of the group's detached entries. A leader of `leader_generation` has each committed one if that is
+    /// their generation. Otherwise they are kept for export, as a quarantined replica.
+    pub fn release_detached_entries(&mut self, group_id: GroupId, leader_generation: Option<Generation>) {
+        self.transfers.reattachment.received_entries.remove(&group_id);
+        let Some(detached) = self.replicas.detached.remove(&group_id) else { return };
+        if leader_generation != Some(detached.generation) && !detached.fragments.is_empty() {
+            tracing::warn!(%group_id, "archiving the intact entries that followed the damage in the WAL");
+            let (sequence, entries) = (WriteSequence(0), detached.merge_fragments());
+            let replica = QuarantinedReplica { sequence, group_id, layout: Arc::default(), entries };
+            self.replicas.quarantined.push(Arc::new(replica));
+        }
+        self.replicas.garbage.push(Box::new(detached));
+        // The manifest of a checkpoint does not wait for the rate limit of its large predecessor.
+        self.request_checkpoint();
+    }
+
+    /// Drops the fragments that are in the log again. Returns `None` unless the log has their generation.
+    fn drop_attached_fragments(&mut self, group_id: GroupId) -> Option<()> {
+        let (log, detached) = (self.get_log(group_id)?, self.replicas.detached.get(&group_id)?);
+        let generation = get_generation(log).filter(|generation| *generation == detached.generation)?;
+        let is_detached = |fragment: &&Vec<Entry>| {
+            fragment.last().is_some_and(|last| !log.get_summary().contains(last.get_position()))
+        };
+        let fragments: Vec<_> = detached.fragments.iter().filter(is_detached).collect();
+        if fragments.is_empty() {
+            self.release_detached_entries(group_id, Some(generation));
+        } else if fragments.len() < detached.fragments.len() {
+            let fragments = fragments.into_iter().cloned().collect();
+            self.replicas.detached.insert(group_id, Arc::new(DetachedEntries { generation, fragments }));
+        }
+        Some(())
+    }
+
+    pub(super) fn tick_reattachment(&mut self) {
+        for group_id in self.replicas.detached.keys().copied().collect::<Vec<_>>() {
+            match self.get_log(group_id) {
+                Some(_) => self.events.push_back(Event::RepairNeeded { group_id }),
+                None => self.release_detached_entries(group_id, None),
+            }
+        }
+    }
+
+    pub(super) fn handle_gap_entries(
+        &mut self,
+        group_id: GroupId,
+        request: GapRequest,
+        checksum: u32,
+        bytes: &Bytes,
+    ) -> Result<(), DecodeError> {
+        if compute_checksum(bytes) != checksum {
+            return Err(DecodeError("the checksum of the entries of a gap does not match"));
+        }
+        // An event for a repeated answer would repeat the next request too.
+        if self.replicas.detached.get(&group_id).is_some_and(|detached| detached.generation == request.generation)
+            && self.get_log(group_id).is_some_and(|log| log.get_summary().get_last_position() == request.previous)
+        {
+            let entries = decode_entries(bytes).collect::<Result<_, _>>()?;
+            self.transfers.reattachment.received_entries.insert(group_id, (request.previous, entries));
+            self.events.push_back(Event::RepairNeeded { group_id });
+        }
+        Ok(())
+    }
+
+    /// Answers from the segments, the memtable or the detached entries, or not at all.
+    pub(super) fn handle_gap_request(&mut self, group_id: GroupId, peer: NodeId, request: GapRequest) {
+        let GapRequest { generation, previous, last_index } = request;
+        let log = self.get_log(group_id).filter(|log| get_generation(log) == Some(generation));
+        let Some(log) = log.filter(|_| self.transfers.reattachment.running_read_count < MAX_RUNNING_READ_COUNT) else {
+            return;
+        };
+        let is_requested = |entry: &&Entry| entry.index <= last_index;
+        let is_in_log = log.get_summary().contains(previous)
+            && (log.get_first_sendable_index().get_previous()..log.get_last_index()).contains(&previous.index);
+        let (mut layout, mut entries) = (None, Vec::new());
+        if is_in_log && previous.index < log.get_checkpoint_index() {
+            layout = Some(log.stored.layout.clone());
+        } else if is_in_log {
+            entries = self.collect_chunk(log.memtable.get_entries_after(previous.index).take_while(is_requested));
+        } else if let Some(detached) = self.replicas.detached.get(&group_id).filter(|own| own.generation == generation)
+        {
+            entries = self.collect_chunk(detached.find_successors(previous).iter().take_while(is_requested));
+        }
+        let read = move |disk: &Disk| {
+            let mut bytes = Vec::new();
+            entries.iter().for_each(|entry| put_entry(&mut bytes, entry));
+            let segments = layout.as_ref().map_or(&[][..], |layout| &layout.segments);
+            Scan::new_from_index(previous.index.get_next()).visit_entries::<ReadError>(disk, segments, |entry| {
+                put_entry(&mut bytes, &entry);
+                let is_last = entry.index >= last_index || bytes.len() as u64 >= disk.config.transfer_chunk_bytes;
+                Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?;
+            Ok(bytes)
+        };
+        self.transfers.reattachment.running_read_count += 1;
+        self.start_job(
+            JobClass::Read,
+            "read entries of a gap",
+            read,
+            move |storage, result: Result<Vec<u8>, ReadError>| {
+                storage.transfers.reattachment.running_read_count -= 1;
+                match result {
+                    Ok(bytes) if bytes.is_empty() => {}
+                    Ok(bytes) => {
+                        let message = Message::GapEntries { request, checksum: compute_checksum(&bytes) };
+                        let message = message.encode(storage.format_version, group_id, &bytes);
+                        storage.events.push_back(Event::SendTransferMessage { peer, message });
+                    }
+                    Err(error) => storage.report_read_error(group_id, &error),
+                }
+            },
+        );
+    }
+
+    /// Returns the first of `entries`, and further ones up to the size of a chunk.
+    fn collect_chunk<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Vec<Entry> {
+        let mut byte_count = 0;
+        let has_space = |entry: &&Entry| {
+            let previous_byte_count = byte_count;
+            byte_count += get_payload_bytes(entry) as u64;
+            previous_byte_count < self.disk.config.transfer_chunk_bytes
+        };
+        entries.take_while(has_space).cloned().collect()
+    }
+}

@@ -1,0 +1,100 @@
+//! The intact entries behind a corrupt WAL record return to the log once another replica supplies the missing ones.
+
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
+
+use twinlog_consensus::{Entry, Generation, LogIndex, NodeId};
+use twinlog_storage::{OfflineReader, StorageConfig};
+
+use crate::model::ModelLog;
+use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node_pair::NodePair;
+
+fn create_config() -> StorageConfig {
+    StorageConfig { checkpoint_bytes: 1 << 20, ..StorageConfig::new_for_simulation() }
+}
+
+fn push_records(log: &mut ModelLog, record_count: u64) {
+    for number in 0..record_count {
+        log.push_records(&[(format_key(number), Some(format_value(GROUP, log.get_next_offset())))], None);
+    }
+}
+
+/// Appends the rest of `log` to the node, corrupts the WAL records at `offsets`, and restarts the node twice.
+fn write_damaged_log(pair: &mut NodePair, node: usize, log: &ModelLog, offsets: &[u64]) {
+    log.entries[pair.nodes[node].get_last_index(GROUP).0 as usize..]
+        .iter()
+        .for_each(|entry| pair.nodes[node].commit_entry(GROUP, entry.clone()));
+    for offset in offsets {
+        let (name, position) = find_bytes(&pair.disks[node], "wal", &format_value(GROUP, *offset));
+        pair.disks[node].flip_bit(&name, position);
+    }
+    for _ in 0..2 {
+        pair.nodes[node] = TestNode::open_with_config(&pair.disks[node], create_config(), node as u32);
+        pair.nodes[node].run_checkpoint();
+    }
+}
+
+/// Acts as the shards of two old replicas do.
+fn restore_logs(pair: &mut NodePair) {
+    for node in [0, 1].repeat(100) {
+        let storage = &mut pair.nodes[node].storage;
+        if let Some(entries) = storage.take_restorable_entries(GROUP, &[NodeId(1 - node as u32)]) {
+            storage.append_entries(GROUP, &entries).unwrap();
+        }
+        pair.run_node(node);
+    }
+}
+
+fn read_archived_entries(pair: &NodePair, node: usize) -> Vec<Entry> {
+    let (reader, mut entries) = (OfflineReader::open(Arc::new(pair.disks[node].clone())).unwrap(), Vec::new());
+    for replica_index in 0..reader.count_quarantined_replicas(GROUP) {
+        let push_entry = |entry: &Entry| {
+            entries.push(entry.clone());
+            ControlFlow::Continue(())
+        };
+        reader.visit_quarantined_entries(GROUP, replica_index, LogIndex(0), push_entry).unwrap();
+    }
+    entries
+}
+
+#[test]
+fn replicas_with_different_corrupt_wal_records_restore_each_other() {
+    let mut pair = NodePair::new(0, create_config());
+    let mut log = pair.log.clone();
+    push_records(&mut log, 30);
+    log.push_epoch_start(3);
+    push_records(&mut log, 30);
+    write_damaged_log(&mut pair, 0, &log, &[5, 6, 29, 50]);
+    write_damaged_log(&mut pair, 1, &log, &[20, 30, 51]);
+    restore_logs(&mut pair);
+    for node in 0..2 {
+        assert!(!pair.nodes[node].storage.has_detached_entries(GROUP));
+        assert_eq!(read_archived_entries(&pair, node), []);
+        let mut node = TestNode::open_with_config(&pair.disks[node], create_config(), node as u32);
+        node.storage.commit(GROUP, log.get_last_index()).unwrap();
+        node.verify_group(GROUP, &log);
+    }
+}
+
+#[test]
+fn entries_of_a_diverged_log_close_no_gap_and_a_forced_recovery_archives_the_rest() {
+    let mut pair = NodePair::new(3, create_config());
+    let [mut log, mut diverged_log] = [pair.log.clone(), pair.log.clone()];
+    for (log, term) in [(&mut log, 3), (&mut diverged_log, 2)] {
+        log.push_epoch_start(term);
+        push_records(log, 1);
+    }
+    let gap_end_index = log.get_last_index();
+    // One record holds the whole term 3.
+    pair.nodes[0].storage.append_entries(GROUP, &log.entries[4..]).unwrap();
+    log.push_epoch_start(4);
+    push_records(&mut log, 5);
+    write_damaged_log(&mut pair, 0, &log, &[3]);
+    write_damaged_log(&mut pair, 1, &diverged_log, &[]);
+    restore_logs(&mut pair);
+    assert_eq!(pair.nodes[0].get_last_index(GROUP), gap_end_index);
+
+    pair.nodes[0].storage.release_detached_entries(GROUP, Some(Generation(99)));
+    pair.nodes[0].run_for(Duration::from_secs(5));
+    assert_eq!(read_archived_entries(&pair, 0), log.entries[gap_end_index.0 as usize..]);
+}
