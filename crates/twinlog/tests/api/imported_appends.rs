@@ -172,11 +172,15 @@ async fn lines_before_the_first_marker_are_one_append_or_an_error() {
 async fn export_that_is_split_at_a_trim_point_inside_an_append_needs_both_parts() {
     let shell = Shell::start().await;
     let client = shell.cluster.connect_client().await;
-    client.append(create_append(["a", "", "c"].map(|key| NewRecord::put(key, "1")))).await.unwrap();
+    client.append(create_put("a", "1")).await.unwrap();
+    let earlier_part = shell.get_text("export --group 0");
+    client.append(create_append(["", "c"].map(|key| NewRecord::put(key, "1")))).await.unwrap();
     shell.get_text("trim --group 0 --before 2");
     let parts = ["to", "from"].map(|flag| shell.get_text(&format!("export --group 0 --{flag} 2")));
-    write_records_file(&shell, &parts[1]);
-    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "the first record of an append is missing");
+    for prefix in [String::new(), earlier_part] {
+        write_records_file(&shell, &(prefix + &parts[1]));
+        shell.assert_fails(&format!("{IMPORT_FILE} 2"), "the first record of an append is missing");
+    }
     write_records_file(&shell, &parts.concat());
     shell.get_text(&format!("{IMPORT_FILE} 1"));
     assert_eq!(shell.get_text("read --group 1"), "0\ta\t1\n1\tc\t1\n");

@@ -53,15 +53,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// Where the first record of a page is in its append.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PageStart {
-    Boundary,
-    InsideAppend,
-    /// Inside an append whose earlier records are trimmed.
-    TrimPoint,
-}
-
 /// Returns the number of records and their generation. The progress bar is drawn only if standard error is a terminal.
 async fn write_export(
     client: Client,
@@ -72,12 +63,15 @@ async fn write_export(
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} records, {per_sec}, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
     let mut record_count = 0;
-    let mut write_page = |header: Option<ReplyHeader>, records: &[Record], start: PageStart, remaining_count: u64| {
-        let header = header.unwrap_or_default();
-        let (mut is_first_in_append, mut follows_trim) = (start == PageStart::Boundary, start == PageStart::TrimPoint);
+    let mut write_page = |header: Option<ReplyHeader>,
+                          records: &[Record],
+                          starts_append: bool,
+                          trim_offset: Option<u64>,
+                          remaining_count: u64| {
+        let (header, mut is_first_in_append) = (header.unwrap_or_default(), starts_append);
         for record in records {
-            write_export_line(writer, &header, record, is_first_in_append, follows_trim).map_err(&convert_error)?;
-            (is_first_in_append, follows_trim) = (record.last_in_append, false);
+            write_export_line(writer, &header, record, is_first_in_append, trim_offset).map_err(&convert_error)?;
+            is_first_in_append = record.last_in_append;
         }
         record_count += records.len() as u64;
         progress.set_length(record_count + remaining_count);
@@ -91,16 +85,15 @@ async fn write_export(
     }
     let mut reader = RangeReader::start(client, &range).await?;
     while let Some(page) = reader.read_page().await? {
-        let first_offset = page.records.first().map(|record| record.offset);
         // The trimmed keys hold all that is left of the start of an append that a trim has split.
-        let start = if !page.starts_inside_append || first_offset == trim_offset {
-            PageStart::Boundary
-        } else if first_offset == Some(page.start_offset) {
-            PageStart::TrimPoint
-        } else {
-            PageStart::InsideAppend
-        };
-        write_page(page.header, &page.records, start, reader.get_remaining_count())?;
+        let follows_trimmed_keys = page.records.first().map(|record| record.offset) == trim_offset;
+        write_page(
+            page.header,
+            &page.records,
+            !page.starts_inside_append || follows_trimmed_keys,
+            None,
+            reader.get_remaining_count(),
+        )?;
     }
     progress.finish_and_clear();
     writer.flush().map_err(convert_error)?;
@@ -113,7 +106,7 @@ async fn write_export(
 async fn write_trimmed_keys(
     client: &Client,
     mut range: RangeArguments,
-    write_page: &mut impl FnMut(Option<ReplyHeader>, &[Record], PageStart, u64) -> anyhow::Result<()>,
+    write_page: &mut impl FnMut(Option<ReplyHeader>, &[Record], bool, Option<u64>, u64) -> anyhow::Result<()>,
 ) -> anyhow::Result<RangeArguments> {
     let offsets = client.get_offset_range(range.group).await?;
     range.check_bounds(offsets.clone())?;
@@ -139,7 +132,13 @@ async fn write_trimmed_keys(
             page.records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
             *count -= page.records.len() as u64;
         }
-        write_page(page.header, &page.records, PageStart::Boundary, offsets.end - offsets.start)?;
+        write_page(
+            page.header,
+            &page.records,
+            true,
+            range.to.filter(|to| *to == page.start_offset),
+            offsets.end - offsets.start,
+        )?;
         (range.from, range.generation) = (Some(page.start_offset), Some(generation));
         if range.count == Some(0) || page.next_cursor.is_none_or(|cursor| cursor.next_offset >= page.start_offset) {
             break;

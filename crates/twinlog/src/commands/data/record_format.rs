@@ -32,7 +32,7 @@ struct JsonLine {
     previous_offset: IgnoredAny,
     first_in_append: Option<JsonFlag>,
     last_in_append: Option<JsonFlag>,
-    follows_trim: Option<JsonFlag>,
+    trim_offset: Option<serde_json::Number>,
     end_offset: IgnoredAny,
     two_copy_offset: IgnoredAny,
     key_count: Option<IgnoredAny>,
@@ -64,8 +64,8 @@ pub struct RecordLine {
     pub has_timestamp: bool,
     pub first_in_append: Option<bool>,
     pub last_in_append: Option<bool>,
-    /// The earlier records of its append are trimmed.
-    pub follows_trim: bool,
+    /// Set for the trimmed keys of an export that ends at this trim point.
+    pub trim_offset: Option<u64>,
 }
 
 impl RecordLine {
@@ -120,7 +120,7 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
         has_timestamp: line.timestamp.is_some(),
         first_in_append: line.first_in_append.map(|flag| flag.0),
         last_in_append: line.last_in_append.map(|flag| flag.0),
-        follows_trim: line.follows_trim.is_some_and(|flag| flag.0),
+        trim_offset: decode_integer("trim_offset", line.trim_offset)?,
     }))
 }
 
@@ -250,14 +250,14 @@ pub fn write_export_line(
     header: &ReplyHeader,
     record: &Record,
     is_first_in_append: bool,
-    follows_trim: bool,
+    trim_offset: Option<u64>,
 ) -> io::Result<()> {
     start_json_record(writer, header, record)?;
     if !(is_first_in_append && record.last_in_append) {
         write!(writer, r#","first_in_append":{is_first_in_append}"#)?;
     }
-    if follows_trim {
-        writer.write_all(br#","follows_trim":true"#)?;
+    if let Some(offset) = trim_offset {
+        write!(writer, r#","trim_offset":{offset}"#)?;
     }
     writer.write_all(b"}\n")
 }

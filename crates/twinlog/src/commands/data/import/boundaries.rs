@@ -32,6 +32,7 @@ pub struct BoundaryDetector {
     /// The previous line was taken for an append of its own only because `has_manual_markers` was false.
     is_after_unmarked_line: bool,
     previous_offset: Option<u64>,
+    previous_trim_offset: Option<u64>,
     /// Whether the lines since the last gap are known to be a range of the log.
     is_log_range: bool,
     /// The keys since the last gap.
@@ -46,9 +47,8 @@ impl BoundaryDetector {
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
         let was_after_unmarked_line = self.is_after_unmarked_line;
-        // The trimmed keys of the same log hold all that is left of the start of its append.
-        let follows_trimmed_keys =
-            line.follows_trim && self.previous_offset.is_some() && self.previous_offset < line.offset;
+        // The trimmed keys hold all that is left of the start of an append that a trim has split.
+        let follows_trimmed_keys = line.offset.is_some() && line.offset == self.previous_trim_offset;
         if let Some(previous_offset) = std::mem::replace(&mut self.previous_offset, line.offset)
             && line.offset != previous_offset.checked_add(1)
         {
@@ -59,6 +59,7 @@ impl BoundaryDetector {
             *self =
                 Self { previous_offset: line.offset, has_manual_markers: self.has_manual_markers, ..Self::default() };
         }
+        self.previous_trim_offset = line.trim_offset;
         ensure!(
             self.is_inside_append || follows_trimmed_keys || line.first_in_append != Some(false),
             "the first record of an append is missing"
