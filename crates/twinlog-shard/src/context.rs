@@ -76,6 +76,8 @@ pub(crate) struct ShardContext {
     pub leadership_transfer_budget: usize,
     /// The groups that wait only for that budget. Reconciling each of them at every tick would saturate the loop.
     pub groups_awaiting_transfer: BTreeSet<GroupId>,
+    /// The groups that have not been told yet that their link to a node works again.
+    pub delayed_resynchronizations: BTreeSet<(GroupId, NodeId)>,
     /// An empty buffer that is reused for the outputs of replicas.
     pub replica_outputs: Vec<consensus::Output>,
 }

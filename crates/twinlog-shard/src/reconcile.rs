@@ -71,6 +71,7 @@ impl ReconcileState {
 
 impl Shard {
     pub(crate) fn reconcile_unconverged_groups(&mut self) {
+        self.continue_resynchronizations();
         self.context.leadership_transfer_budget = LEADERSHIP_TRANSFERS_PER_TICK;
         for _ in 0..LEADERSHIP_TRANSFERS_PER_TICK {
             if let Some(group) =

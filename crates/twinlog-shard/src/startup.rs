@@ -74,6 +74,7 @@ impl Shard {
             commit_notice_groups: Default::default(),
             replica_deadlines: Default::default(),
             leadership_transfer_budget: 0,
+            delayed_resynchronizations: Default::default(),
             groups_awaiting_transfer: Default::default(),
             replica_outputs: Default::default(),
         };

@@ -21,6 +21,9 @@ const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
 /// A file operation outside the WAL that takes this long counts like a flush that does not finish. Such a disk serves
 /// no read and frees no memory, so the peers must take over.
 const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Resynchronizing more groups at once delays the heartbeats of both nodes, which causes the next suspicion.
+const MAX_IMMEDIATE_RESYNCHRONIZATIONS: usize = 4096;
+const RESYNCHRONIZATIONS_PER_TICK: usize = 256;
 /// Bounds what one stalled flush adds to the timeout of a leadership transfer.
 const MAX_RECORDED_FLUSH_DURATION: Duration = Duration::from_secs(3);
 
@@ -321,16 +324,39 @@ impl Shard {
         if stall >= BACKGROUND_STALL_TIMEOUT { duration.max(stall) } else { duration }
     }
 
+    /// Resynchronizes some of the groups that [`Self::notify_groups_of_peer`] has left out.
+    pub(crate) fn continue_resynchronizations(&mut self) {
+        let context = &mut self.context;
+        for _ in 0..RESYNCHRONIZATIONS_PER_TICK {
+            let Some((group_id, node_id)) = context.delayed_resynchronizations.pop_first() else { return };
+            if let Some((group, remote)) = self.groups.get_mut(group_id).zip(context.peers.get_healthy_replica(node_id))
+            {
+                group.resynchronize_with(context, remote);
+                group.request_reconcile(context);
+            }
+        }
+    }
+
     /// Reconciles the groups that involve `node_id`. If its link became usable or unusable, they resynchronize.
     fn notify_groups_of_peer(&mut self, node_id: NodeId, has_link_changed: bool) {
         let context = &mut self.context;
         let healthy_replica = context.peers.get_healthy_replica(node_id);
+        let mut resynchronization_count = 0;
         self.groups.for_each_group(|group| {
             if !group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id) {
                 return;
             }
             if has_link_changed {
+                resynchronization_count += 1;
                 match healthy_replica {
+                    // A replaced disk must end the reports of two copies at once.
+                    Some(remote)
+                        if resynchronization_count > MAX_IMMEDIATE_RESYNCHRONIZATIONS
+                            && group.replica.get_peer() == Some(remote) =>
+                    {
+                        context.delayed_resynchronizations.insert((group.id, node_id));
+                        return;
+                    }
                     Some(remote) => group.resynchronize_with(context, remote),
                     None => group
                         .step_replica(context, |replica, step_context| replica.handle_link_lost(step_context, node_id)),
