@@ -1,4 +1,4 @@
-# Five tests passed only by chance
+# Several tests passed only by chance
 
 - **Found by:** Model-run tests of 0.3.0 and of pass 1. Each simulator test was then run with 40 seeds.
 
@@ -12,6 +12,9 @@
 `default_limits_do_not_cut_an_append_that_consists_of_headers` failed once at a load average of 140. The leader was silent for 220 ms,
 so the failover was right, and the test's generated client repeats no call. The API tests with such a client and no fault, and the
 tests of `twinlog-node`, now run with timeouts of 20 s or more.
+
+In 3 of 20 runs beside other test binaries, an admission test of the CAS service read an absent key, twice although its own leader
+had that key. So another service must have taken the port of a stopped process. `LocalService` now keeps its ports bound.
 
 **One lost packet causes no suspicion on Linux 6.18.** In network namespaces, every 37th packet of one direction of the rack link was
 dropped, at 3 and at about 20 appends per second. 97 drops in 100 s caused no suspicion, and the slowest append took 97 ms. The likely

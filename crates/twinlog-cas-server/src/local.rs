@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use tokio::{sync::oneshot, task::JoinHandle};
+use tokio::{net::TcpSocket, sync::oneshot, task::JoinHandle};
 use twinlog_net::{ConnectionLimits, Listener, Network};
 
 use crate::{CasServer, PROCESS_COUNT, ServerConfig, ServerError};
@@ -19,6 +19,8 @@ pub struct LocalService {
     addresses: Vec<String>,
     networks: [Network; PROCESS_COUNT],
     servers: [Option<RunningServer>; PROCESS_COUNT],
+    /// Bound to the ports without listening, so that no other service takes the port of a stopped server.
+    _reservations: Vec<TcpSocket>,
 }
 
 impl LocalService {
@@ -33,13 +35,22 @@ impl LocalService {
         directory: impl AsRef<Path>,
         networks: [Network; PROCESS_COUNT],
     ) -> Result<Self, ServerError> {
-        let mut listeners = Vec::new();
+        let (mut listeners, mut reservations) = (Vec::new(), Vec::new());
         for network in &networks {
-            listeners.push(network.listen("127.0.0.1:0", ConnectionLimits::default()).await?);
+            let socket = TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(([127, 0, 0, 1], 0).into())?;
+            listeners.push(network.listen(&socket.local_addr()?.to_string(), ConnectionLimits::default()).await?);
+            reservations.push(socket);
         }
         let addresses = listeners.iter().map(|listener| listener.get_local_address().to_string()).collect();
-        let mut service =
-            Self { directory: directory.as_ref().into(), addresses, networks, servers: Default::default() };
+        let mut service = Self {
+            directory: directory.as_ref().into(),
+            addresses,
+            networks,
+            servers: Default::default(),
+            _reservations: reservations,
+        };
         for (index, listener) in listeners.into_iter().enumerate() {
             service.spawn_server(index, listener, None)?;
         }
