@@ -10,7 +10,8 @@
   also when it is repeated. Requiring a recent poll of the store was rejected, because disks would fill in every witness outage.
 - **Tests:** `leader_applies_no_retention_limit_while_its_peer_has_newer_metadata`,
   `silent_nodes_fail_a_raised_limit_and_its_repetition_but_no_lowered_limit`, and the scripts `outdated_retention_deletes_records`
-  and `retention_change_misses_leader`. `only_a_stricter_limit_needs_yes_while_groups_do_not_answer` expected exit status 0 with
+  and `retention_change_misses_leader`, and `isolated_solo_leader_trims_by_old_limit`.
+  `only_a_stricter_limit_needs_yes_while_groups_do_not_answer` expected exit status 0 with
   every node dead, and now expects the error and the stored limit.
 - **Cost:** A node that misses any edit just before a witness outage applies no retention until the outage ends. Since pass 2,
   neither does a solo leader whose latest poll has failed. A pair of which no node reaches the store, the command or a node with the

@@ -10,7 +10,7 @@ use tokio::{
     sync::{oneshot, watch},
     time::Instant,
 };
-use twinlog_consensus::{MonotonicTime, NodeId};
+use twinlog_consensus::{MonotonicTime, NodeId, RecordRequest};
 use twinlog_proto::v1::Error;
 use twinlog_shard::{AdminReply, Input, Now, Output, Shard, UnreadyReason};
 use twinlog_witness::Witness;
@@ -157,12 +157,15 @@ impl EventLoop {
                 });
             }
             Output::RecordCall { call_id, request } => {
-                let witness = self.witness.clone();
+                let (witness, cache) = (self.witness.clone(), self.context.metadata.clone());
                 self.spawn_for_input(async move {
-                    Input::RecordCallCompleted {
-                        call_id,
-                        reading: witness.execute_record_call(call_id.key, request).await,
+                    let is_write = matches!(request, RecordRequest::Write { .. });
+                    let reading = witness.execute_record_call(call_id.key, request).await;
+                    // The status must not contradict this write until the next poll.
+                    if is_write && reading.is_some() == cache.get_store_error().is_some() {
+                        cache.request_refresh();
                     }
+                    Input::RecordCallCompleted { call_id, reading }
                 });
             }
             Output::Probe(probe_id) => {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    convert::Infallible,
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -327,11 +328,15 @@ impl MetadataCache {
     pub async fn poll_store(self: Arc<Self>, witness: Witness, poll_interval: Duration) {
         let mut last_error = None;
         loop {
-            let error = self.use_store(&witness, MAX_WRITE_AGE).await.err();
+            let error = tokio::select! {
+                result = self.use_store(&witness, MAX_WRITE_AGE) => result.err(),
+                never = self.report_overdue_poll(&witness) => match never {},
+            };
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
                 tracing::error!(error, "cannot use the witness store; groups cannot fail over while this lasts");
             }
             self.set_store_error(error.clone());
+            self.poll_status.send_modify(|status| status.has_latest_poll_failed &= error.is_some());
             if error.is_none() && self.may_write_store() {
                 self.repair_store(&witness).await;
             }
@@ -351,6 +356,18 @@ impl MetadataCache {
             let interval = interval.mul_f64(rand::random_range(0.5..1.5));
             sleep(MIN_POLL_INTERVAL).await;
             let _elapsed = timeout(interval.saturating_sub(MIN_POLL_INTERVAL), self.refresh_request.notified()).await;
+        }
+    }
+
+    /// Reports the errors of a poll that is overdue. Its retries can take much longer than a failover.
+    async fn report_overdue_poll(&self, witness: &Witness) -> Infallible {
+        sleep(STORE_CHECK_TIMEOUT).await;
+        self.poll_status.send_modify(|status| status.has_latest_poll_failed = true);
+        loop {
+            if let Some(error) = witness.get_latest_error().filter(|_| self.get_store_error().is_none()) {
+                self.set_store_error(Some(error.to_string()));
+            }
+            sleep(MIN_POLL_INTERVAL).await;
         }
     }
 
