@@ -8,5 +8,6 @@
   of expired producers instead. One of 3,200 storage seeds then read a live key as absent, with a count that matched by accident.
 - **Tests:** `lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0`, and the reproduction
   `lost_producer_expiry_blocks_scans`.
-- **Cost:** A row kind and a field of the losses. An expiry that was indexed before version 4 can still block scans without
-  `allow_lost_keys`, since only its hash is left.
+- **Cost:** A row kind and a field of the losses. The rewrite of the key runs after `finalize-upgrade` marks the older expiries.
+  One that was lost before that still blocks scans without `allow_lost_keys`: only its hash is left, which equally fits a key at
+  offset 0.

@@ -16,5 +16,6 @@
   request was delayed outlasted the guard. A replica now drops a node's answer when a new process of that node connects, and
   relies on it for only 5 s. It sends its damage as the first items of each new link, so the leader knows it before it can be
   paired. The tests are `answer_that_the_peer_lacks_a_range_ends_with_its_process_or_after_five_seconds` and
-  the simulation's case with a restart. If answers take over 3 s, a group with lost ranges is shown as `catching_up` at
+ 
+  `restarted_leader_counts_no_damaged_record_of_its_peer_as_a_second_copy`. If answers take over 3 s, a group with lost ranges is shown as `catching_up` at
   times.

@@ -1,20 +1,21 @@
 //! Background rewrites of one group's data: merges, the compaction of trimmed records, and index rebuilds.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::ControlFlow, ops::Range, sync::Arc};
 
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
 
-use super::key_run::{KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions_paced};
+use super::key_run::{KeyHash, KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions_paced};
 use super::layout::{Layout, LayoutWriter};
 use super::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::losses::row_recovery::{RecoveredRows, recover_rows};
 use super::losses::salvage::{Salvaged, salvage_segments};
 use super::losses::{Losses, LostRange, update_rows};
 use super::read_retry::LossPolicy;
-use super::segment::{Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
+use super::segment::{Scan, ScanStart, Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
 use super::splice::{RepairMethod, Replacement};
 use super::{JobError, ReadError, pacing::PacedDisk};
+use crate::FormatVersion;
 
 /// A rewrite. Its ranges are positions in the layout that it was planned on.
 #[derive(Clone, Debug)]
@@ -121,7 +122,12 @@ impl Task {
                 if has_own_file {
                     writer.runs.file.close_file()?;
                 }
-                let run = writer.runs.merge_runs(&layout.runs[positions.clone()], tombstones, trim_point).await?;
+                let runs = &layout.runs[positions.clone()];
+                let is_upgrade = disk.node_file.get_format_version() >= FormatVersion::V4
+                    && runs.iter().any(|run| run.geometry.checksum_seed.is_none());
+                let record_hashes = is_upgrade.then(|| read_first_hashes(disk, layout)).flatten();
+                let is_expiry = |hash| record_hashes.as_ref().is_some_and(|hashes| !hashes.contains(&hash));
+                let run = writer.runs.merge_runs(runs, tombstones, trim_point, is_expiry).await?;
                 if has_own_file {
                     writer.runs.file.close_file()?;
                 }
@@ -226,6 +232,18 @@ impl TaskOutput {
         }
         true
     }
+}
+
+/// Returns the hash of the key at offset 0 if the segments have one, or `None` if they cannot tell.
+fn read_first_hashes(disk: &PacedDisk, layout: &Layout) -> Option<Vec<KeyHash>> {
+    let mut hashes = Vec::new();
+    let scan = Scan { start: ScanStart::Offset(0), expected_bytes: 0, expected_end_offset: 0 };
+    let result = scan.visit_entries::<ReadError>(disk, &layout.segments, |entry| {
+        let record = iterate_records(&entry, 0).next().filter(|record| record.offset == 0);
+        hashes.extend(record.map(|record| disk.key_hasher.hash_key(&record.key)));
+        Ok(if get_entry_offsets(&entry).is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    });
+    (result.is_ok() && layout.losses.is_empty()).then_some(hashes)
 }
 
 /// Writes the retained records of the trimmed `entries`, followed by the other entries.

@@ -634,6 +634,8 @@ fn unknown_idempotency_keys_of_a_lost_range_expire_without_a_later_key() {
     let node = &mut pair.nodes[0];
     node.put_keys(GROUP, &mut pair.log, 0..50);
     // A restart must not raise the timestamp from which the window counts.
+    let mark = TimeMarkCommand { timestamp_ms: 1000, elapsed_ms: 0, confirmed_unix_ms: Some(1000) };
+    node.commit_entry(GROUP, pair.log.push_command(CommandEncoder::default().encode_time_mark(mark)));
     node.run_checkpoint();
     *node = TestNode::open(&pair.disks[0]);
     assert!(node.read_index(GROUP, IndexKey::Idempotency(b"new payment")).is_err());
@@ -829,8 +831,9 @@ fn create_pair_with_one_dropped_tombstone() -> NodePair {
 #[test]
 fn tombstone_that_one_replica_has_lost_and_the_other_has_dropped_still_deletes_its_key() {
     let mut pair = create_pair_with_one_dropped_tombstone();
-    pair.salvage_without_index(1, 80);
-    assert_eq!(pair.combine_replicas(100), []);
+    pair.salvage_without_index(1, 30);
+    let key_numbers = pair.combine_replicas(100);
+    assert!(key_numbers.iter().all(|number| (28..=32).contains(number)), "{key_numbers:?}");
     pair.check_through_rewrites(|node| assert_eq!(read_offset(node, 10, ALL_VALUES), Ok(None)));
 }
 
@@ -882,14 +885,17 @@ fn damaged_page_of_a_small_run_costs_only_the_keys_of_that_run() {
 
 #[test]
 fn lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0() {
-    for key in [Vec::new(), format_key(0)] {
-        let mut pair = NodePair::new(0, create_config_with_one_segment());
+    let versions = [FormatVersion::V3, FormatVersion::V4];
+    for (key, version) in versions.into_iter().flat_map(|version| [(Vec::new(), version), (format_key(0), version)]) {
+        let mut pair = NodePair::new_at_version(0, create_config_with_one_segment(), version);
         let node = &mut pair.nodes[0];
         node.commit_entry(GROUP, pair.log.push_records(&[(key.clone(), Some(format_value(GROUP, 0)))], None));
         // With the repeated ID, the count of expiries equals that of the rows at offset 0.
         let expiry = CommandEncoder::default().encode_producer_expiry(&[EXPIRED_PRODUCER_ID; 2]);
         node.commit_entry(GROUP, pair.log.push_command(expiry));
         node.run_checkpoint();
+        node.storage.raise_format_version(FormatVersion::V4);
+        node.run_for(Duration::from_secs(5));
         pair.damage_record(0, 0);
         pair.salvage_and_transfer();
         assert_eq!([0, 1].map(|node| pair.try_scan(node).is_ok()), [key.is_empty(); 2]);

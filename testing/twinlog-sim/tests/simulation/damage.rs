@@ -1,7 +1,8 @@
 //! Missing files, and damage that no replica can repair.
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
-use twinlog_sim::{Fault, Simulation, SimulationConfig};
+use twinlog_proto::v1::{ReadRequest, call::Request, call_reply::Result as CallResult};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
 
 use crate::support::{
     NODE_A, NODE_B, SECOND, SETTLE_TIMEOUT, TestResult, run_script, start_cluster, wait_until_paired,
@@ -133,6 +134,30 @@ fn replaced_peer_that_returns_refills_both_replicas_before_its_removal() -> Test
         })?;
         // This requires every record and key on both replicas.
         simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restarted_leader_counts_no_damaged_record_of_its_peer_as_a_second_copy() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_cluster(SimulationConfig { has_client_trims: false, ..create_config(seed, 2) })?;
+        simulation.run_for(SECOND * 3)?;
+        simulation.set_request_rate(0.0);
+        let kills = [NODE_A, NODE_B].map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+        delete_data_files(&mut simulation, NODE_B);
+        // The repair outlasts the reads.
+        simulation.start_fault(Fault::SlowJobs { node_id: NODE_B, delay: SECOND * 3600 });
+        simulation.start_fault(Fault::Cut { from: Target::Node(NODE_B), to: Target::Witness });
+        simulation.end_fault(kills[1]);
+        simulation.run_for(SECOND * 2 + SECOND * seed as u32 / 16)?;
+        simulation.end_fault(kills[0]);
+        simulation.run_until("the leader serves a read", SETTLE_TIMEOUT, |simulation| {
+            let result = simulation.call_node(NODE_A, 0, Request::Read(ReadRequest::default()))?;
+            let Some(CallResult::Read(reply)) = result else { return Ok(false) };
+            assert_eq!(reply.two_copy_offset, 0, "seed {seed}");
+            Ok(true)
+        })?;
     }
     Ok(())
 }

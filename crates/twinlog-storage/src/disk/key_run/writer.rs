@@ -39,11 +39,13 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Merges `runs` into one. Apart from its resident summaries, the memory does not depend on their size.
+    /// `is_expiry` selects the rows at offset 0 that become marked expiries.
     pub async fn merge_runs(
         &mut self,
         runs: &[KeyRun],
         tombstones: Tombstones,
         trim_point: TrimPoint,
+        is_expiry: impl Fn(KeyHash) -> bool,
     ) -> Result<Option<KeyRun>, JobError> {
         let disk = self.file.disk;
         let mut cursors: Vec<_> = runs.iter().map(|run| RunCursor::new(disk, run)).collect();
@@ -60,6 +62,8 @@ impl<'a> RunWriter<'a> {
             // A deleted or expired key must hide its rows in older runs. Those of a forgotten idempotency key are dead too.
             let hides_older_rows = tombstones == Tombstones::Keep && target.get_offset().is_some();
             if is_latest && (hides_older_rows || target.is_live(trim_point)) {
+                let needs_mark = version == Version::PRODUCER_EXPIRY && is_expiry(hash);
+                let version = if needs_mark { Version::MARKED_EXPIRY } else { version };
                 builder.push_row(RowRef { hash, version, command: cursors[input].get_command() })?;
             }
             match cursors[input].read_next_row(disk)? {
