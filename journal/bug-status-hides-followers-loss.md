@@ -19,3 +19,6 @@
  
   `restarted_leader_counts_no_damaged_record_of_its_peer_as_a_second_copy`. If answers take over 3 s, a group with lost ranges is shown as `catching_up` at
   times.
+- **With the peer down:** A restarted leader then still counted the peer's damaged records in `two_copy_offset`. From format
+  version 4 its next manifest stores the report. The last test above depends on this part. No test was seen to fail without the
+  reports on a new link.

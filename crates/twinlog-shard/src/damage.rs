@@ -58,6 +58,20 @@ pub(crate) struct DamageTracker {
     next_orphan_check_at: MonotonicTime,
 }
 
+impl ShardContext {
+    /// Restores the report that an earlier process had. The peer may be unreachable, and then cannot repeat it.
+    pub fn restore_peer_damage(&mut self, group_id: GroupId) {
+        if let Some((node_id, first_offset)) = self.storage.get_peer_damage(group_id) {
+            self.record_damage_report(group_id, node_id, first_offset);
+        }
+    }
+
+    fn record_damage_report(&mut self, group_id: GroupId, node_id: NodeId, first_offset: u64) {
+        let damage = PeerDamage { first_offset, expires_at: self.now.monotonic + REPORT_LIFETIME };
+        self.damage.peers.insert((group_id, node_id, DamageEvidence::Reported), damage);
+    }
+}
+
 impl Shard {
     /// Starts or continues the repair of a group from the connected nodes that may have a replica of it.
     pub(crate) fn handle_repair_request(&mut self, group_id: GroupId) {
@@ -103,13 +117,12 @@ impl Shard {
     pub(crate) fn handle_damage_report(&mut self, node_id: NodeId, group_id: GroupId, first_offset: Option<u64>) {
         let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else { return };
-        let key = (group_id, node_id, DamageEvidence::Reported);
         match first_offset {
-            Some(first_offset) => {
-                let expires_at = context.now.monotonic + REPORT_LIFETIME;
-                context.damage.peers.insert(key, PeerDamage { first_offset, expires_at });
-            }
-            None => drop(context.damage.peers.remove(&key)),
+            Some(first_offset) => context.record_damage_report(group_id, node_id, first_offset),
+            None => drop(context.damage.peers.remove(&(group_id, node_id, DamageEvidence::Reported))),
+        }
+        if first_offset.is_none() || group.replica.get_peer().is_some_and(|peer_id| peer_id.node_id == node_id) {
+            context.storage.save_peer_damage(group_id, node_id, first_offset);
         }
         group.request_reconcile(context);
     }
@@ -151,6 +164,9 @@ impl Shard {
             if is_related && context.now.monotonic < damage.expires_at {
                 context.damage.peers.insert((group_id, node_id, evidence), damage);
             } else {
+                if evidence == DamageEvidence::Reported {
+                    context.storage.save_peer_damage(group_id, node_id, None);
+                }
                 group.request_reconcile(context);
             }
         }

@@ -124,6 +124,7 @@ impl Shard {
                 DiskStatus::RolledBack => Verification::RolledBack,
             },
         };
+        self.context.restore_peer_damage(group_id);
         let (config, handle) = (self.context.get_replica_config(), self.groups.create_handle(group_id));
         self.groups.insert(Group::new(&mut self.context, handle, |step_context| {
             Replica::recover(step_context, config, state)

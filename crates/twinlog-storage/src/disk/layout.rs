@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, ops::ControlFlow, ops::Range};
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, LogIndex};
+use twinlog_consensus::{Entry, LogIndex, NodeId};
 use twinlog_state_machine::{RowTarget, get_entry_offsets};
 
 use super::data_file::{DataWriter, Extent};
@@ -40,6 +40,8 @@ pub(crate) struct Layout {
     pub losses: Losses,
     /// The segments that are known to be damaged. A restart would otherwise forget them until the next scrub.
     pub damaged_extents: BTreeSet<Extent>,
+    /// From format version 4: the peer that has reported damage of its own, and the first offset of that.
+    pub peer_damage: Option<(NodeId, u64)>,
     /// While the key index is rebuilt, the runs that it had. If a segment turns out to be damaged too, their intact
     /// pages say which keys it had.
     pub retired_runs: Vec<KeyRun>,

@@ -104,6 +104,23 @@ impl Storage {
         self.get_first_damaged_offset(group_id).is_some()
     }
 
+    /// Returns the node and the offset of the latest [`Self::save_peer_damage`].
+    pub fn get_peer_damage(&self, group_id: GroupId) -> Option<(NodeId, u64)> {
+        self.get_log(group_id)?.stored.layout.peer_damage
+    }
+
+    /// Stores that the replica on `node_id` is damaged from `first_offset` on, or with `None` that it no longer is. It has
+    /// no effect before format version 4.
+    pub fn save_peer_damage(&mut self, group_id: GroupId, node_id: NodeId, first_offset: Option<u64>) {
+        let stored = self.get_peer_damage(group_id);
+        let damage =
+            first_offset.map(|offset| (node_id, offset)).or(stored.filter(|(stored_id, _)| *stored_id != node_id));
+        if damage != stored && self.format_version >= FormatVersion::V4 {
+            self.update_layout(group_id, |layout| layout.peer_damage = damage);
+            self.publisher.request_urgent_manifest();
+        }
+    }
+
     /// Returns the groups for which [`Event::RepairNeeded`] recurs.
     pub fn list_groups_in_repair(&self) -> Vec<GroupId> {
         self.damage.list_group_ids()
@@ -179,6 +196,8 @@ impl Storage {
                 self.counters.detected_damage += 1;
             }
         } else if layout.segments.iter().any(|segment| segment.extent == error.extent) {
+            self.damage.groups.entry(group_id).or_default().repair.has_corruption |=
+                error.kind == ReadErrorKind::Corrupt;
             if layout.damaged_extents.contains(&error.extent) {
                 return;
             }

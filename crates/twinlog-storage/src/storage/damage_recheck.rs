@@ -7,7 +7,7 @@ use twinlog_consensus::GroupId;
 use super::{Storage, scheduler::IoClass, scrub::verify_extent};
 use crate::DecodeError;
 use crate::disk::read_retry::{RetryOutcome, retry_read};
-use crate::disk::{data_file::Extent, layout::Layout, pacing::PacedDisk, segment::Segment};
+use crate::disk::{ReadError, data_file::Extent, layout::Layout, pacing::PacedDisk, segment::Segment};
 
 /// The pause before a recheck grows by this each time, up to the maximum.
 const PAUSE_STEP_TICK_COUNT: usize = 2;
@@ -55,7 +55,8 @@ impl Recheck {
         positions.rotate_left(start);
         for position in positions {
             let segment = layout.segments[position];
-            if verify_extent(disk, layout, position, segment.extent).await.is_err() {
+            if let Err(error) = verify_extent(disk, layout, position, segment.extent).await {
+                result.segment_error = Some(error);
                 break;
             }
             result.intact_segments.push(segment);
@@ -67,6 +68,7 @@ impl Recheck {
 #[derive(Default)]
 struct RecheckResult {
     intact_segments: Vec<Segment>,
+    segment_error: Option<ReadError>,
     run_outcomes: Vec<(Extent, RetryOutcome)>,
 }
 
@@ -110,6 +112,7 @@ impl Storage {
             };
             has_recovered |= self.update_layout(group_id, clear_mark) == Some(true);
         }
+        result.segment_error.inspect(|error| self.report_read_error(group_id, error));
         for (extent, outcome) in result.run_outcomes {
             if outcome == RetryOutcome::Persistent {
                 self.report_read_error(group_id, &extent.describe_damage(DecodeError("an I/O error persists")));

@@ -170,3 +170,17 @@ fn replica_without_a_source_gives_up_a_missing_or_unreadable_file_only_on_a_full
         }
     }
 }
+
+#[test]
+fn repair_of_read_errors_leaves_a_full_disk_its_last_space_for_five_minutes() {
+    let config = StorageConfig { min_free_disk_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(100, config);
+    pair.transfer_snapshot();
+    pair.disks[0].set_capacity(Some(pair.disks[0].get_used_bytes() + (256 << 10)));
+    pair.run_rounds(100);
+    fail_reads_of_record(&pair.disks[0], "data", 50);
+    pair.run_rounds(4 * ROUNDS_PER_MINUTE);
+    assert_eq!(["damaged_groups", "repairs"].map(|name| pair.nodes[0].get_metric(name)), [1, 0]);
+    pair.run_rounds(2 * ROUNDS_PER_MINUTE);
+    assert_eq!(["damaged_groups", "repairs"].map(|name| pair.nodes[0].get_metric(name)), [0, 1]);
+}

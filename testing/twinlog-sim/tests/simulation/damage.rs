@@ -2,7 +2,7 @@
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{ReadRequest, call::Request, call_reply::Result as CallResult};
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
+use twinlog_sim::{Fault, Simulation, SimulationConfig};
 
 use crate::support::{
     NODE_A, NODE_B, SECOND, SETTLE_TIMEOUT, TestResult, run_script, start_cluster, wait_until_paired,
@@ -144,20 +144,20 @@ fn restarted_leader_counts_no_damaged_record_of_its_peer_as_a_second_copy() -> T
         let mut simulation = start_cluster(SimulationConfig { has_client_trims: false, ..create_config(seed, 2) })?;
         simulation.run_for(SECOND * 3)?;
         simulation.set_request_rate(0.0);
-        let kills = [NODE_A, NODE_B].map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+        simulation.inject_fault(Fault::Kill { node_id: NODE_B }, SECOND / 100);
         delete_data_files(&mut simulation, NODE_B);
-        // The repair outlasts the reads.
+        // The repair does not end.
         simulation.start_fault(Fault::SlowJobs { node_id: NODE_B, delay: SECOND * 3600 });
-        simulation.start_fault(Fault::Cut { from: Target::Node(NODE_B), to: Target::Witness });
-        simulation.end_fault(kills[1]);
-        simulation.run_for(SECOND * 2 + SECOND * seed as u32 / 16)?;
-        simulation.end_fault(kills[0]);
+        simulation.run_for(SECOND * 3)?;
+        simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND / 100);
         simulation.run_until("the leader serves a read", SETTLE_TIMEOUT, |simulation| {
             let result = simulation.call_node(NODE_A, 0, Request::Read(ReadRequest::default()))?;
             let Some(CallResult::Read(reply)) = result else { return Ok(false) };
             assert_eq!(reply.two_copy_offset, 0, "seed {seed}");
             Ok(true)
         })?;
+        simulation.finish()?;
     }
     Ok(())
 }

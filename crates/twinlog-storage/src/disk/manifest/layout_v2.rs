@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use prost::Message;
-use twinlog_consensus::LogIndex;
+use twinlog_consensus::{LogIndex, NodeId};
 
 use crate::disk::{
     data_file::Extent,
@@ -41,6 +41,10 @@ pub(super) struct LayoutV2 {
     retired_index: u64,
     #[prost(message, repeated, tag = "23")]
     damaged_extents: Vec<ExtentV2>,
+    #[prost(uint32, optional, tag = "24")]
+    damaged_peer_id: Option<u32>,
+    #[prost(uint64, optional, tag = "25")]
+    damaged_peer_offset: Option<u64>,
 }
 
 impl From<&Layout> for LayoutV2 {
@@ -58,6 +62,8 @@ impl From<&Layout> for LayoutV2 {
             losses: layout.losses.encode(),
             retired_runs: layout.retired_runs.iter().map(Into::into).collect(),
             retired_index: layout.retired_index.0,
+            damaged_peer_id: layout.peer_damage.map(|(node_id, _)| node_id.0),
+            damaged_peer_offset: layout.peer_damage.map(|(_, offset)| offset),
             damaged_extents: layout.damaged_extents.iter().copied().map(Into::into).collect(),
         }
     }
@@ -80,6 +86,7 @@ impl TryFrom<LayoutV2> for Layout {
             losses: Losses::decode(&stored.losses)?,
             retired_runs: stored.retired_runs.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             retired_index: LogIndex(stored.retired_index),
+            peer_damage: stored.damaged_peer_id.map(NodeId).zip(stored.damaged_peer_offset),
             damaged_extents: stored.damaged_extents.into_iter().map(Into::into).collect(),
         })
     }

@@ -115,6 +115,8 @@ struct LayoutV1 {
     #[serde(skip)]
     damaged_extents: std::collections::BTreeSet<Extent>,
     #[serde(skip)]
+    peer_damage: Option<(twinlog_consensus::NodeId, u64)>,
+    #[serde(skip)]
     retired_runs: Vec<KeyRun>,
     #[serde(skip)]
     retired_index: LogIndex,

@@ -124,6 +124,7 @@ impl Storage {
             Message::Chunk(header) => {
                 if !self.handle_search_chunk(group_id, peer, header, &entries) {
                     self.handle_chunk(group_id, peer, Chunk { header, entries, is_partial: false });
+                    self.enforce_repair_space_limit(group_id);
                 }
             }
             Message::PartialChunk(header) => {

@@ -12,6 +12,7 @@ use crate::disk::manifest::StagedData;
 use crate::disk::read_retry::LossPolicy;
 use crate::disk::segment::Segment;
 use crate::disk::splice::{RepairMethod, Replacement, get_min_prefix_index};
+use crate::storage::space::SpaceClass;
 use crate::{Event, Storage};
 
 /// A repair has failed once every damaged segment has been refused this many times, and twice by each source.
@@ -24,8 +25,8 @@ const MAX_SOURCELESS_TICK_COUNT: u32 = 600;
 const SALVAGE_PAUSE_TICK_COUNT: u32 = 20;
 /// The pause of the salvage after a source's I/O error, which is longer than that between two rounds.
 const SOURCE_ERROR_PAUSE_TICK_COUNT: u32 = 3 * MAX_PAUSE_TICK_COUNT;
-/// Such errors postpone the salvage in the first five minutes of a repair. The source may have a bad sector.
-const MAX_SOURCE_ERROR_TICK_COUNT: u32 = 600;
+/// I/O errors here or at a source count as an outage in the first five minutes of a repair, and then as bad sectors.
+const MAX_OUTAGE_TICK_COUNT: u32 = 600;
 /// After this many failed salvages, or five minutes, one gives up the blocks whose errors persist.
 const MAX_FAILED_SALVAGE_COUNT: u32 = 30;
 /// Bounds the data that is staged beside the damaged segments.
@@ -52,6 +53,8 @@ pub(in crate::storage) struct SegmentRepair {
     /// Set once a salvage would have given up a whole segment, whose file may return or have intact blocks. It is
     /// repeated only after sources have refused, or on a full disk.
     pub has_unreadable_segment: bool,
+    /// Set once a segment has failed a check, and not only a read.
+    pub has_corruption: bool,
     /// Set once all segments have been searched for further bad sectors.
     pub has_searched_segments: bool,
     /// Set once the disk had no space for a second compacted prefix.
@@ -77,7 +80,7 @@ impl SegmentRepair {
 
     /// Records that a source has refused because of an I/O error, so that it may still have the entries.
     pub fn postpone_salvage(&mut self) {
-        if self.age_tick_count < MAX_SOURCE_ERROR_TICK_COUNT {
+        if self.age_tick_count < MAX_OUTAGE_TICK_COUNT {
             self.salvage_pause_tick_count = SOURCE_ERROR_PAUSE_TICK_COUNT;
         }
     }
@@ -237,9 +240,24 @@ impl Storage {
         }
     }
 
+    /// Ends a repair of I/O errors that would take the last free space. They may end, and a trim then needs that space.
+    pub(super) fn enforce_repair_space_limit(&mut self, group_id: GroupId) {
+        let needed_bytes = self.transfers.receiver.get_buffered_bytes();
+        if self.transfers.receiver.is_repairing(group_id)
+            && self.has_damaged_segments(group_id)
+            && let Some(repair) = self.damage.get_mut(group_id).map(|damage| &mut damage.repair)
+            && (!repair.has_corruption && repair.age_tick_count < MAX_OUTAGE_TICK_COUNT)
+            && !self.space.reserve_space(SpaceClass::Replacement, needed_bytes, 0)
+        {
+            (repair.lacks_space_for_prefix, repair.pause_tick_count) = (true, MAX_PAUSE_TICK_COUNT);
+            self.discard_snapshot(group_id);
+        }
+    }
+
     /// Lets a repair continue although the disk has no space for its next chunk. No trim can free that space, because
     /// damage stops compaction.
     pub(super) fn free_space_for_repair(&mut self, group_id: GroupId) {
+        self.enforce_repair_space_limit(group_id);
         let download = self.transfers.receiver.get_download(group_id).filter(|download| !download.is_staged());
         let Some(&Goal::Repair { method, .. }) = download.map(|download| &download.goal) else { return };
         let layout = self.get_log(group_id).map(|log| &log.stored.layout);
