@@ -7,9 +7,9 @@
   and each of its steps waited 4 s for the rate limit of such a manifest.
 - **Fix:** A checkpoint waits for the reserve file to grow. The growth is signed and counted in full, and a compaction leaves
   the space of one manifest. The rate limit does not apply to the last of the space: with it, the reproduction still timed out
-  in 5 of 10 runs. A follower whose uncommitted entries alone keep its disk full still does not drop them, which 1 of 33,000
-  simulation seeds showed with a disk of 241 KB.
+  in 5 of 10 runs.
+- **Remainder:** The reproduction still failed in 2 of 16 runs, each with a manifest larger than the reserve file. A second
+  checkpoint that started before the large manifest was written sized the file by the small one, and so shortened it again. The
+  size now follows the entries of all released checkpoints. A checkpoint with a large growth also waits if the file cannot grow.
 - **Tests:** `tests/storage/space_for_manifests.rs`, and the reproduction `uncommitted_tail_blocks_trim`.
 - **Cost:** Such a checkpoint starts at least 250 ms later.
-- **Still open:** The reproduction failed in 2 of 30 runs after these changes, and those were not examined. A checkpoint
-  does not wait for the reserve file if the free space holds its manifests but not the larger file too.

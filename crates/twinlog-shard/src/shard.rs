@@ -271,6 +271,9 @@ impl Shard {
                 Event::SnapshotStaged { group_id, peer, summary, context: snapshot_context } => {
                     self.handle_snapshot_staged(group_id, peer, summary, &snapshot_context);
                 }
+                Event::SnapshotRefused { group_id, peer, summary, context: snapshot_context } => {
+                    self.handle_snapshot_refused(group_id, peer, &summary, &snapshot_context);
+                }
                 Event::TransferEnded { group_id, peer, outcome } => self.handle_transfer_ended(group_id, peer, outcome),
                 Event::RepairNeeded { group_id } => self.handle_repair_request(group_id),
                 Event::Failed { cause } => return self.context.fail_node(cause),

@@ -103,6 +103,13 @@ pub enum Event {
         summary: LogSummary,
         context: Bytes,
     },
+    /// The disk has no space for the snapshot that `peer` has offered.
+    SnapshotRefused {
+        group_id: GroupId,
+        peer: NodeId,
+        summary: LogSummary,
+        context: Bytes,
+    },
     /// The transfer that [`crate::Storage::start_transfer`] began has ended.
     TransferEnded {
         group_id: GroupId,

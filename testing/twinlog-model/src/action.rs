@@ -44,6 +44,11 @@ pub enum Action {
     VerifyFence(NodeIndex),
     /// Compacts the node's log up to its commit index.
     Compact(NodeIndex),
+    /// The follower refuses a snapshot of the leader for lack of space, and acts on its summary (R14).
+    RefuseSnapshot {
+        leader: NodeIndex,
+        follower: NodeIndex,
+    },
     /// Gives an old replica the entry that follows its log in the log of `source` (R10).
     RestoreEntry {
         node: NodeIndex,
@@ -118,6 +123,7 @@ pub enum Budget {
     RecheckFence,
     Compact,
     Snapshot,
+    RefusedSnapshot,
     RestoreEntry,
     CallTimeout,
     Disconnect,
@@ -173,6 +179,7 @@ impl Action {
             Self::InvalidateDisk(..) => Budget::InvalidateDisk,
             Self::Compact(_) => Budget::Compact,
             Self::RestoreEntry { .. } => Budget::RestoreEntry,
+            Self::RefuseSnapshot { .. } => Budget::RefusedSnapshot,
             Self::SendSnapshot { .. } => Budget::Snapshot,
             Self::TimeOutCall(_) => Budget::CallTimeout,
             Self::Disconnect(..) => Budget::Disconnect,

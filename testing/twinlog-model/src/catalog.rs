@@ -131,6 +131,7 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
             PAIRED,
             &[(Fence, 1), (Pair, 1), (Append, 1), (DetectedOldDisk, 1), (RestoreEntry, 3), (Campaign, 1)],
         ),
+        Scenario::new("refused-snapshot", PAIRED, &[(Append, 2), (Campaign, 1), (RefusedSnapshot, 1), (Pair, 1)]),
         Scenario::new("old-voter", LEADERLESS, &[(Campaign, 2), (DiskBackup, 1), (OldDisk, 1)]),
         Scenario::new("replacement", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
         Scenario::new(

@@ -91,6 +91,7 @@ impl World {
             actions.extend(may_pair.then_some(Action::PairWith { leader: index, follower }));
             let is_behind = progress.durable_index < node.applied_index;
             actions.extend(is_behind.then_some(Action::SendSnapshot { leader: index, follower }));
+            actions.extend(is_behind.then_some(Action::RefuseSnapshot { leader: index, follower }));
         }
     }
 

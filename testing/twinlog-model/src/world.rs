@@ -194,6 +194,14 @@ impl World {
                     None => Ok(()),
                 }
             }
+            Action::RefuseSnapshot { leader, follower } => {
+                let (sender, mut summary) =
+                    (self.nodes[leader].get_replica_id(), self.nodes[leader].disk.summary.clone());
+                summary.truncate(self.nodes[leader].applied_index);
+                self.call_replica(follower, |replica, context| {
+                    replica.resolve_tail(context, sender, &summary);
+                })
+            }
             Action::AbandonRecovery(node) => self.call_replica(node, Replica::abandon_forced_recovery),
             Action::CheckLiveness => self.check_liveness(),
             _ => {

@@ -25,6 +25,36 @@ impl Replica {
         })
     }
 
+    /// Acts on the summary of a snapshot that this replica needs but has no space for (R14). It removes the entries that
+    /// contradict the snapshot, and commits those that are in it. Returns whether there were any.
+    pub fn resolve_tail(&mut self, context: &mut Context, sender: ReplicaId, snapshot: &LogSummary) -> bool {
+        let has_own_generation = |log: &LogSummary| {
+            log.get_last_epoch_start().is_some_and(|start| start.generation == self.hard_state.generation)
+        };
+        if !(self.is_snapshot_needed(sender, snapshot) && has_own_generation(snapshot) && has_own_generation(&self.log))
+        {
+            return false;
+        }
+        self.process_input(context, |replica, context| {
+            let log = &replica.log;
+            let compare_epochs = |index| Some(log.get_epoch(index)? == snapshot.get_epoch(index)?);
+            // Two logs first differ where one of them starts an epoch.
+            let run_starts = log.get_runs().iter().chain(snapshot.get_runs()).map(|run| run.first_index);
+            let first_conflict_index =
+                run_starts.filter(|index| *index > replica.commit_index && compare_epochs(*index) == Some(false)).min();
+            let last_kept_index = first_conflict_index.map_or(log.get_last_index(), LogIndex::get_previous);
+            let commit_index = last_kept_index.min(replica.disk.durable_index);
+            let commits_entries = commit_index > replica.commit_index && compare_epochs(last_kept_index) == Some(true);
+            if first_conflict_index.is_some() {
+                replica.write_truncation(context, last_kept_index);
+            }
+            if commits_entries {
+                replica.update_indexes(context, commit_index, commit_index);
+            }
+            first_conflict_index.is_some() || commits_entries
+        })
+    }
+
     /// A log that already holds the snapshot's last entry is kept, because it may hold acknowledged entries after it.
     fn is_snapshot_needed(&self, sender: ReplicaId, snapshot: &LogSummary) -> bool {
         let last = snapshot.get_last_position();

@@ -86,9 +86,8 @@ impl Shard {
         log: LogSummary,
         snapshot_context: &[u8],
     ) {
-        let storage_id = snapshot_context.try_into().ok().map(|bytes| StorageId(u64::from_le_bytes(bytes)));
-        let is_accepted = self.groups.get_mut(group_id).zip(storage_id).is_some_and(|(group, storage_id)| {
-            let sender = ReplicaId { node_id, storage_id };
+        let sender = decode_sender(node_id, snapshot_context);
+        let is_accepted = self.groups.get_mut(group_id).zip(sender).is_some_and(|(group, sender)| {
             group.step_replica(&mut self.context, |replica, step_context| {
                 replica.offer_snapshot(step_context, sender, log)
             })
@@ -97,6 +96,27 @@ impl Shard {
             self.context.storage.discard_snapshot(group_id);
         }
     }
+
+    /// Frees the space of the replica's unapplied entries, which it gets no other message about until the snapshot fits.
+    pub(crate) fn handle_snapshot_refused(
+        &mut self,
+        group_id: GroupId,
+        node_id: NodeId,
+        log: &LogSummary,
+        snapshot_context: &[u8],
+    ) {
+        if let Some((group, sender)) = self.groups.get_mut(group_id).zip(decode_sender(node_id, snapshot_context))
+            && group.step_replica(&mut self.context, |replica, step_context| {
+                replica.resolve_tail(step_context, sender, log)
+            })
+        {
+            self.context.storage.request_checkpoint();
+        }
+    }
+}
+
+fn decode_sender(node_id: NodeId, snapshot_context: &[u8]) -> Option<ReplicaId> {
+    Some(ReplicaId { node_id, storage_id: StorageId(u64::from_le_bytes(snapshot_context.try_into().ok()?)) })
 }
 
 impl Group {

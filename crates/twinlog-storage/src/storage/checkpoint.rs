@@ -215,7 +215,9 @@ impl Storage {
         let wal_bytes = self.wal.count_bytes_before(self.checkpoint.wal_start.file_number);
         let trimmed_bytes = if self.checkpoint.follows_trim { wal_bytes.max(omitted_bytes) } else { 0 };
         let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
-        if self.space.prepare_manifest_growth(&self.disk.config, growth_bytes)
+        let unapplied_bytes =
+            count_entry_bytes(self.replicas.get_logs().flat_map(|log| &log.stored.checkpoint.unapplied_entries));
+        if self.space.prepare_manifest_growth(&self.disk.config, unapplied_bytes, growth_bytes)
             || !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes)
         {
             return self.delay_checkpoint(captures, RETRY_DELAY);

@@ -19,7 +19,7 @@ const ARCHIVED_GROUP: GroupId = GroupId(2);
 const PAYMENT_GROUP: GroupId = GroupId(3);
 const SEGMENTED_GROUP: GroupId = GroupId(4);
 
-fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
+pub fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
     let file_system = RealFileSystem::open(&directory.join("data"), &directory.join("run/marker"))?;
     TestNode::try_open(Arc::new(file_system), StorageConfig::new_for_simulation(), node_id, rand::random())
 }

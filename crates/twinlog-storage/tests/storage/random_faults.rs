@@ -459,6 +459,7 @@ impl Simulation {
     fn handle_event(&mut self, member_index: usize, event: Event) {
         let member = &mut self.members[member_index];
         match event {
+            Event::SnapshotRefused { .. } => {}
             Event::Durable(sequence) => {
                 drop(member.history.drain(..member.history.partition_point(|(written, _)| *written <= sequence) - 1))
             }

@@ -157,3 +157,33 @@ fn reserve_file_grows_before_unapplied_entries_enlarge_the_manifest() {
         assert!(get_file_bytes(&disk, "manifest") > 2 << 20);
     }
 }
+
+#[test]
+fn reserve_file_does_not_shrink_for_a_checkpoint_that_starts_before_the_large_manifest_is_written() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    let mut log = node.create_group(GROUP);
+    node.run_checkpoint();
+    node.storage.append_entries(GROUP, &[log.push_records(&[(format_key(0), Some(vec![0; 1 << 20]))], None)]).unwrap();
+    let mut manifest_jobs = Vec::new();
+    for _ in 0..10_000 {
+        node.storage.request_checkpoint();
+        node.now = node.now + Duration::from_millis(1);
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        manifest_jobs.extend(node.jobs.extract_if(.., |job| job.get_name() == "publish manifest"));
+        std::mem::take(&mut node.jobs).into_iter().for_each(|job| node.storage.complete_job(job.run()));
+    }
+    assert_eq!(manifest_jobs.len(), 1);
+    assert!(get_file_bytes(&disk, "reserve") > 4 << 20);
+}
+
+#[test]
+fn reserve_file_that_cannot_be_written_blocks_no_checkpoint() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut node = crate::directory::open_real_node(directory.path(), 0).unwrap();
+    std::fs::create_dir(directory.path().join("data/reserve")).unwrap();
+    let mut log = node.create_group(GROUP);
+    node.storage.append_entries(GROUP, &[log.push_records(&[(format_key(0), Some(vec![0; 1 << 20]))], None)]).unwrap();
+    node.run_checkpoint();
+    assert!(std::fs::metadata(directory.path().join("data/manifest")).unwrap().len() > 2 << 20);
+}

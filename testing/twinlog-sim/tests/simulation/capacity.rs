@@ -2,7 +2,8 @@
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{
-    ErrorCode, NodeInfo, ReadRequest, RetentionPolicy, call::Request, call_reply::Result as CallResult,
+    AppendRequest, ErrorCode, NewRecord, NodeInfo, ReadRequest, RetentionPolicy, call::Request,
+    call_reply::Result as CallResult,
 };
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
@@ -67,6 +68,27 @@ fn trim_frees_a_full_follower_that_is_behind() {
         stop_load(simulation)?;
         simulation.trim_all_groups()
     });
+}
+
+#[test]
+fn trim_frees_a_former_leader_whose_unapplied_entries_fill_its_disk() {
+    // With the one-way cut, the peer receives the entry and commits it.
+    let one_way_cut = Fault::OneWayCut { from: Target::Node(NODE_B), to: Target::Node(NODE_A) };
+    for (peer_cut, value_kib) in [(RACK_CUT, 40), (RACK_CUT, 90), (RACK_CUT, 200), (one_way_cut, 60)] {
+        run_on_small_disks(1, &[SMALL_DISK, None], |simulation| {
+            let cuts = [peer_cut, Fault::Cut { from: Target::Node(NODE_A), to: Target::Witness }]
+                .map(|fault| simulation.start_fault(fault));
+            let records = [NewRecord::put("", ""), NewRecord::put("", vec![0; value_kib << 10])];
+            let request = AppendRequest { group: Some(0), ..AppendRequest::new(records) };
+            simulation.call_node(NODE_A, 0, Request::Append(request))?;
+            wait_until_full(simulation, &[NODE_A])?;
+            stop_load(simulation)?;
+            simulation.trim_all_groups()?;
+            simulation.run_for(SECOND * 5)?;
+            cuts.into_iter().for_each(|cut| simulation.end_fault(cut));
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -115,7 +115,7 @@ impl Storage {
             }
         };
         self.start_paced_job(IoClass::Checkpoint, "resize reserve file", run, move |storage, result| {
-            storage.space.finish_reserve_change(change, result.is_ok(), storage.now);
+            storage.space.finish_reserve_change(change, &result, storage.now);
             if let Err(error) = result {
                 storage.report_write_error("a write of the reserve file", &error);
             }

@@ -8,6 +8,7 @@ use std::{io, time::Duration};
 use twinlog_consensus::MonotonicTime;
 
 use crate::disk::{data_file, manifest, parse_file_number, reserve_file};
+use crate::file_system::is_disk_full_error;
 use crate::timer::Timer;
 use crate::{FileSystem, PAGE_BYTES, StorageConfig};
 
@@ -80,6 +81,8 @@ pub(in crate::storage) struct SpaceMonitor {
     target_reserve_bytes: u64,
     planned_reserve_change: Option<ReserveChange>,
     is_changing_reserve: bool,
+    /// True if the last change of the reserve file has failed, and not for lack of space.
+    is_reserve_unwritable: bool,
     /// The reserve file does not grow before this time, so that the job for which it was released can use the space.
     reserve_growth_at: MonotonicTime,
 }
@@ -119,6 +122,7 @@ impl SpaceMonitor {
             target_reserve_bytes,
             planned_reserve_change: None,
             is_changing_reserve: false,
+            is_reserve_unwritable: false,
             reserve_growth_at: MonotonicTime::default(),
         })
     }
@@ -182,17 +186,21 @@ impl SpaceMonitor {
 
     /// Lets the reserve file grow ahead of a manifest that grows by `growth_bytes`, and returns whether to wait for that.
     /// If another program filled the disk in between, no further manifest would fit, and so no trim would free a file.
-    pub fn prepare_manifest_growth(&mut self, config: &StorageConfig, growth_bytes: i64) -> bool {
+    /// Earlier checkpoints have `unapplied_bytes` of entries, which the last manifest may not include yet.
+    pub fn prepare_manifest_growth(&mut self, config: &StorageConfig, unapplied_bytes: u64, growth_bytes: i64) -> bool {
         let is_large = growth_bytes >= MIN_LARGE_GROWTH_BYTES;
-        self.expected_manifest_bytes =
-            if is_large { self.manifest_bytes.saturating_add_signed(growth_bytes) } else { 0 };
-        let needed_bytes = self.get_metadata_bytes_after(config, growth_bytes);
+        let previous_bytes = self.manifest_bytes.max(2 * unapplied_bytes);
+        let peak_bytes = previous_bytes + growth_bytes.max(0).unsigned_abs();
+        let is_larger = clamp_to_signed(peak_bytes - self.manifest_bytes) >= MIN_LARGE_GROWTH_BYTES;
+        self.expected_manifest_bytes = if is_larger { peak_bytes } else { 0 };
+        let needed_bytes = reserve_file::compute_metadata_bytes(config, peak_bytes);
         let can_grow = !self.is_full
             || (self.trial_write_at.is_none()
                 && self.measurement.available_bytes >= needed_bytes + self.target_reserve_bytes);
-        self.is_reserve_awaited = is_large && can_grow && self.measurement.reserve_bytes < needed_bytes;
+        let lacks_reserve = is_large && self.measurement.reserve_bytes < needed_bytes && !self.is_reserve_unwritable;
+        self.is_reserve_awaited = lacks_reserve && can_grow;
         self.is_check_requested |= self.is_reserve_awaited;
-        self.is_reserve_awaited
+        lacks_reserve
     }
 
     /// Returns the size of the last manifest.
@@ -219,6 +227,9 @@ impl SpaceMonitor {
     pub fn record_manifest(&mut self, data_bytes: u64, manifest_bytes: u64) {
         self.data_bytes = data_bytes;
         self.manifest_bytes = manifest_bytes;
+        if manifest_bytes >= self.expected_manifest_bytes {
+            self.expected_manifest_bytes = 0;
+        }
     }
 
     /// Sizes the reserve file for the last manifest and `wal_bytes`, whose records may be in no segment yet.
@@ -308,7 +319,9 @@ impl SpaceMonitor {
         self.planned_reserve_change.take().inspect(|_| self.is_changing_reserve = true)
     }
 
-    pub(super) fn finish_reserve_change(&mut self, change: ReserveChange, has_succeeded: bool, now: MonotonicTime) {
+    pub(super) fn finish_reserve_change(&mut self, change: ReserveChange, result: &io::Result<()>, now: MonotonicTime) {
+        let has_succeeded = result.is_ok();
+        self.is_reserve_unwritable = result.as_ref().is_err_and(|error| !is_disk_full_error(error));
         self.is_changing_reserve = false;
         self.is_check_requested |= has_succeeded;
         if matches!(change, ReserveChange::Release(_)) {

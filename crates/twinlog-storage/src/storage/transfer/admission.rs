@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinlog_consensus::{Generation, GroupId, LogIndex};
+use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
 
 use super::message::Offer;
 use super::receiver::{Download, Goal};
 use super::sender::get_generation;
 use crate::disk::layout::Layout;
 use crate::storage::space::SpaceClass;
-use crate::{GroupLog, Storage};
+use crate::{Event, GroupLog, Storage};
 
 /// A snapshot that has not fit on the disk.
 #[derive(Clone, Copy)]
@@ -114,7 +114,14 @@ impl Storage {
     }
 
     /// Decides whether to download `offer` on top of `staged`.
-    pub(super) fn admit_offer(&mut self, group_id: GroupId, offer: &Offer, start_offset: u64, staged: &Layout) -> bool {
+    pub(super) fn admit_offer(
+        &mut self,
+        group_id: GroupId,
+        peer: NodeId,
+        offer: &Offer,
+        start_offset: u64,
+        staged: &Layout,
+    ) -> bool {
         let Ok(log) = self.replicas.get_log(group_id) else { return false };
         if !self.has_shortage(log) && self.space.reserve_space(SpaceClass::Growth, 0, 0) {
             return true;
@@ -134,7 +141,7 @@ impl Storage {
             self.request_checkpoint();
         }
         if !is_admitted {
-            self.refuse_snapshot(group_id, offer.prefix.id, offer.summary.get_last_index(), min_bytes);
+            self.refuse_snapshot(group_id, peer, offer.clone(), min_bytes);
         }
         is_admitted
     }
@@ -164,27 +171,22 @@ impl Storage {
         let Ok(log) = self.replicas.get_log(group_id) else { return };
         let Some(staged) = &log.stored.staged else { return };
         let size = SnapshotSize::new(log, &staged.layout, download.get_unstaged_bytes());
-        let last_index = offer.summary.get_last_index();
-        let (prefix_id, previous_bytes) = (offer.prefix.id, self.transfers.admission.get_min_bytes(log, offer));
+        let previous_bytes = self.transfers.admission.get_min_bytes(log, offer);
+        let (peer, offer) = (download.peer, Offer::clone(offer));
         if !self.can_stage_bytes(size, receiver.get_buffered_bytes()) {
             // Files take more than their extents, so a retry that fails at the same point must raise the bound too.
-            self.refuse_snapshot(
-                group_id,
-                prefix_id,
-                last_index,
-                size.new_bytes.max(previous_bytes + previous_bytes / 4),
-            );
+            self.refuse_snapshot(group_id, peer, offer, size.new_bytes.max(previous_bytes + previous_bytes / 4));
         }
     }
 
     /// Drops what is staged of a snapshot that takes at least `min_bytes`, and starts to free the trimmed records.
-    fn refuse_snapshot(&mut self, group_id: GroupId, prefix_id: u64, last_index: LogIndex, min_bytes: u64) {
+    fn refuse_snapshot(&mut self, group_id: GroupId, peer: NodeId, offer: Offer, min_bytes: u64) {
         let has_staged_data = self.get_log(group_id).is_some_and(|log| log.stored.staged.is_some());
         if has_staged_data && !self.transfers.receiver.is_repairing(group_id) {
             self.discard_snapshot(group_id);
         }
         let Ok(log) = self.replicas.get_log(group_id) else { return };
-        if last_index <= log.get_applied_index() {
+        if offer.summary.get_last_index() <= log.get_applied_index() {
             // Entries have overtaken the offer, so no later offer or entry would end a shortage.
             return;
         }
@@ -196,7 +198,13 @@ impl Storage {
                 "a replica cannot catch up, because the disk has no space for its snapshot"
             );
         }
-        let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id, min_bytes };
+        let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id: offer.prefix.id, min_bytes };
+        self.events.push_back(Event::SnapshotRefused {
+            group_id,
+            peer,
+            summary: offer.summary,
+            context: offer.context,
+        });
         self.transfers.admission.shortages.insert(group_id, shortage);
         self.compaction.add_candidates([group_id]);
         // The space may be that of another group's trimmed entries.

@@ -304,7 +304,7 @@ impl Storage {
         }
         let mut is_exclusive = false;
         if let Goal::Snapshot { offer, start_offset } = &goal {
-            if !self.admit_offer(group_id, offer, *start_offset, &staged.layout) {
+            if !self.admit_offer(group_id, peer, offer, *start_offset, &staged.layout) {
                 let refusal = Message::Ended { transfer_id: offer.transfer_id, installed_index: None };
                 self.send_message(group_id, peer, &refusal);
                 return;
