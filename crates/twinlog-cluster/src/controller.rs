@@ -112,7 +112,7 @@ async fn run_round(
     // A slow node that has lost its replicas still needs an operator.
     let is_watched = |node_id| used_node_ids.contains(&node_id) || detectors.slow_nodes.is_watched(node_id);
     let mut nodes: Vec<_> = metadata.nodes.iter().filter(|node| is_watched(node.node_id)).collect();
-    let reports = editor.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
+    let mut reports = editor.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
     let (now, timeout) = (Instant::now(), config.dead_node_timeout);
     let failed_node_ids = list_failed_nodes(metadata, &reports, &mut detectors.dead_nodes);
     let dead_node_ids = detectors.dead_nodes.record_poll(&racks, &failed_node_ids, now, timeout);
@@ -150,6 +150,8 @@ async fn run_round(
     }
     detectors.metadata_version = Some(metadata.version);
 
+    // Behind a NAT, a healthy node may not reach its own address.
+    reports.retain(|id, report| *id != node_id || report.is_ok());
     // After a failed edit, the next round finds the same changes.
     let mut detector = detectors.unreachable_leaders.clone();
     let changes =

@@ -41,7 +41,11 @@ impl UnreachableLeaderDetector {
     ) -> Vec<MetadataChange> {
         let healthy_node_ids = reports.keys().copied().filter(|node_id| !faults.contains_key(node_id));
         let (reachable_ids, silent_ids): (BTreeSet<u32>, _) = healthy_node_ids.partition(|id| reports[id].is_ok());
-        let has_common_cause = racks.iter().any(|rack| is_rack_failure(rack, &silent_ids));
+        let failed_ids: BTreeSet<u32> =
+            reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
+        // A controller that reaches no majority may be on the unreachable node.
+        let has_common_cause =
+            failed_ids.len() * 2 >= reports.len() || racks.iter().any(|rack| is_rack_failure(rack, &failed_ids));
         let first_change_time = now + dead_node_timeout.min(MAX_SILENCE);
         for &node_id in &silent_ids {
             self.silent_nodes
@@ -78,20 +82,32 @@ mod tests {
     use super::*;
     use crate::status::tests::{create_healthy_reports, create_metadata};
 
-    #[test]
-    fn silent_node_with_healthy_links_gives_up_its_leaders_until_it_answers() {
-        let (mut metadata, mut detector) = (create_metadata(1, 4), UnreachableLeaderDetector::default());
+    /// Returns the number of groups that prefer node 0 after each poll, at a time in seconds with some silent nodes.
+    fn count_leaders_after_polls(rack_size: u32, polls: &[(u64, &[u32])]) -> Vec<usize> {
+        let (mut metadata, mut detector) =
+            (create_metadata(rack_size, 4 * rack_size), UnreachableLeaderDetector::default());
+        let racks = crate::placement::split_into_racks(&metadata.nodes).unwrap();
         let (start_time, timeout) = (Instant::now(), Duration::from_secs(900));
-        for (time_s, is_silent, expected_count) in
-            [(0, true, 2), (19, true, 2), (20, true, 0), (25, true, 0), (30, false, 2)]
-        {
+        let run_poll = |&(time_s, silent_ids): &(u64, &[u32])| {
             let mut reports = create_healthy_reports(&metadata);
-            reports.extend(is_silent.then_some((0, Err("timeout".to_owned()))));
+            reports.extend(silent_ids.iter().map(|node_id| (*node_id, Err("timeout".to_owned()))));
             let now = start_time + Duration::from_secs(time_s);
-            for change in detector.record_poll(&metadata, &[vec![0], vec![1]], (&reports, &[].into()), now, timeout) {
+            for change in detector.record_poll(&metadata, &racks, (&reports, &[].into()), now, timeout) {
                 change.apply_to(&mut metadata).unwrap();
             }
-            assert_eq!(metadata.groups.iter().filter(|group| group.primary_node_id == 0).count(), expected_count);
-        }
+            metadata.groups.iter().filter(|group| group.primary_node_id == 0).count()
+        };
+        polls.iter().map(run_poll).collect()
+    }
+
+    #[test]
+    fn silent_node_with_healthy_links_gives_up_its_leaders_until_it_answers() {
+        let counts = count_leaders_after_polls(2, &[(0, &[0]), (19, &[0]), (20, &[0]), (25, &[0]), (30, &[])]);
+        assert_eq!(counts, [2, 2, 0, 0, 2]);
+    }
+
+    #[test]
+    fn controller_that_reaches_no_majority_changes_nothing() {
+        assert_eq!(count_leaders_after_polls(1, &[(0, &[0]), (20, &[0])]), [2, 2]);
     }
 }

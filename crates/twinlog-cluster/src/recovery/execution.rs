@@ -291,7 +291,7 @@ fn get_loss(plan: &RecoveryPlan) -> (Option<(u32, u64)>, Option<u32>) {
     (plan.kept_replica.as_ref().map(get_identity), plan.better_node_id)
 }
 
-/// Returns the node of an intact replica that may have records which `kept` cannot read.
+/// Returns the node of another replica that may have records which `kept` cannot read.
 fn find_repair_source(replicas: &GroupReplicas, kept: &ReplicaStatus) -> Option<u32> {
     let is_source = |replica: &ReplicaStatus| {
         let has_records = |range: &OffsetRange| {
@@ -300,7 +300,7 @@ fn find_repair_source(replicas: &GroupReplicas, kept: &ReplicaStatus) -> Option<
         };
         replica.generation == kept.generation
             && replica.last_index > 0
-            && !replica.damaged
+            && !std::ptr::eq(replica, kept)
             && (kept.damaged || kept.lost_ranges.iter().any(has_records))
     };
     replicas.iter().find(|(_, replica)| is_source(replica)).map(|(node_id, _)| *node_id)
@@ -412,5 +412,12 @@ mod tests {
             let next_plan = replan_recovery(&metadata, &reports, &request, &plan, replicas, has_restarted);
             assert_eq!(next_plan.as_ref(), is_expected.then_some(&plan));
         }
+    }
+
+    #[test]
+    fn damaged_peer_is_a_source_of_a_repair() {
+        let replicas = [0, 1].map(|_| ReplicaStatus { damaged: true, last_index: 1, ..Default::default() });
+        assert_eq!(find_repair_source(&(0..).zip(&replicas).collect(), &replicas[0]), Some(1));
+        assert_eq!(find_repair_source(&[(0, &replicas[0])].into(), &replicas[0]), None);
     }
 }
