@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, prefetch_value};
 use twinlog_state_machine::{TrimPoint, get_command_bytes};
 
+use super::rewrite_plans::plan_speculative_pass;
 use super::scheduler::IoClass;
 use super::space::{SpaceClass, finish_data_files};
 use super::{RETRY_DELAY, Storage, is_disk_full_error};
@@ -66,7 +67,7 @@ pub(super) struct CheckpointState {
     pub delay_timer: Timer,
     pub retry_timer: Timer,
     is_requested: bool,
-    /// True if a trim has arrived since the disk became full.
+    /// True if a trim has arrived since the disk became full, or may have before this process started.
     pub follows_trim: bool,
     /// True if the last checkpoint has put more than [`MAX_UNAPPLIED_BYTES`] of one replica into the manifest.
     has_large_unapplied_entries: bool,
@@ -91,6 +92,9 @@ impl CheckpointState {
             jitter: boot_id.0,
             // The checkpoint takes the damaged part of the WAL out of use.
             delay_timer: if directory.has_damage { Timer::Starting(Duration::ZERO) } else { Timer::Stopped },
+            follows_trim: directory.replicas.get_logs().any(|log| {
+                plan_speculative_pass(&log.stored.layout, log.stored.checkpoint.start_offset, log.incarnation).is_some()
+            }),
             ..Self::default()
         }
     }

@@ -9,7 +9,7 @@ use twinlog_storage::{
     Event, FileSystem, Job, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TransferOutcome,
 };
 
-use crate::model::create_idempotent_result;
+use crate::model::{ModelLog, create_idempotent_result};
 use crate::node::{GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
 
@@ -446,10 +446,9 @@ fn checkpoint_of_a_trimmed_tombstone_during_a_full_pass_does_not_revive_its_key(
     pair.transfer_snapshot();
 }
 
-#[test]
-fn full_disk_frees_large_retained_values_that_were_deleted() {
-    let disk = SimulatedFileSystem::default();
-    let mut node = open_node(&disk);
+/// Returns a node whose trimmed segments retain large values of deleted keys.
+fn open_with_deleted_values(disk: &SimulatedFileSystem) -> (TestNode, ModelLog) {
+    let mut node = open_node(disk);
     let mut log = node.create_group(GROUP);
     node.put_keys(GROUP, &mut log, 0..500);
     for value in [Some(vec![1; 7000]), None] {
@@ -459,6 +458,36 @@ fn full_disk_frees_large_retained_values_that_were_deleted() {
         let end_offset = log.get_next_offset();
         node.trim_group(GROUP, &mut log, end_offset);
     }
+    (node, log)
+}
+
+#[test]
+fn restart_continues_the_trim_of_a_disk_without_free_space() {
+    let disk = SimulatedFileSystem::default();
+    let (mut node, log) = open_with_deleted_values(&disk);
+    // Another program takes the space of each file that the node deletes.
+    for _ in 0..3000 {
+        node.now = node.now + Duration::from_millis(1);
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        for job in std::mem::take(&mut node.jobs) {
+            set_free_bytes(&disk, 0);
+            node.storage.complete_job(job.run());
+        }
+    }
+    let mut node = open_node(&disk);
+    node.run_for(Duration::from_secs(60));
+    assert!(
+        node.get_metric("segment_bytes") < 100_000 && !node.storage.get_pressure().is_disk_full,
+        "{:?}",
+        disk.list_files()
+    );
+    node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn full_disk_frees_large_retained_values_that_were_deleted() {
+    let disk = SimulatedFileSystem::default();
+    let (mut node, log) = open_with_deleted_values(&disk);
     set_free_bytes(&disk, MIN_FREE_BYTES * 3 / 4);
     node.run_for(Duration::from_secs(30));
     assert!(node.get_metric("segment_bytes") < 100_000 && !node.storage.get_pressure().is_disk_full);

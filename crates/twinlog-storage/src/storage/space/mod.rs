@@ -9,6 +9,7 @@ pub(super) use self::file_selection::{count_reclaimable_bytes, select_files_to_m
 use self::monitor::ReserveChange;
 pub(super) use self::monitor::{SpaceClass, SpaceMonitor};
 use super::Storage;
+use super::rewrite_plans::plan_speculative_pass;
 use super::scheduler::IoClass;
 use super::transfer::count_exclusive_bytes;
 use crate::disk::data_file::Extent;
@@ -44,7 +45,15 @@ impl Storage {
 
     /// Returns what rewrites and their manifests can free on a full disk. A pending trim is always worth carrying out.
     pub(super) fn count_freeable_bytes(&self) -> u64 {
-        let has_pending_trim = self.replicas.get_logs().any(|log| self.can_compact_group(log));
+        let has_speculative_pass = |log: &GroupLog| {
+            let layout = &log.stored.layout;
+            self.checkpoint.follows_trim
+                && layout.is_indexed()
+                && !layout.has_damaged_segments()
+                && plan_speculative_pass(layout, self.get_known_trim_offset(log), log.incarnation).is_some()
+        };
+        let has_pending_trim =
+            self.replicas.get_logs().any(|log| self.can_compact_group(log) || has_speculative_pass(log));
         if has_pending_trim { u64::MAX } else { self.publisher.get_reclaimable_bytes() }
     }
 
