@@ -233,6 +233,10 @@ impl Group {
                 Ok(Lookup::Ready(values)) => values,
                 Ok(Lookup::Pending(read_id)) => {
                     reads.includes_producer = includes_producer;
+                    if reads.lookup_error.as_ref().is_some_and(|error| error.code() == ErrorCode::DataDamaged) {
+                        // The first lookup has waited already.
+                        context.storage.skip_repair_wait(read_id);
+                    }
                     return Err(EarlyExit::ReadDisk(read_id));
                 }
                 Err(error) => return Err(EarlyExit::Refuse(convert_storage_error(error))),

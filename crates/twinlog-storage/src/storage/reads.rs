@@ -243,6 +243,15 @@ impl Storage {
         }
     }
 
+    /// Makes the lookup `read_id`, which the caller has just started, fail on damaged data without waiting for a repair.
+    pub fn skip_repair_wait(&mut self, read_id: ReadId) {
+        let waiting_read = self.reads.lookups.waiting.back_mut().map(|(read, _)| read);
+        let mut latest_reads = waiting_read.into_iter().chain(self.reads.delayed.last_mut());
+        if let Some(read) = latest_reads.find(|read| read.read_id == read_id) {
+            read.retry_count = MAX_RETRY_COUNT;
+        }
+    }
+
     fn delay_read(&mut self, mut read: PendingRead, failure: StorageError) {
         read.retry_count += 1;
         if read.retry_count > MAX_RETRY_COUNT {
