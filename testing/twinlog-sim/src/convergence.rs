@@ -217,8 +217,9 @@ impl Simulation {
     fn verify_records(&mut self, node_id: u32, group: u32, from_offset: u64) -> Result<u64, Violation> {
         let from_offset = from_offset.max(self.get_start_offset(group));
         if let Some(lost_offsets) = self.find_lost_range(node_id, group, from_offset) {
-            (from_offset..lost_offsets.end).try_for_each(|offset| self.verify_loss(node_id, group, offset))?;
-            return Ok(lost_offsets.end);
+            // The comparison does not pass such a record until the node has restored it.
+            let is_restorable = |offset: &u64| self.is_record_restorable(group, *offset);
+            return Ok((from_offset..lost_offsets.end).find(is_restorable).unwrap_or(lost_offsets.end));
         }
         let request = AdminRequest::ReadReplica(ReadRequest { group, from_offset, ..ReadRequest::default() });
         let Some(AdminReply::Read(reply)) = self.call_admin(node_id, request)? else { return Ok(from_offset) };

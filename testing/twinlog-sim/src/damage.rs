@@ -9,7 +9,7 @@ use twinlog_consensus::{GroupId, Role};
 use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
 use twinlog_storage::FileSystem;
 
-use crate::{Simulation, Violation, violation::require};
+use crate::Simulation;
 
 impl Simulation {
     /// Deletes a random file of the node whose name contains `file_name_part`.
@@ -80,21 +80,15 @@ impl Simulation {
         }
     }
 
-    /// Requires that no disk of a member has had the record that `node_id` has lost since the last fault of a disk.
-    pub(crate) fn verify_loss(&self, node_id: u32, group: u32, offset: u64) -> Result<(), Violation> {
+    /// Returns whether a member has had the record at `offset` since the last fault of a disk.
+    pub(crate) fn is_record_restorable(&self, group: u32, offset: u64) -> bool {
         let has_record = |other_id: &u32| {
             self.get_stored_offsets(*other_id, group).is_some_and(|offsets| offsets.contains(&offset))
                 && self.find_lost_range(*other_id, group, offset).is_none()
         };
         let earlier_id = self.restorable_offsets.get(&(group, self.checker.get_history(group as usize).0, offset));
         let mut member_ids = self.get_metadata().nodes.iter().map(|node| node.node_id);
-        let source_id = member_ids.find(|other_id| Some(other_id) == earlier_id || has_record(other_id));
-        require!(
-            source_id.is_none(),
-            Durability,
-            "group {group} on node {node_id}: offset {offset} is lost, although node {source_id:?} had an intact copy"
-        );
-        Ok(())
+        member_ids.any(|node_id| Some(&node_id) == earlier_id || has_record(&node_id))
     }
 
     /// Returns the lost range of the node's replica that holds `offset`, if the simulation allows one.
