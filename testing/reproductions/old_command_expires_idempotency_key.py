@@ -34,7 +34,8 @@ with FaultCluster(binary=find_binary("TWINLOG_0_2")) as cluster:
     time.sleep(6)
     for edit_index in range(2):
         cluster.wait_until_leading(0)
-        cluster.processes["node-1"].send_signal(signal.SIGSTOP)
+        if not IS_CONTROL:  # The current command fails if a node does not confirm a raised limit.
+            cluster.processes["node-1"].send_signal(signal.SIGSTOP)
         cluster.run_cluster_command(
             "retention",
             "--retention-age",

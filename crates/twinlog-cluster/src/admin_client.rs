@@ -124,7 +124,9 @@ impl AdminClient {
             join_all(endpoints.iter().map(fetch_cache)).await.into_iter().flatten().unzip();
         let mut metadata = caches.into_iter().max_by_key(|metadata| metadata.version)?;
         let node_ids: BTreeSet<u32> = infos.iter().map(|info| info.node_id).collect();
-        if node_ids.len() < infos.len() || self.collect_reports(&metadata).await.values().any(Result::is_ok) {
+        if node_ids.len() < infos.len()
+            || self.collect_reports(&metadata).await.values().flatten().any(crate::status::lists_replicas)
+        {
             return None;
         }
         for info in infos {

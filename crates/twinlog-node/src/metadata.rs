@@ -167,7 +167,9 @@ impl MetadataCache {
                 )));
             }
         }
-        if let Some(current) = current.filter(|current| current.version < metadata.version) {
+        if let Some(current) =
+            current.filter(|current| current.version <= metadata.version && !is_cached_form(current, &metadata))
+        {
             // A copy of the store has the same identities. A node without its store must still learn of raised limits.
             if let Ok(Ok(Some((summary, checksum)))) =
                 timeout(STORE_CHECK_TIMEOUT, witness.get_metadata_checksum()).await

@@ -105,7 +105,8 @@ impl Group {
         let needs_two_copies = match &mut reply {
             // This refusal cannot wait. A forced recovery from the peer would apply an attempt that only the peer has.
             Reply::Error(error) if error.code() == ErrorCode::InsufficientCopies => {
-                error.logged &= own_index <= self.replica.get_two_copy_index() || self.has_paired_in_term();
+                error.logged &=
+                    min_copies < 2 || own_index <= self.replica.get_two_copy_index() || self.has_paired_in_term();
                 error.deduplicated &= error.logged;
                 false
             }
