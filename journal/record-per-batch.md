@@ -19,7 +19,7 @@ No stored or sent format changes, so a node is protected from its first start, b
 | | A call that was sent after the read | Chosen. A write in progress serves as that call, and an idle node only reads. |
 | Load on the store | Pipelined writes | Not built. Each CAS needs the previous version, and one call in flight makes a slow store get fewer calls. |
 | Timeout | The 500 ms of periodic calls | A lost reply would stall all groups of the node, and a slower store would get extra calls. It is now 50 ms plus two round trips. |
-| A rejoined pair that still reports one copy | Wait for the record too | Not built. One restart of a follower in a witness outage would stop all writes. The node writes a record at once, without waiting. |
+| A rejoined pair that still reports one copy | Wait for the record too | Not built. One pause of a follower or flap of the link in a witness outage would stop all writes. The node writes a record at once, without waiting. |
 
 Removed: the wait for a probe, the shorter period on one copy, the rule for probes after a pause, and the two periods for which a relay
 counted. Relays now carry only the probes of the failure detector.
@@ -36,3 +36,29 @@ sees the same disk and store in both, and must resume in A. Only refusing the pa
 ## Cost
 
 A group on one copy serves neither reads nor writes while the store is unreachable or lost, and no writes while it refuses writes.
+An etcd at its quota refuses the reads too. Each write leaves a revision in etcd, and a version in a versioned bucket.
+
+`scripts/run-with-store STORE twinlog bench --duration-s 17`, with 4,000 groups and a cut of 10 s: `rack-cut.toml` has 8 nodes at 150,000 writes/s,
+and `many-nodes.toml` 600 at 5,000. `3e563aa` and `0902e46` alternated, three runs each, with all processes on one 32-core machine. In ms.
+A `*` marks a run with over 5% of CPU steal. No run that finished had a violation.
+
+| Nodes, store | Solo p50 before | After | Solo p99 before | After | Stall before | After |
+|---|---|---|---|---|---|---|
+| 8, CAS | 3.8, 3.8, 5.4* | 10.3, 10.6, 12.6 | 6.5, 5.7, 11.3* | 15.6, 16.7, 20.6 | 130, 151, 86* | 165, 139, 92 |
+| 8, etcd | 5.8, 6.1, 8.5* | 11.6, 22.4*, 18.1* | 11.1, 12.8, 24.1* | 21.9, 41.8*, 34.0* | 240, 238, 609* | 261, 326*, 298* |
+| 8, MinIO | 5.0, 5.0, 5.0* | 317, none*, 653 | 24.7, 8.0, 8.4* | 1,514, none*, 5,000 | Over 5,000 | Over 5,000 |
+| 600, CAS | 3.2, 3.2, 3.3 | 6.5, 12.1*, 7.0 | 29.0, 52.5, 4.7 | 14.2, 39.3*, 15.9 | 179, 140, 346 | 331, 906*, 387 |
+| 600, etcd | 46, 46, 48* | 56, 122*, 57 | 124, 124, 126* | 137, 778*, 137 | 1,981, 1,588, 4,336* | 2,531, 5,038*, 2,180 |
+| 600, MinIO | None | None | None | None | Over 5,000 | Over 5,000 |
+
+"None" means that the failover lasted for the whole cut. Calls failed only in these runs:
+
+| Nodes, store | Failed calls before | After |
+|---|---|---|
+| 8, MinIO | 70,384, 94,521, 106,366* | 375,614, 780,494*, 495,731 |
+| 600, MinIO | 27,908, 20,436, 23,240 | 28,627, not finished within 80 s, 32,170 |
+| 600, etcd | 0, 0, 0* | 0, 1,936*, 0 |
+
+So the p99 on one copy now misses the target of 10 ms on every store. The healthy phase is unchanged in the runs without steal.
+The figures precede the [fix for the writes in flight](bug-fence-commits-without-record.md). The faults `witness_delay` and `witness_limit` of the CAS service
+spare calls on records, so only the simulator tests those on a slow store.

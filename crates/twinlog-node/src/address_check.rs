@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rand::seq::IteratorRandom;
 use tokio::{sync::watch, time::sleep};
 use twinlog_cluster::AdminClient;
+use twinlog_consensus::StoreId;
 use twinlog_net::Network;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_shard::Shard;
@@ -20,9 +21,11 @@ pub(crate) async fn check_own_address(
     context: Arc<NodeContext>,
     network: Network,
     mut metadata: watch::Receiver<Arc<ClusterMetadata>>,
+    trusts_restart_marker: bool,
 ) -> Result<(), NodeError> {
     let allow_links = || context.events.send_event(Event::Peer(PeerEvent::OwnAddressChecked));
     let ask_nodes = poll_other_nodes(&context, network, metadata.clone());
+    let cached_store_id = StoreId(metadata.borrow().store_id);
     let ask_store = async {
         let summary = loop {
             if let Some(summary) = read_own_summary(&context.witness, &metadata).await {
@@ -39,6 +42,10 @@ pub(crate) async fn check_own_address(
     };
     let allow_links_at_timeout = async {
         sleep(Shard::STARTUP_CHECK_TIMEOUT).await;
+        // After a rebuild, only the record under the new identity can show an outdated directory.
+        while !trusts_restart_marker && context.witness.has_identity(cached_store_id).await != Ok(true) {
+            sleep(NODE_POLL_INTERVAL).await;
+        }
         allow_links();
         std::future::pending().await
     };

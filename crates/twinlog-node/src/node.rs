@@ -289,6 +289,7 @@ impl ShardLauncher {
             self.context.clone(),
             self.network.clone(),
             metadata_receiver.clone(),
+            self.config.shard.trust_restart_marker,
         )));
         let context = self.context.clone();
         let report_slow_nodes = move |node_count| context.metrics.set_slow_node_count(node_count);

@@ -10,7 +10,7 @@ use twinlog_consensus::{
     RecordOutput, RecordReading, RecordState, RegisterReply, RegisterTrust, RegisterVersion, Replica, StoreId,
     StoreLoss,
 };
-use twinlog_storage::{DiskStatus, WriteSequence};
+use twinlog_storage::{DiskStatus, RecoveredReplica, WriteSequence};
 use twinlog_witness_scheduler::{BatchResult, ProbeId, RecordSchedule};
 
 use crate::context::ShardContext;
@@ -44,14 +44,17 @@ impl NodeRecordDriver {
         context: &mut ShardContext,
         schedule: RecordSchedule,
         disk_status: DiskStatus,
-        has_replicas: bool,
+        replicas: &[RecoveredReplica],
     ) -> Self {
         let state = decode_state(context.storage.get_node_state()).unwrap_or_else(|cause| {
             context.fail_node(format!("the saved state of the node's record is unreadable: {cause}"));
             RecordState::default()
         });
         let is_intact = disk_status == DiskStatus::Intact;
-        let writer = CounterWriter::new(create_config(context, schedule), state, is_intact);
+        let mut writer = CounterWriter::new(create_config(context, schedule), state, is_intact);
+        if replicas.iter().any(|replica| replica.summary.get_last_epoch_start().is_some_and(|start| start.is_solo)) {
+            writer.require_claim();
+        }
         context.record_waits.next_round = writer.get_next_round();
         Self {
             reported_inactive_reason: writer.get_inactive_reason(),
@@ -61,7 +64,7 @@ impl NodeRecordDriver {
             nonce_secret: context.random.next_u64(),
             pending_save: None,
             // New replicas, and those of a disk without a matching marker, wait for their registers (R10.1).
-            is_startup_check_due: is_intact && has_replicas,
+            is_startup_check_due: is_intact && !replicas.is_empty(),
             startup_check_deadline: Some(context.now.monotonic + Shard::STARTUP_CHECK_TIMEOUT),
             identity_version: None,
         }
@@ -88,7 +91,7 @@ impl NodeRecordDriver {
 
     fn check_startup_timeout(&mut self, context: &ShardContext) {
         let is_overdue = self.startup_check_deadline.take_if(|deadline| *deadline <= context.now.monotonic).is_some();
-        if !is_overdue || !self.is_startup_check_due || self.writer.has_read_record() {
+        if !is_overdue || !self.is_startup_check_due || self.writer.is_disk_checked() {
             return;
         }
         if context.config.trust_restart_marker {
@@ -121,7 +124,7 @@ impl Shard {
     /// Returns whether the driver may start to dial and accept peers. An outdated directory can have a matching restart
     /// marker, and its replicas would vote until the record shows that.
     pub fn may_open_links(&self) -> bool {
-        self.node_record.writer.has_read_record() || !self.node_record.is_startup_check_due
+        self.node_record.writer.is_disk_checked() || !self.node_record.is_startup_check_due
     }
 
     /// Runs the writer's part of a loop iteration.

@@ -78,7 +78,7 @@ impl RecordWaits {
         self.logged_bytes - self.batches.front().map_or(self.requested_bytes, |batch| batch.start_bytes)
     }
 
-    fn is_confirmation_overdue(&self, now: MonotonicTime) -> bool {
+    pub fn is_confirmation_overdue(&self, now: MonotonicTime) -> bool {
         let start_time = self.batches.front().map(|batch| batch.requested_at.max(self.last_confirmed_at));
         start_time.is_some_and(|start_time| now >= start_time + CONFIRMATION_TIMEOUT)
     }

@@ -81,12 +81,7 @@ impl Shard {
         context.adopt_metadata_format_version();
         context.clock.set_racks(&context.metadata, context.get_node_id());
         let mut shard = Self {
-            node_record: NodeRecordDriver::new(
-                &mut context,
-                setup.record_schedule,
-                setup.disk_status,
-                !setup.replicas.is_empty(),
-            ),
+            node_record: NodeRecordDriver::new(&mut context, setup.record_schedule, setup.disk_status, &setup.replicas),
             context,
             groups: Default::default(),
             next_tick_at: now.monotonic,

@@ -160,7 +160,7 @@ impl CounterWriter {
         if self.call.take().is_some_and(|call| !call.is_read) {
             self.standing = match self.standing {
                 Standing::Watching { .. } => Standing::Claiming { failed_write_count: 1 },
-                Standing::Claiming { failed_write_count } => {
+                Standing::Claiming { failed_write_count } if !self.is_claim_required => {
                     Standing::Claiming { failed_write_count: MAX_FAILED_CLAIMS.min(failed_write_count + 1) }
                 }
                 standing => standing,

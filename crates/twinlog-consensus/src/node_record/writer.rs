@@ -53,6 +53,7 @@ pub struct CounterWriter {
     pub(super) resumed_at: Option<MonotonicTime>,
     /// When the latest call was sent that has returned a reading of the current store.
     pub(super) last_read_at: Option<MonotonicTime>,
+    pub(super) is_claim_required: bool,
     pub(super) is_stopping: bool,
     pub(super) is_disk_full: bool,
 }
@@ -119,6 +120,7 @@ impl CounterWriter {
             last_proposal_at: MonotonicTime(0),
             resumed_at: None,
             last_read_at: None,
+            is_claim_required: false,
             is_stopping: false,
             is_disk_full: false,
         };
@@ -182,6 +184,18 @@ impl CounterWriter {
     /// Returns whether the current store has answered a reading, and so has shown whether the disk is old.
     pub fn has_read_record(&self) -> bool {
         self.last_read_at.is_some()
+    }
+
+    /// Returns whether the process has read the record, and has written it if [`Self::require_claim`] asks for that.
+    pub fn is_disk_checked(&self) -> bool {
+        let awaits_claim = self.is_claim_required && self.standing != Standing::Claimed && self.store_loss.is_none();
+        self.has_read_record() && !awaits_claim
+    }
+
+    /// Reports that a log ends in a solo epoch. If this disk is a copy, only a write of the record stops the reads of
+    /// the original, so no number of failed writes replaces it.
+    pub fn require_claim(&mut self) {
+        self.is_claim_required = true;
     }
 
     /// Returns why the store is lost, as the last reading showed it.

@@ -98,11 +98,6 @@ impl Leadership {
         (self.is_register_paired || self.mode == CommitMode::Solo) && self.transfer.is_none()
     }
 
-    /// The register shows a disk that lacks the first entry of a fenced epoch, so that entry needs no node record.
-    fn get_recorded_index(&self) -> LogIndex {
-        self.recorded_index.max(self.epoch_start_index)
-    }
-
     pub fn iterate_followers(&self) -> impl Iterator<Item = &Follower> {
         self.peer.iter().chain(&self.learner)
     }
@@ -145,7 +140,7 @@ impl Replica {
     /// Returns the end of a solo leader's log, if it commits only after [`Self::handle_entries_recorded`] (R9).
     pub fn get_unrecorded_position(&self) -> Option<LogPosition> {
         let leadership = self.leadership.as_ref().filter(|leadership| leadership.mode == CommitMode::Solo)?;
-        Some(self.log.get_last_position()).filter(|position| position.index > leadership.get_recorded_index())
+        Some(self.log.get_last_position()).filter(|position| position.index > leadership.recorded_index)
     }
 
     /// Reports that the store has confirmed a node record whose stamp follows the entry at `position` in the WAL.
@@ -329,7 +324,7 @@ impl Replica {
         let replicated_index = match leadership.mode {
             CommitMode::Paired => self.disk.durable_index.min(acknowledged_index.unwrap_or_default()),
             CommitMode::Solo if leadership.must_verify_fence => LogIndex(0),
-            CommitMode::Solo => self.disk.durable_index.min(leadership.get_recorded_index()),
+            CommitMode::Solo => self.disk.durable_index.min(leadership.recorded_index),
             CommitMode::Fencing | CommitMode::Moving => LogIndex(0),
         };
         let is_committable = replicated_index >= leadership.epoch_start_index;

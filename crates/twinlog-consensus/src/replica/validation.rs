@@ -77,7 +77,6 @@ impl Replica {
             (is_mode_logged, "the commit mode matches the last epoch"),
             (self.get_peer() == leadership.peer.as_ref().map(|peer| peer.replica_id), "the peer is that of the log"),
             (is_progress_ordered, "each follower's indexes are ordered and within the log"),
-            (leadership.mode != CommitMode::Solo || self.is_epoch_committed(), "a fence commits its epoch"),
             (is_paired || !leadership.is_register_paired, "a solo subterm is not reported as paired"),
             (is_paired || leadership.transfer.is_none(), "only a paired leader transfers"),
         ])

@@ -63,7 +63,7 @@ impl Group {
             Request::Append(_) | Request::Trim(_)
                 if !self.calls.awaiting_store.is_empty() || !self.check_record_progress(context) =>
             {
-                self.calls.awaiting_store.push_back(Call { caller, request })
+                self.hold_call_for_store(context, Call { caller, request })
             }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
@@ -91,6 +91,18 @@ impl Group {
         if self.calls.has_new_proof {
             self.release_proven_replies(context);
         }
+    }
+
+    /// Leaves half of the memory for calls to the paired groups of the node.
+    fn hold_call_for_store(&mut self, context: &mut ShardContext, call: Call) {
+        if context.calls.pending_bytes - call.caller.charged_bytes < context.config.max_pending_call_bytes / 2
+            || !context.record_waits.is_confirmation_overdue(context.now.monotonic)
+        {
+            return self.calls.awaiting_store.push_back(call);
+        }
+        let cause = "has too many calls that wait for the witness store, among them those of";
+        context.counters.overloaded_calls += 1;
+        context.refuse_call(call.caller, self.create_leader_error(context, ErrorCode::Overloaded, cause));
     }
 
     fn park_calls_awaiting_store(&mut self) {

@@ -51,6 +51,10 @@ impl Group {
         {
             return Some(format!("the disk of node {node_id} has stalled for {MAX_STALL_DURATION:?}"));
         }
+        // Flushed solo entries wait for the witness store, whose failure the node's status reports.
+        if self.replica.get_unrecorded_position().is_some() && !self.replica.has_pending_writes() {
+            return None;
+        }
         let (_, since) = self.commit_monitor.waiting?;
         (now.duration_since(since) >= MAX_STALL_DURATION)
             .then(|| format!("no entry has committed for {MAX_STALL_DURATION:?}"))

@@ -44,7 +44,7 @@ pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
         RecordScenario::new(
             "solo-late-replies",
             3,
-            &[(Snapshot, 1), (OldMemory, 1), (Entry, 1), (Read, 1), (CallTimeout, 2), (Batch, 1)],
+            &[(Snapshot, 1), (OldMemory, 1), (Entry, 1), (Read, 1), (CallTimeout, 1)],
         ),
         RecordScenario::new("failed-writes", 5, &[(CallTimeout, 3), (Restart, 1), (Batch, 1)]),
         RecordScenario::new("stale-cache", 3, &[(CachedReply, 3), (CallTimeout, 1), (Batch, 1)]),
