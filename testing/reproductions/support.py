@@ -10,6 +10,7 @@ All files are in temporary directories, which are deleted at exit. KEEP_CLUSTER_
 """
 
 import itertools
+import errno
 import json
 import os
 import random
@@ -17,6 +18,7 @@ import re
 import shutil
 import signal
 import struct
+import socket
 import subprocess
 import sys
 import tempfile
@@ -283,6 +285,21 @@ class InitError(Exception):
     """`twinlog cluster init` failed. The message is its standard error."""
 
 
+def reserve_loopback_host():
+    """Returns a loopback address that no other cluster uses. A bound socket reserves it until this process exits."""
+    while True:
+        host, reservation = f"127.77.{random.randrange(256)}.{random.randrange(1, 255)}", socket.socket()
+        try:
+            reservation.bind((host, 16999))
+        except OSError as error:
+            reservation.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            reservation.detach()
+            return host
+
+
 class ProcessCluster:
     """Processes with default settings on one random loopback address, for the faults that `twinlog local` lacks.
 
@@ -293,7 +310,7 @@ class ProcessCluster:
     WITNESS_PORT, WITNESS_METRICS_PORT, ETCD_PORT, MINIO_PORT = 17500, 17510, 17600, 17700
 
     def __init__(self, node_count=4, node_flags=()):
-        self.host = f"127.77.{random.randrange(256)}.{random.randrange(1, 255)}"
+        self.host = reserve_loopback_host()
         self.node_flags, self.processes = list(node_flags), {}
         self.endpoints = [f"{self.host}:{self.CLIENT_PORT + node_id}" for node_id in range(node_count)]
         self.witness_addresses = [f"{self.host}:{self.WITNESS_PORT + index}" for index in range(3)]
