@@ -44,6 +44,8 @@ pub struct RestartMarker {
     service_id: Arc<OnceLock<u64>>,
     addresses_hash: u64,
     version: DirectoryVersion,
+    /// Whether it named the directory's last write at the start, even if `addresses` has changed.
+    pub has_last_write: bool,
 }
 
 impl RestartMarker {
@@ -61,7 +63,13 @@ impl RestartMarker {
         });
         let contents = file.as_ref().ok().and_then(|file| read_contents(file).ok());
         let addresses_hash = xxh3_64(config.addresses.join(",").as_bytes());
-        let mut marker = Self { file: file.ok(), service_id, addresses_hash, version: version.unwrap_or_default() };
+        let mut marker = Self {
+            file: file.ok(),
+            service_id,
+            addresses_hash,
+            version: version.unwrap_or_default(),
+            has_last_write: false,
+        };
         let Some(contents) = contents else { return (marker, DirectoryState::Unverified) };
         let state = marker.classify_directory(&contents);
         // A directory that this one replaces must compare as older from the next write on.
@@ -69,8 +77,9 @@ impl RestartMarker {
         (marker, state)
     }
 
-    fn classify_directory(&self, contents: &MarkerContents) -> DirectoryState {
+    fn classify_directory(&mut self, contents: &MarkerContents) -> DirectoryState {
         let has_last_write = [self.version.nonce, self.version.previous_nonce].contains(&contents.version.nonce);
+        self.has_last_write = has_last_write;
         if has_last_write && contents.addresses_hash == self.addresses_hash {
             return DirectoryState::Current;
         }

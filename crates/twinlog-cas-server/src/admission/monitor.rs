@@ -192,7 +192,8 @@ impl PeerMonitor {
         let mut changes = self.state.subscribe();
         loop {
             let (own, reports) = self.collect_reports();
-            if let Ok(admission) = decide_admission(self.index, &own, &reports, self.is_attested)
+            if let Ok(admission) =
+                decide_admission(self.index, &own, &reports, self.is_attested, self.log_store.has_current_marker)
                 && (reports.iter().all(Result::is_ok) || Instant::now() >= deadline)
             {
                 self.log_store.save_admission(&admission).await?;
@@ -214,7 +215,8 @@ impl PeerMonitor {
         if own.get_directory_state() == DirectoryState::Admitted {
             return check_directories(&reports).err();
         }
-        let mut reason = decide_admission(self.index, &own, &reports, self.is_attested).err()?;
+        let mut reason =
+            decide_admission(self.index, &own, &reports, self.is_attested, self.log_store.has_current_marker).err()?;
         if let BlockedReason::NoReport { state_id: Some(state_id), .. }
         | BlockedReason::UnprovenDirectory { state_id: Some(state_id), .. } = &mut reason
         {

@@ -96,6 +96,7 @@ pub fn decide_admission(
     own: &ProcessReport,
     reports: &Reports,
     is_attested: bool,
+    has_current_marker: bool,
 ) -> Result<Admission, BlockedReason> {
     let other_indexes = (0..PROCESS_COUNT).filter(|other_index| *other_index != index);
     let checks: Vec<_> = other_indexes.map(|other_index| check_peer(index, own, other_index, reports)).collect();
@@ -115,7 +116,10 @@ pub fn decide_admission(
             sources.push(check?);
         }
         check_admitted_processes(reports)?;
-        check_remaining_directories(index, reports)?;
+        // Changed addresses need both reports, but cast no doubt on the directory.
+        if !(directory == DirectoryState::Unverified && has_current_marker && has_admitted_peer) {
+            check_remaining_directories(index, reports)?;
+        }
     }
     let get_log_id =
         |report: &ProcessReport| if is_attested { report.position.last_log_id } else { report.get_log_bound() };
@@ -256,7 +260,7 @@ mod tests {
     }
 
     fn decide_on_first(reports: &Reports) -> Result<Admission, BlockedReason> {
-        decide_admission(0, reports[0].as_ref().unwrap(), reports, false)
+        decide_admission(0, reports[0].as_ref().unwrap(), reports, false, false)
     }
 
     #[test]

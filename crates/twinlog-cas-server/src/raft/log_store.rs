@@ -48,6 +48,8 @@ pub struct LogStore {
     append_lock: Arc<tokio::sync::Mutex<()>>,
     service_id: Arc<OnceLock<u64>>,
     pub attestation_nonce: Arc<AttestationNonce>,
+    /// See [`RestartMarker::has_last_write`].
+    pub has_current_marker: bool,
 }
 
 struct State {
@@ -75,6 +77,7 @@ impl LogStore {
         let service_id = Arc::new(file.get_field::<u64>(Field::ServiceId)?.map_or_else(OnceLock::new, OnceLock::from));
         let version = file.get_field(Field::DirectoryVersion)?;
         let (marker, marked_state) = RestartMarker::open(config, version, service_id.clone());
+        let has_current_marker = marker.has_last_write;
         let database = file.start_writer(marker)?;
         let state_machine = StateMachine::new(database.clone(), snapshot)?;
         let log_store = Self {
@@ -82,6 +85,7 @@ impl LogStore {
             state: Arc::new(Mutex::new(state)),
             append_lock: Arc::default(),
             service_id,
+            has_current_marker,
             attestation_nonce: Arc::new(AttestationNonce::new(config)),
         };
         let directory = if log_store.get_position().is_empty() { DirectoryState::Empty } else { marked_state };

@@ -415,12 +415,24 @@ async fn copy_of_a_process_serves_nothing_and_disturbs_nothing() {
 
 #[tokio::test]
 async fn process_moves_to_a_new_address_once_both_others_have_it() {
+    check_move_to_new_address(false).await;
+}
+
+#[tokio::test]
+async fn process_moves_to_a_new_address_on_an_empty_directory() {
+    check_move_to_new_address(true).await;
+}
+
+async fn check_move_to_new_address(is_wiped: bool) {
     let mut test = TestService::start().await;
     let expected_count = increment_counter(&test.connect()).await;
     let (listener, address) = listen_on_free_port().await;
     let mut configs: Vec<_> = (0..PROCESS_COUNT).map(|index| test.service.get_config(index)).collect();
     configs.iter_mut().for_each(|config| config.addresses[2].clone_from(&address));
     test.stop_processes(&[2]).await;
+    if is_wiped {
+        test.wipe_process(2).await;
+    }
     let mut servers = vec![spawn_server(&configs[2], listener)];
     let moved_store = connect_to(vec![address], &Network::default());
     for config in &configs[..2] {
