@@ -7,6 +7,8 @@
 - **Fix:** At format version 4, recovery keeps those entries as *detached*, and the manifest holds them. An old replica without a
   leader asks the group's other nodes for each gap, and appends whatever is known to follow its log by log matching. If a forced
   recovery comes first, the detached entries are archived for `dump --archived`.
+  A model tester of pass 2 noticed that nothing linked the first entry of a new term to a damaged predecessor. A WAL record now
+  names that position.
 - **Options not taken:** Parity pages in the WAL would cover one page in a stripe, and not the unfinished stripe. A lost range needs
   the applied state after it. Ending the old state after a restoration would need proof that the damage destroyed no vote, and
   that nothing else made the replica old. So the operator still forces a recovery, which then keeps every record.

@@ -292,7 +292,10 @@ impl Replay {
     ) -> Result<(), Box<dyn std::error::Error>> {
         let is_damaged = self.damaged_group_ids.contains(&group_id);
         match record {
-            WalRecord::Empty | WalRecord::NodeState(_) => {}
+            WalRecord::LogEnd(position) if is_damaged => {
+                self.collectors.entry(group_id).or_default().record_log_end(position)
+            }
+            WalRecord::Empty | WalRecord::NodeState(_) | WalRecord::LogEnd(_) => {}
             WalRecord::Append { entries, .. } if is_damaged => {
                 self.collectors.entry(group_id).or_default().append_entries(entries)
             }

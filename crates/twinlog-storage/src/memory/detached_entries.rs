@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use twinlog_consensus::{Entry, Generation, LogIndex, LogPosition};
+use twinlog_consensus::{Entry, EntryPayload, Generation, LogIndex, LogPosition};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DetachedEntries {
     /// That of the log before the damage. A position names one entry only within a generation.
     pub generation: Generation,
     /// Each is a part of a log, without a gap. Lost records between two of them may have truncated that log.
+    /// The first entry can be a placeholder, of which only the position is known.
     pub fragments: Vec<Vec<Entry>>,
+}
+
+fn is_placeholder(entry: &Entry) -> bool {
+    matches!(&entry.payload, EntryPayload::Command(command) if command.is_empty())
 }
 
 impl DetachedEntries {
@@ -17,7 +22,10 @@ impl DetachedEntries {
     pub fn find_successors(&self, previous: LogPosition) -> &[Entry] {
         let candidates = self.fragments.iter().filter_map(|fragment| {
             let (earlier, later) = fragment.split_at(fragment.partition_point(|entry| entry.index <= previous.index));
-            let epoch = later.first().filter(|entry| entry.index.get_previous() == previous.index)?.epoch;
+            let epoch = later
+                .first()
+                .filter(|entry| entry.index.get_previous() == previous.index && !is_placeholder(entry))?
+                .epoch;
             // The leader of a term has each of its entries, so its next entry follows `previous` in its log.
             let is_from_same_leader = epoch.term == previous.epoch.term
                 && matches!(epoch.subterm.0.checked_sub(previous.epoch.subterm.0), Some(0 | 1));
@@ -28,7 +36,13 @@ impl DetachedEntries {
 
     /// Returns one entry for each index, from the latest fragment that has it.
     pub fn merge_fragments(&self) -> Vec<Entry> {
-        let entries: BTreeMap<_, _> = self.fragments.iter().flatten().map(|entry| (entry.index, entry)).collect();
+        let entries: BTreeMap<_, _> = self
+            .fragments
+            .iter()
+            .flatten()
+            .filter(|entry| !is_placeholder(entry))
+            .map(|entry| (entry.index, entry))
+            .collect();
         entries.into_values().cloned().collect()
     }
 }
@@ -43,6 +57,13 @@ pub(crate) struct FragmentCollector {
 impl FragmentCollector {
     pub fn append_entries(&mut self, entries: Vec<Entry>) {
         self.current.extend(entries);
+    }
+
+    /// Records that the next entries follow `position`.
+    pub fn record_log_end(&mut self, LogPosition { index, epoch }: LogPosition) {
+        if self.current.is_empty() {
+            self.current.push(Entry { index, epoch, payload: EntryPayload::Command(Default::default()) });
+        }
     }
 
     pub fn truncate_log(&mut self, last_kept_index: LogIndex) {

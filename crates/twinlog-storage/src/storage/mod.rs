@@ -26,7 +26,7 @@ mod wal_queue;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime};
+use twinlog_consensus::{BootId, Entry, EntryPayload, GroupId, LogIndex, MonotonicTime};
 
 use crate::disk::{Disk, is_device_error, node_file::Identity};
 use crate::disk::{layout::Layout, manifest::StoredReplica};
@@ -166,6 +166,13 @@ impl Storage {
     /// first offset, and copies the payloads, so they pin no buffer of the caller.
     pub fn append_entries(&mut self, group_id: GroupId, entries: &[Entry]) -> Result<WriteSequence, StorageError> {
         let applied_index = self.replicas.append_entries(group_id, entries)?;
+        if let Some(Entry { index, payload: EntryPayload::EpochStart(_), .. }) = entries.first()
+            && self.format_version >= FormatVersion::V4
+            && let Some(position) = self.replicas.get_log(group_id)?.get_summary().get_position(index.get_previous())
+        {
+            // If the previous record is damaged, nothing else shows which entry these follow.
+            self.write_record(group_id, &WalRecord::LogEnd(position));
+        }
         self.counters.appended_entries += entries.len() as u64;
         Ok(self.write_record(group_id, &WalRecord::Append { applied_index, entries }))
     }

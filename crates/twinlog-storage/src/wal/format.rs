@@ -29,6 +29,7 @@ const KIND_REMOVE: u8 = 5;
 const KIND_ARCHIVE: u8 = 6;
 const KIND_RESUME: u8 = 7;
 const KIND_REPLACE_V2: u8 = 8;
+const KIND_LOG_END: u8 = 9;
 const KIND_NODE_STATE: u8 = 16;
 
 /// The group ID of the records that belong to no group.
@@ -56,6 +57,8 @@ pub(crate) enum WalRecord<E> {
         position: LogPosition,
         disk_status: DiskStatus,
     },
+    /// From format version 4: the position that the next append follows, if that starts an epoch.
+    LogEnd(LogPosition),
     /// Replaces the state of the node, which is opaque to storage. Its group is [`NO_GROUP`].
     NodeState(Bytes),
 }
@@ -79,6 +82,7 @@ impl WalRecord<&[Entry]> {
                 v2::put_replica(output, replica);
             }
             Self::NodeState(state) => put_value(output, &(KIND_NODE_STATE, state)),
+            Self::LogEnd(position) => put_value(output, &(KIND_LOG_END, position)),
             Self::Remove => output.put_u8(KIND_REMOVE),
             Self::Quarantine => output.put_u8(KIND_ARCHIVE),
             Self::Resume { position, disk_status } => put_value(output, &(KIND_RESUME, position, disk_status)),
@@ -103,6 +107,7 @@ impl WalRecord<Vec<Entry>> {
             KIND_REPLACE_V1 => Self::Replace(decode_value(decoder.remaining)?),
             KIND_REPLACE_V2 => Self::Replace(v2::decode_replica(decoder.remaining)?),
             KIND_NODE_STATE => Self::NodeState(decode_value(decoder.remaining)?),
+            KIND_LOG_END => Self::LogEnd(decode_value(decoder.remaining)?),
             KIND_REMOVE => Self::Remove,
             KIND_ARCHIVE => Self::Quarantine,
             KIND_RESUME => {

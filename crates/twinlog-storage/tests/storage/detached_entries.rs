@@ -77,6 +77,20 @@ fn replicas_with_different_corrupt_wal_records_restore_each_other() {
 }
 
 #[test]
+fn peer_that_lacks_the_next_term_closes_the_gap_before_it() {
+    let mut pair = NodePair::new(0, create_config());
+    let mut log = pair.log.clone();
+    push_records(&mut log, 10);
+    write_damaged_log(&mut pair, 1, &log, &[]);
+    log.push_epoch_start(3);
+    push_records(&mut log, 10);
+    write_damaged_log(&mut pair, 0, &log, &[9]);
+    restore_logs(&mut pair);
+    assert_eq!(pair.nodes[0].get_last_index(GROUP), log.get_last_index());
+    pair.nodes[0].verify_group(GROUP, &log);
+}
+
+#[test]
 fn entries_of_a_diverged_log_close_no_gap_and_a_forced_recovery_archives_the_rest() {
     let mut pair = NodePair::new(3, create_config());
     let [mut log, mut diverged_log] = [pair.log.clone(), pair.log.clone()];

@@ -56,9 +56,10 @@ impl Storage {
     pub fn release_detached_entries(&mut self, group_id: GroupId, leader_generation: Option<Generation>) {
         self.transfers.reattachment.received_entries.remove(&group_id);
         let Some(detached) = self.replicas.detached.remove(&group_id) else { return };
-        if leader_generation != Some(detached.generation) && !detached.fragments.is_empty() {
+        let entries = (leader_generation != Some(detached.generation)).then(|| detached.merge_fragments());
+        if let Some(entries) = entries.filter(|entries| !entries.is_empty()) {
             tracing::warn!(%group_id, "archiving the intact entries that followed the damage in the WAL");
-            let (sequence, entries) = (WriteSequence(0), detached.merge_fragments());
+            let sequence = WriteSequence(0);
             let replica = QuarantinedReplica { sequence, group_id, layout: Arc::default(), entries };
             self.replicas.quarantined.push(Arc::new(replica));
         }

@@ -71,3 +71,11 @@ fn sector_has_its_golden_bytes() {
     crate::wal::sectors::seal_sectors(&mut sector, 1024, *b"walmagic");
     assert_golden_bytes(FormatVersion::V4, "wal-sector-end", &sector[500..]);
 }
+
+#[test]
+fn log_end_has_its_golden_bytes() {
+    let mut bytes = Vec::new();
+    WalRecord::LogEnd(create_sample_entries()[1].get_position()).encode(GroupId(302), &mut bytes);
+    seal_records(&mut bytes);
+    assert_golden_bytes(FormatVersion::V4, "wal-log-end", &bytes);
+}
