@@ -26,9 +26,9 @@ use crate::shutdown::Lifecycle;
 const LEADERSHIP_TRANSFERS_PER_TICK: usize = 4;
 /// The timeout of a transfer doubles after each cancelled one, up to this many times.
 const MAX_TRANSFER_TIMEOUT_DOUBLINGS: u32 = 3;
-/// After a slow flush of this node, the timeout also covers this many such flushes. A transfer that is cancelled during the
-/// successor's election fails again and again, because stepping down resets the doublings.
-const TRANSFER_TIMEOUT_FLUSH_COUNT: u32 = 8;
+/// Slow flushes of either node prolong a transfer up to this duration. One that is cancelled during the successor's
+/// election fails again and again, because stepping down resets the doublings.
+const MAX_SLOW_TRANSFER_DURATION: Duration = Duration::from_secs(24);
 /// The period in which a node is asked again for a replica that it lacked, and a removal query is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -48,6 +48,8 @@ pub(crate) struct ReconcileState {
     campaign_at: Option<MonotonicTime>,
     /// The end of the current leadership transfer. It is kept until the successor is known.
     transfer_deadline: Option<MonotonicTime>,
+    /// The time up to which slow flushes postpone `transfer_deadline`.
+    max_transfer_deadline: MonotonicTime,
     next_transfer_at: MonotonicTime,
     transfer_timeout_doublings: u32,
     /// The last storage write at the start of the current move.
@@ -62,6 +64,11 @@ impl ReconcileState {
         self.campaign_at = Some(campaign_at);
         self.single_copy_since = None;
         self.transfer_timeout_doublings = 0;
+    }
+
+    /// Prolongs the current transfer no further, because its message may be lost.
+    pub fn handle_link_change(&mut self) {
+        self.max_transfer_deadline = MonotonicTime::default();
     }
 
     pub fn is_transferring_leadership(&self) -> bool {
@@ -340,6 +347,10 @@ impl Group {
     ) -> bool {
         let now = context.now.monotonic;
         if status.is_transferring_leadership {
+            if self.replica.get_peer().is_some_and(|peer| context.peers.has_slow_flush(now, &context.config, peer)) {
+                let deadline = (now + context.config.campaign_timeout * 2).min(self.reconcile.max_transfer_deadline);
+                self.reconcile.transfer_deadline = self.reconcile.transfer_deadline.max(Some(deadline));
+            }
             if self.reconcile.transfer_deadline.is_none_or(|deadline| now >= deadline) {
                 let doublings = &mut self.reconcile.transfer_timeout_doublings;
                 *doublings = (*doublings + 1).min(MAX_TRANSFER_TIMEOUT_DOUBLINGS);
@@ -379,8 +390,8 @@ impl Group {
         {
             context.counters.leadership_transfers += 1;
             context.leadership_transfer_budget = context.leadership_transfer_budget.saturating_sub(1);
-            let timeout = context.config.campaign_timeout * (1 << self.reconcile.transfer_timeout_doublings)
-                + context.peers.get_slow_flush_duration(now) * TRANSFER_TIMEOUT_FLUSH_COUNT;
+            let timeout = context.config.campaign_timeout * (1 << self.reconcile.transfer_timeout_doublings);
+            self.reconcile.max_transfer_deadline = now + MAX_SLOW_TRANSFER_DURATION;
             self.reconcile.transfer_deadline = Some(now + timeout);
             self.reconcile.next_transfer_at = now + context.config.leader_return_delay;
         }

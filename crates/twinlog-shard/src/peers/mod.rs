@@ -67,7 +67,6 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     own_health: OwnHealth,
-    slow_flushes: jitter::JitterEstimate,
     rack_cut: RackCutDetector,
     /// Until then the event loop is busy with a failover or a recovery, so its delays are no jitter.
     storm_end_time: MonotonicTime,
@@ -123,9 +122,11 @@ impl PeerTable {
         });
     }
 
-    /// Returns the duration of this node's longest recent flush, or about 0 if none was slow.
-    pub fn get_slow_flush_duration(&self, now: MonotonicTime) -> Duration {
-        self.slow_flushes.get_value(now)
+    /// Returns whether this node or that of `replica_id` is in a slow flush.
+    pub fn has_slow_flush(&self, now: MonotonicTime, config: &ShardConfig, replica_id: ReplicaId) -> bool {
+        let is_slow = |peer: &Peer| peer.detector.get_report().flush_duration >= config.disk_stall_timeout / 2;
+        now.duration_since(self.own_health.flush_slow_at) < config.heartbeat_interval
+            || self.nodes.get(&replica_id.node_id).is_some_and(is_slow)
     }
 
     pub fn get_disk_stall(&self) -> Duration {

@@ -24,8 +24,6 @@ const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Resynchronizing more groups at once delays the heartbeats of both nodes, which causes the next suspicion.
 const MAX_IMMEDIATE_RESYNCHRONIZATIONS: usize = 4096;
 const RESYNCHRONIZATIONS_PER_TICK: usize = 256;
-/// Bounds what one stalled flush adds to the timeout of a leadership transfer.
-const MAX_RECORDED_FLUSH_DURATION: Duration = Duration::from_secs(3);
 
 impl Shard {
     pub(crate) fn handle_link_established(&mut self, link_id: LinkId, kind: ConnectionKind, remote: ProcessId) {
@@ -153,7 +151,6 @@ impl Shard {
         if flush_duration >= self.context.config.disk_stall_timeout / 2 {
             self.context.peers.own_health.slow_flush_duration = flush_duration;
             self.context.peers.own_health.flush_slow_at = now;
-            self.context.peers.slow_flushes.record_delay(now, flush_duration.min(MAX_RECORDED_FLUSH_DURATION));
         }
         if std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline {
             self.context.peers.activate_all_peers();
@@ -347,6 +344,7 @@ impl Shard {
                 return;
             }
             if has_link_changed {
+                group.reconcile.handle_link_change();
                 resynchronization_count += 1;
                 match healthy_replica {
                     // A replaced disk must end the reports of two copies at once.
