@@ -1,10 +1,10 @@
 """After a restart of the controller, a node whose client port has returned never gets its leaders back.
 
 Steps:
-1. Start 2 nodes with 8 groups. Cut node 1 off the client port of node 0, until every group prefers node 1.
+1. Start 4 nodes with 8 groups. Cut node 1 off the client port of node 0, until no group prefers node 0.
 2. Restart node 1, unless --control is set. Heal the cut.
 
-Expected: node 0 is the preferred leader of 4 groups again.
+Expected: node 0 is the preferred leader of 2 groups again.
 Duration: about 40 s.
 """
 
@@ -15,7 +15,7 @@ from rollback_support import create_cut_rule
 from support import report_result, wait_until
 
 flags = ["--set", "controller.dead_node_timeout=10s", "--set", "controller.poll_interval=1s"]
-with OperatorCluster(node_count=2, node_flags=flags) as cluster:
+with OperatorCluster(node_count=4, node_flags=flags) as cluster:
 
     def count_preferred_groups():
         return sum(placement.primary_node_id == 0 for placement in cluster.get_metadata(1).groups)
@@ -30,4 +30,4 @@ with OperatorCluster(node_count=2, node_flags=flags) as cluster:
     cluster.set_faults_and_wait(1, {})
     group_count = wait_until(count_preferred_groups, 20)
 
-report_result("4 groups prefer node 0", f"{group_count} groups prefer node 0", group_count == 4)
+report_result("2 groups prefer node 0", f"{group_count} groups prefer node 0", group_count == 2)

@@ -15,7 +15,9 @@ import time
 from operator_support import IS_CONTROL, OperatorCluster
 from support import create_stub, log_pb2, report_result
 
-with OperatorCluster(node_count=2, node_flags=["--set", "storage.checkpoint_mb=1"]) as cluster:
+with OperatorCluster(
+    node_count=2, node_flags=["--set", "storage.checkpoint_mb=1", "--set", "shard.trust_restart_marker=true"]
+) as cluster:
 
     def signal_witness(signal_number):
         for index in () if IS_CONTROL else range(3):
