@@ -18,7 +18,16 @@ fn run_on_small_disks(
     disk_capacities: &[Option<u64>],
     script: impl Fn(&mut Simulation) -> TestResult,
 ) {
-    for seed in 0..8 {
+    run_seeds_on_small_disks(8, group_count, disk_capacities, script);
+}
+
+fn run_seeds_on_small_disks(
+    seed_count: u64,
+    group_count: u32,
+    disk_capacities: &[Option<u64>],
+    script: impl Fn(&mut Simulation) -> TestResult,
+) {
+    for seed in 0..seed_count {
         let mut config = SimulationConfig::new(seed, disk_capacities.len() as u32, group_count);
         (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 400, 5);
         config.storage.min_free_disk_bytes = 256 << 10;
@@ -135,7 +144,17 @@ fn new_retention_reaches_nodes_whose_disks_are_filled_to_the_last_byte() {
 
 #[test]
 fn retention_frees_two_disks_that_filled_in_turn() {
-    run_on_small_disks(2, &[Some(800 << 10), SMALL_DISK], |simulation| {
+    run_retention_on_two_full_disks(8);
+}
+
+#[test]
+#[ignore = "expected failure: in about 1% of the seeds, a follower refuses its snapshot while the load lasts"]
+fn retention_frees_two_disks_that_filled_in_turn_for_many_seeds() {
+    run_retention_on_two_full_disks(1000);
+}
+
+fn run_retention_on_two_full_disks(seed_count: u64) {
+    run_seeds_on_small_disks(seed_count, 2, &[Some(800 << 10), SMALL_DISK], |simulation| {
         wait_until_full(simulation, &[NODE_A, NODE_B])?;
         assert_eq!(append_on_node(simulation, NODE_A)?, Err(Some(ErrorCode::DiskFull)));
         simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
