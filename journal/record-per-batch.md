@@ -62,3 +62,15 @@ A `*` marks a run with over 5% of CPU steal. No run that finished had a violatio
 So the p99 on one copy now misses the target of 10 ms on every store. The healthy phase is unchanged in the runs without steal.
 The figures precede the [fix for the writes in flight](bug-fence-commits-without-record.md). The faults `witness_delay` and `witness_limit` of the CAS service
 spare calls on records, so only the simulator tests those on a slow store.
+
+MinIO looked like a storm that does not settle, so the 8 nodes ran again on the final code with a cut of 25 s, three times each:
+
+| | Before | After |
+|---|---|---|
+| Seconds until the p99 of a second is below 200 ms | 9, 9, 9 | 13, 13, 13 |
+| Typical p99 afterwards | 8 ms | 37 ms |
+| Solo p50 | 5.2, 5.3, 5.1 ms | 25.7, 24.7, 27.2 ms |
+| p99 in the catch-up, with its register writes | 22, 18, 19 ms | 1,168, 634, 539 ms |
+| Failed calls, of 4.6 million | 160,805, 186,628, 212,398 | 666,168, 882,180, 817,626 |
+
+It settles, so the fix stays. The likely cause is that groups which have fenced now wait behind the other groups' register calls. That was not traced.
