@@ -33,6 +33,9 @@ A pair that has rejoined without the witness acknowledges with `copies = 1`. Exe
 reboots. Execution B: it rejoins and acknowledges without the store, and is then restored to that earlier disk. With the peer silent, it
 sees the same disk and store in both, and must resume in A. Only refusing the pair's writes would close this.
 
+No record covers a vote either. In walk 48821 of the model, a survivor voted for its returned peer, was restored to a copy from just before,
+and won the same term at the witness. Nothing had committed in between. The model still excludes that restore, and no script shows it.
+
 ## Cost
 
 A group on one copy serves neither reads nor writes while the store is unreachable or lost, and no writes while it refuses writes.

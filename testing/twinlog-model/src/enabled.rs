@@ -141,6 +141,8 @@ impl World {
         let log = &node.get_cached_disk().summary;
         let has_solo_commits = log.get_last_epoch_start().is_some_and(|start| start.is_solo)
             && backup_epoch == Some(log.get_last_position().epoch)
+            // No record covers a vote for the peer in a later term.
+            && node.get_cached_disk().hard_state.as_ref().map(|state| state.term) == backup_epoch.map(|epoch| epoch.term)
             && node
                 .backup
                 .as_ref()

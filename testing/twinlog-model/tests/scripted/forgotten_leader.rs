@@ -119,3 +119,16 @@ fn one_way_cut_leaves_one_leader() {
         assert_eq!(group.get_term(A), 1);
     }
 }
+
+#[test]
+fn solo_leader_commits_only_after_its_node_record() {
+    let mut group = TestGroup::start_paired();
+    let commit_index = group.get_replica(A).get_commit_index();
+    group.hold(Hold::Records(A));
+    for action in [Action::Disconnect(A, B), Action::Append(A), Action::Fence(A), Action::Append(A)] {
+        group.run(action);
+    }
+    assert_eq!(group.get_replica(A).get_commit_index(), commit_index);
+    group.release(Hold::Records(A));
+    assert_eq!(group.get_replica(A).get_commit_index().0, commit_index.0 + 3);
+}

@@ -16,6 +16,8 @@ pub const C: NodeIndex = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     Flushes(NodeIndex),
+    /// The store confirms no write of the node's record.
+    Records(NodeIndex),
     /// The node's register calls do not reach the store.
     Requests(NodeIndex),
     /// The node's register calls are executed, and their replies do not arrive.
@@ -36,6 +38,7 @@ impl Hold {
         let Action::Deliver(index) = action else {
             return match self {
                 Self::Flushes(node) => action == Action::Flush(node),
+                Self::Records(node) => action == Action::ConfirmRecord(node),
                 Self::Requests(node) => action == Action::ExecuteCall(node),
                 Self::Replies(node) => action == Action::DeliverReply(node),
                 _ => false,
