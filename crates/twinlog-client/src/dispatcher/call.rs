@@ -70,6 +70,8 @@ pub struct PendingCall {
     /// The caller accepts any generation, but the client's producer must name one. Each attempt has the newest that the
     /// client has seen. A forced recovery keeps or loses an append together with its sequence, so no log has it twice.
     pub has_assigned_generation: bool,
+    /// An `INSUFFICIENT_COPIES` without `logged`. It may have used the sequence, so that later calls have applied.
+    pub provisional_refusal: Option<Box<Error>>,
     pub reserved_bytes: u32,
     pub callback: Option<Callback>,
 }
@@ -88,6 +90,7 @@ impl PendingCall {
             unresolved_attempt_count: 0,
             assigned_sequence: None,
             has_assigned_generation: false,
+            provisional_refusal: None,
             reserved_bytes: 0,
             callback: None,
         })
@@ -173,6 +176,9 @@ impl PendingCall {
             && self.assigned_sequence.is_some()
             && is_current_attempt
             && self.get_request_mut().get_no_forward();
+        if error.code() == ErrorCode::InsufficientCopies {
+            self.provisional_refusal = Some(error.clone().into());
+        }
         if error.is_not_applied() || is_expiry_refusal {
             self.unresolved_attempt_count = self.unresolved_attempt_count.saturating_sub(1);
         }

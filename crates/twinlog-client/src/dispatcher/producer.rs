@@ -137,6 +137,10 @@ impl Dispatcher {
         let unlogged_generation = self.groups[group as usize].producer.unlogged_generation;
         for call_id in call_ids {
             let call = self.calls.get_mut(&call_id).expect("a pending sequence has its call");
+            if let Some(refusal) = call.provisional_refusal.take() {
+                self.complete_call(call_id, CallResult::Error(*refusal));
+                continue;
+            }
             let is_unlogged =
                 call.get_append_mut().is_some_and(|append| Some(append.generation) == unlogged_generation);
             // A forced recovery can keep a former leader's log, which has such a call under its old producer.

@@ -295,3 +295,23 @@ fn held_append_of_a_replaced_producer_goes_first_after_a_forced_recovery() {
     assert!(matches!(client.get_result(held_index), Some(CallResult::Append(_))));
     assert_eq!(get_append(&client.receive_one_call(NODE_A)).generation, 2);
 }
+
+#[test]
+fn refused_append_is_not_applied_after_its_successor_under_a_new_producer() {
+    let mut client = TestClient::new();
+    let refused_index = client.submit(AppendRequest { min_copies: 2, ..create_append(0) });
+    client.submit_appends(2);
+    let calls = client.receive_calls(NODE_A);
+    client.send_reply(NODE_A, &calls[2], create_redirect(NODE_B));
+    client.advance_time(10);
+    client.send_reply(NODE_A, &calls[0], create_refusal(ErrorCode::InsufficientCopies));
+    client.send_reply(NODE_A, &calls[1], create_success(NODE_A, 0));
+    for call in client.receive_calls(NODE_B) {
+        client.send_reply(
+            NODE_B,
+            &call,
+            CallResult::Error(Error::outcome_unknown(ErrorCode::ProducerExpired, "expired")),
+        );
+    }
+    client.assert_error(refused_index, ErrorCode::InsufficientCopies, Outcome::NotApplied);
+}
