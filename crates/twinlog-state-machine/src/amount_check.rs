@@ -5,10 +5,10 @@ use twinlog_proto::v1 as api;
 
 use crate::Record;
 
-/// Bounds the reads for one repeat.
+/// Bounds the one read before the append.
 const MAX_EARLIER_RECORDS: u64 = 1024;
 
-/// Walks back from an append to the previous balances of its keys.
+/// Reads an append, and then the page before it for the previous balances of its keys.
 pub struct AmountCheck {
     first_offset: u64,
     /// The offset of the next read, or `None` at the end of the check.
@@ -32,9 +32,14 @@ impl AmountCheck {
         }
     }
 
-    /// Takes the `records` from `next_offset` to the end of their append, or none if they cannot be read.
-    pub fn add_records(&mut self, request: &api::AppendRequest, records: Vec<Record>) {
-        let first_offset = records.first().map(|record| record.offset);
+    /// Returns how many records the read at `next_offset` needs. With 1, it needs the rest of that append.
+    pub fn get_record_count(&self) -> u64 {
+        self.next_offset.map_or(0, |offset| (self.first_offset - offset).max(1))
+    }
+
+    /// Takes the `records` from `next_offset` on. The check ends if they are incomplete.
+    pub fn add_records(&mut self, request: &api::AppendRequest, records: Vec<Record>, start_offset: u64) {
+        let (first_offset, record_count) = (records.first().map(|record| record.offset), self.get_record_count());
         let Some(offset) = self.next_offset.take().filter(|offset| Some(*offset) == first_offset) else { return };
         if offset == self.first_offset {
             for (requested, logged) in request.records.iter().zip(&records).rev() {
@@ -44,14 +49,14 @@ impl AmountCheck {
                 }
             }
             self.logged_records = records;
+            let earlier_offset = offset.saturating_sub(MAX_EARLIER_RECORDS).max(start_offset);
+            self.next_offset =
+                (earlier_offset < offset && !self.expected_balances.is_empty()).then_some(earlier_offset);
         } else {
-            self.visit_record(&records[0]);
+            let Some(records) = records.get(..record_count as usize) else { return };
+            records.iter().rev().for_each(|record| self.visit_record(record));
         }
-        if offset == 0 {
-            self.has_other_amount |= self.expected_balances.iter().any(|(_, balance)| *balance != 0);
-        } else if !self.expected_balances.is_empty() && self.first_offset - offset < MAX_EARLIER_RECORDS {
-            self.next_offset = Some(offset - 1);
-        }
+        self.has_other_amount |= offset == 0 && self.expected_balances.iter().any(|(_, balance)| *balance != 0);
     }
 
     fn visit_record(&mut self, record: &Record) {

@@ -60,6 +60,8 @@ struct PendingCall {
     times: CallTimes,
     /// Kept while the shard has a call that may be forwarded, since the shard consumes the decoded one.
     encoded_call: Option<Bytes>,
+    /// Replaces a reply without records, if the budget did not let the read wait.
+    wait_refusal: Option<Box<Error>>,
 }
 
 struct BatchSession<'a> {
@@ -210,22 +212,32 @@ impl BatchSession<'_> {
     ) -> Result<Option<Call>, Error> {
         let call: Call = decode_request(encoded_call.clone())?;
         let id = call.id;
-        let call = submit_call(self.caller, self.origin, metadata, call, arrival_time)?;
+        let mut call = submit_call(self.caller, self.origin, metadata, call, arrival_time)?;
         let timeout_ms = call.times.get_remaining_ms(now)?;
         let is_direct = !matches!(call.request, Request::Read(_))
             && match call.route {
                 Route::OwnShard => true,
                 Route::Leader { node_id, .. } => node_id == self.caller.get_context().info.node_id,
             };
-        if matches!(&call.request, Request::Read(read) if read.wait_ms > 0) {
-            // Reads that wait must leave capacity for their own replies, and for writes.
-            let result = self.caller.check_budget(Priority::NewSubscription, INDIRECT_CALL_BYTES);
-            result.inspect_err(|error| self.caller.get_context().metrics.record_error(CallKind::Read, error))?;
+        let mut wait_refusal = None;
+        // Reads that wait must leave capacity for their own replies, and for writes.
+        if let Request::Read(read) = &mut call.request
+            && read.wait_ms > 0
+            && let Err(error) = self.caller.check_budget(Priority::NewSubscription, INDIRECT_CALL_BYTES)
+        {
+            (read.wait_ms, wait_refusal) = (0, Some(error.into()));
         }
         // The request refers to its encoding, which is larger than its content if it repeats a field.
         let (kind, memory_bytes) = (CallKind::from_request(&call.request), call.memory_bytes.max(encoded_call.len()));
         let encoded_call = (is_direct && call.route != Route::OwnShard).then(|| encoded_call.clone());
-        let index = self.pending_calls.insert(PendingCall { id, kind, memory_bytes, times: call.times, encoded_call });
+        let index = self.pending_calls.insert(PendingCall {
+            id,
+            kind,
+            memory_bytes,
+            times: call.times,
+            encoded_call,
+            wait_refusal,
+        });
         self.pending_bytes += memory_bytes;
         if is_direct {
             return Ok(Some(Call { id: index as u64, timeout_ms, request: Some(call.request) }));
@@ -273,8 +285,13 @@ impl BatchSession<'_> {
         }
     }
 
-    fn complete_call(&mut self, index: usize, result: CallResult, now: Instant) {
+    fn complete_call(&mut self, index: usize, mut result: CallResult, now: Instant) {
         let pending = self.pending_calls.remove(index);
+        if let (Some(error), CallResult::Read(reply)) = (pending.wait_refusal, &result)
+            && reply.records.is_empty()
+        {
+            result = CallResult::Error(*error);
+        }
         self.pending_bytes -= pending.memory_bytes;
         self.queue_reply(pending.id, finish_call(self.caller, pending.kind, now - pending.times.arrival_time, result));
     }

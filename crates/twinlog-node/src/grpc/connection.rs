@@ -45,7 +45,9 @@ pub(super) async fn serve_connection(
                 let Some(Ok((request, mut response))) = stream else { return };
                 // After a pause or under overload, many calls arrive together with their cancellation.
                 let is_cancelled = response.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready();
-                if sample.record_call(is_cancelled) && overload.record_late_connection(Instant::now()) {
+                if let Some(is_late) = sample.record_call(is_cancelled)
+                    && overload.record_sample(is_late && context.spawner.is_busy(), Instant::now())
+                {
                     let client = client.get_info().remote_address;
                     tracing::warn!(%client, "the node is overloaded, and closes a connection whose calls time out unread");
                     context.draining.run_until_cancelled(sleep(draw_shedding_delay())).await;

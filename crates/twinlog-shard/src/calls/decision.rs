@@ -16,6 +16,9 @@ use crate::group::Group;
 /// The most value bytes that are loaded to evaluate the balance changes of one append.
 const MAX_EXAMINED_VALUE_BYTES: usize = 32 << 20;
 
+/// The most bytes of earlier records that are loaded for one repeat of an append of version 1.
+const MAX_COMPARED_PAGE_BYTES: usize = 256 << 10;
+
 /// What the latest disk read of an append has asked for, and its result. That is exact only when it is delivered.
 #[derive(Default)]
 pub(super) struct AppendReads {
@@ -183,20 +186,26 @@ impl Group {
         let (None, Some(first_offset)) = (result.fingerprint, result.first_offset) else { return Ok(()) };
         let check = reads.amount_check.get_or_insert_with(|| AmountCheck::new(first_offset).into());
         while let Some(offset) = check.next_offset {
-            let records = reads.logged_records.take().map_or_else(|| self.read_append_suffix(context, offset), Ok)?;
-            check.add_records(request, records);
+            let records = reads
+                .logged_records
+                .take()
+                .map_or_else(|| self.read_record_page(context, offset, check.get_record_count()), Ok)?;
+            check.add_records(request, records, self.get_tail_state().get_start_offset());
         }
         Ok(())
     }
 
-    /// Returns the records from `offset` to the end of its append, or none if they are trimmed.
-    fn read_append_suffix(&self, context: &mut ShardContext, offset: u64) -> Result<Vec<Record>, EarlyExit> {
+    /// Returns about `count` records from `offset`, at least to the end of its append, or none if they are trimmed.
+    fn read_record_page(&self, context: &mut ShardContext, offset: u64, count: u64) -> Result<Vec<Record>, EarlyExit> {
         let has_offset = |entry: &&_| get_entry_offsets(entry).is_some_and(|offsets| offsets.contains(&offset));
         if let Some(entry) = context.get_log(self.id).get_unapplied_entries().find(has_offset) {
             return Ok(iterate_records(entry, offset).collect());
         }
-        // The lowest limits select exactly one append.
-        match context.storage.read_records(self.id, offset, ReadLimits { max_records: 1, max_bytes: 0 }) {
+        match context.storage.read_records(
+            self.id,
+            offset,
+            ReadLimits { max_records: count as usize, max_bytes: MAX_COMPARED_PAGE_BYTES },
+        ) {
             Ok(Lookup::Ready(page)) => Ok(page.iterate_records().collect()),
             Ok(Lookup::Pending(read_id)) => Err(EarlyExit::ReadDisk(read_id)),
             Err(_) => Ok(Vec::new()),

@@ -148,3 +148,29 @@ async fn subscription_that_continues_a_scan_reports_the_second_copy_of_its_recor
     let reply = tokio::time::timeout(CONDITION_TIMEOUT, subscription.next()).await.unwrap().unwrap().unwrap();
     assert_eq!((reply.records.len(), reply.two_copy_offset), (0, 1));
 }
+
+#[tokio::test]
+async fn read_beyond_the_budget_for_waiting_reads_returns_its_records() {
+    use twinlog_proto::v1::{BatchRequest, Call, ReadReply};
+    let cluster = TestCluster::start(2, 1).await;
+    cluster.connect_client().await.append(create_put("key", "value")).await.unwrap();
+    let create_batch = |from_offset, call_count| {
+        let request = ReadRequest { from_offset, wait_ms: 50_000, max_bytes: 1024, ..Default::default() };
+        BatchRequest {
+            calls: vec![Call { id: from_offset, timeout_ms: 60_000, request: Some(request.into()) }; call_count],
+        }
+    };
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let mut replies = connect_stub(&cluster, 0).batch(requests).await.unwrap().into_inner();
+    let mut receive_result = async |id| loop {
+        if let Some(reply) = replies.message().await.unwrap().unwrap().replies.into_iter().find(|reply| reply.id == id)
+        {
+            break ReadReply::try_from(reply.result.unwrap());
+        }
+    };
+    // A stream holds 5,120 waiting reads.
+    (0..11).for_each(|_| sender.unbounded_send(create_batch(1, 500)).unwrap());
+    assert_refused(receive_result(1).await, ErrorCode::Overloaded);
+    sender.unbounded_send(create_batch(0, 1)).unwrap();
+    assert_eq!(receive_result(0).await.unwrap().records.len(), 1);
+}

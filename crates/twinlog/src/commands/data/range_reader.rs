@@ -102,7 +102,7 @@ impl RangeReader {
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let (result, duration) = request.await?;
         let mut page = result?;
-        self.max_bytes = adapt_page_bytes(self.max_bytes, duration, self.client.get_config().timeout);
+        self.max_bytes = adapt_page_bytes(&page.records, duration, self.client.get_config().timeout);
         self.arguments.check_bounds(self.remaining.start..page.end_offset)?;
         self.generation = page.header.unwrap_or_default().generation;
         self.remaining.end = self.remaining.end.min(page.end_offset);

@@ -30,7 +30,7 @@ impl ScanReader {
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let (result, duration) = request.await?;
         let page = result?;
-        self.request.max_bytes = adapt_page_bytes(self.request.max_bytes, duration, self.client.get_config().timeout);
+        self.request.max_bytes = adapt_page_bytes(&page.records, duration, self.client.get_config().timeout);
         if page.next_cursor.is_some() {
             self.request_page(page.next_cursor);
         }
