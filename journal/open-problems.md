@@ -1,98 +1,93 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure. This is the state during **pass 2** of the four passes on correctness.
+Every known fault, failing seed and missed target, with its figure. This is the state after **pass 2** of the four passes on correctness.
+Format version 4 is in use and unreleased. Pass 3 is the last that may change it or the protocol. Its storage fixture is not written yet.
 
-## Open bugs with a script
+## Open bugs with a failing test
 
-Each is in `testing/reproductions/expected-failures.txt` and in the README. Unless a file `bug-NAME.md` says otherwise, no fix was tried.
+The scripts are in `testing/reproductions/expected-failures.txt`. Each bug is in the README, and has a file `bug-NAME.md` or is in that of its parent.
 
-| Harm | Scripts |
-|---|---|
-| Loss between two node records, or after a restore | `recent_snapshot_loses_write`, `clone_takes_over_without_write`, `replaced_machine_serves_stale_reads`, `reverted_solo_disk_wins_vote`, `restored_store_elects_fenced_replica`, `cas_service_serves_after_rollback`, `relay_probes_other_store`, `cached_generation_stops_only_pair` |
-| Loss by corruption | `corrupt_last_frame_loses_write`, `wal_damage_discards_later_records`, `flipped_bit_in_snapshot_offer`, `etcd_corrupt_request`, `recover_keeps_damaged_leader`, `orphans_deleted_after_move` |
-| Wrong answer | `misplaced_small_key_run`, `recovery_applies_declined_payment`, `import_takes_other_writers_record`, `import_ignores_temp_progress_of_0_3`, `rebooted_solo_leader_stamps_wrong_time`, `old_command_expires_idempotency_key`, `old_producer_result_hides_other_amount` |
-| Outage in storage | `old_lost_range_keeps_orphans` (3 of 8 runs), `one_index_page_loses_all_older_keys`, `damaged_replicas_never_combine`, `lost_producer_expiry_blocks_scans`, `uncommitted_tail_blocks_trim` (2 of 30 runs), `cut_wal_blocks_start_on_full_disk`, `failed_start_makes_right_disk_old`, `slow_link_restarts_transfer` |
-| Other outage | `crash_during_move`, `leader_client_port_blocked`, `flipped_bit_in_handshake`, `late_mount_after_store_rebuild`, `late_mount_of_drained_node`, `former_machine_with_empty_store`, `rebuild_store_after_address_change`, `rebuild_overwrites_unreachable_original`, `unary_retries_collapse_node`, `subscriptions_discard_every_reply` |
-| Smaller | `idle_client_fails_after_restart`, `idle_client_fails_in_failover`, `held_append_gets_generation_mismatch`, `forwarding_refused_without_common_name`, `controller_ignores_move_limit`, `transfer_restarts_after_trim`, `export_of_largest_append_is_refused`, `export_split_at_trim_point`, `many_groups` (once, a payment also failed for 30 s), `slow_node_alert_ends_early`, `isolated_solo_leader_stays_ready`, `restarted_isolated_node_holds_calls`, `idle_groups_stay_leaderless` |
+| Bug | Harm | State |
+|---|---|---|
+| `lost_edit_hidden_by_later_limit` | Loss | Not tried. Design: a version for each limit, in format version 4. |
+| `paused_pair_trims_by_old_limit` | Loss | Not tried. Design: wait for a poll after a pause. |
+| `restored_store_elects_fenced_replica` | Loss | Proof, with a second reader. The window could be narrower: an idle survivor checks only once per period. |
+| `cas_service_accepts_memory_image` | Loss | Proof, with a second reader. The script restarts a copy, which could be refused at a cost in availability. |
+| `old_command_expires_idempotency_key` | Wrong answer | Proof, with a second reader. Narrowed, and the script does not measure by how much. |
+| `trimmed_old_result_hides_other_amount` | Wrong answer | Proof, with a second reader. |
+| `distant_old_result_hides_other_amount` | Wrong answer | A search of 1,024 single reads stalled a node. A paged one is not tried. |
+| `rebooted_solo_leader_on_etcd_stamps_wrong_time` | Wrong answer | etcd sends no time. |
+| `crash_during_move` | Outage | Three designs, none built. The third needs a flag in format version 4. |
+| `full_etcd_stops_solo_reads` | Outage | From the record per batch. Design: read without a transaction. |
+| `client_port_blocked_with_two_nodes` | Outage | A one-way block could be told apart. Not tried. |
+| `late_mount_after_disk_change` | Outage | Not tried. Design: the controller edits the metadata when a mount differs. |
+| `archive_keeps_disk_full` | Outage | Deleting an archive could lose data. No status shows it. |
+| `follower_refuses_snapshot_under_load` (an ignored Rust test) | One copy | 3 of 400 seeds, not traced. |
+| `forwarding_refused_without_common_name` | Refusal | Proof, with a second reader. |
+| `controller_restart_forgets_leaders` | Small | Not tried. |
+| `losing_candidate_deposes_leader` (an ignored Rust test) | Stall of 45 ms | The fix in the refused work changes two rules, and is not ported. |
 
-Fixes of pass 1 caused six of them: `old_lost_range_keeps_orphans`, `cached_generation_stops_only_pair`, `cut_wal_blocks_start_on_full_disk`,
-`import_ignores_temp_progress_of_0_3`, `held_append_gets_generation_mismatch` and `export_split_at_trim_point`.
+## Remainders that no test shows
 
-**Format version 4** is not started. It would hold checksums for the hello, transfer messages and WAL sectors, the size of each WAL file,
-page checksums that cover the position, random generations, move limits and directory records in the metadata, and a kind of loss for
-producer expiries. An expiry with the producer's last sequence would give idle clients and imports a definite outcome.
+- The windows in `docs/guarantees.md` other than the restored store, a forgotten vote after such a revert, and a former directory on a lost store.
+- A fully isolated pair keeps its retention limits. A rebuild from an outdated cache reverts edits of nodes and placement. A generation can repeat
+  if a restored store is never rebuilt. With the same block corrupt on both replicas, `recover` does not name the lost offsets.
+- Nothing behind a corrupt WAL record is kept if the log's first entry is destroyed. A sector that returns to its earlier contents looks torn. A stale
+  first copy of `manifest` or `node` is used.
+- `restart_forgets_damage` for a crash during one manifest write. A bad sector that takes a small key run's page and its filter. Orphans of a group
+  that moved before any offer. An expiry that was lost before `finalize-upgrade` blocks scans.
+- Without TLS, a flipped bit and a lost reply leave an etcd key missing, and one in a second metadata chunk can delete a range. On MinIO a write
+  counts twice if both its requests are delayed and both keys deleted.
+- An import can take another writer's equal append for its own, and an idle client can get an unknown outcome, in the cases that their files name.
+- Only one CA per cluster keeps a generated client from a reused address. Without TLS, a removed node of 0.1.0 can drop the headers of a producer's append.
+- `import_applies_partial_transfer` for exports of 0.3.0, `signal_drops_subscription_reply` for 6 of 4,200 signals, `blocked_log_pipe` for a file
+  on a stalled disk, and `name_server_down_fails_failover` for a new client.
+- Over about 5,000 subscriptions per node and client poll instead of waiting. Four consumers of 4,000 groups on one host had 38 of 50 `Subscribe` calls refused.
+- Shedding gave 43 to 174% of the measured capacity in three runs of `unary_retries_collapse_node`, the lowest on the final code. Its limit is 40%.
 
-## Partly fixed bugs
+## Simulation seeds
 
-Their scripts pass, and **no test shows these remainders yet**.
-
-- `rebuild_store_accepts_restored_site` remains on S3. `generation_repeats` remains if no surviving node answered the first recovery.
-  `attested_node_keeps_acknowledging` remains for a node that is cut off from the store too.
-- `outdated_retention_deletes_records` remains for a leader that reaches neither the store nor a peer, which the command names.
-  `rebuild_store_reverts_metadata` remains for edits other than higher retention limits. A kept node of 0.3.0 ignores the guards of a recovery.
-- `former_data_dir_loses_writes` and `former_address_elects_fenced_peer` remain if the store is silent for 3 s and the peer has read no later fence.
-- `shortened_wal_loses_write` remains for a cut at a page boundary beyond 256 KiB, and `misplaced_index_page` for a stale page with the same last key.
-- `status_hides_followers_loss` has a guard of 6 s in memory. `restart_forgets_damage` remains for a crash during one manifest write.
-- `minio_deleted_register_admits_stale_fence` remains if its key in `chains/` is deleted too. The metadata head has no such key.
-- The fix of `cas_waits_for_uncommitted_entry` lowers a bound without `--trust-directory`. That widens `cas_service_serves_after_rollback`
-  slightly, and no model covers it.
-- Only one CA per cluster keeps a generated client from a reused address. Without TLS, a removed node of 0.1.0 can still drop the headers of a producer's append.
-- `import_applies_partial_transfer` remains for exports of 0.3.0, and `signal_drops_subscription_reply` for 6 of 4,200 signals.
-- `reconnects_prevent_failover` remains for connections that last over 200 ms, and `blocked_log_pipe` for a file on a stalled disk.
-
-## Bugs without a script
-
-From `refused-work.md`, not ported:
-
-- `slow_etcd_causes_reconnect_storm` at 600 nodes. Its fix there loosened a test. `refill_rejects_peer_with_lost_rows` needs a new peer message.
-- `losing_candidate_deposes_leader` (a stall of 45 ms), `follower_adds_delay_after_ping_timeout`, `first_relay_keeps_all_nodes`, and
-  `segment_record_count_underflow` (a panic on invalid data with a valid checksum).
-- `recovery_request_lost_in_restart`: the command must be run again.
-- Unfixed there too: `wal_writes_exhaust_reserve`, `full_follower_refuses_snapshot`.
-- False alarms of the test tools: `twinlog-audit remote --exclusive` on existing keys, and in the simulator a mismatch after a forced recovery
-  and a restored image that exceeds its disk.
-
-At `9e339d3`, 3 of 48,000 simulation seeds are not paired after 30 s, and none breaks safety: 5002260 (a full follower with an uncommitted tail
-refuses its snapshot), 5006210 (a damaged group stays `catching_up`) and 6032707 (a move has not finished). None is traced or has a scripted test.
-Seed 14029 failed liveness before `0f55b85`, with a full follower's uncommitted tail. It passes now without a fix.
-`unconfirmed_results_stay_within...` and `transfer_that_outlasts_compactions_completes` failed under drafts that shifted their random draws, cause unknown.
+- 111613 at `f072172`: a download leaves a full follower no space for a manifest. Not traced.
+- 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound, so such a seed can recur.
+- 5002260 and 14029 were not traced. A scripted test of their symptom failed, and passes now. `wal_writes_exhaust_reserve` got no fix, and did not show in 34,000 seeds.
 
 ## Leads
 
-Read or seen once, and not reproduced. The first three could lose data.
+Read or seen once, and not reproduced. The first four could lose data or give a wrong answer.
 
-- The preview of `--retention-size` sees only the leader's segments. After a lost metadata edit, a later one could restore a lower limit. A node
-  whose first poll of the store fails could trim by old limits.
-- A sender answers a transient read error with `ChunkUnavailable`, which counts toward a salvage. `remove-node` after a reversed move is untested.
-- A step back to 0.3.0 can overstate two copies until the peer answers. `GENERATION_MISMATCH` needs no proof of leadership. A resumed import
-  does not check `--min-copies` for earlier batches.
-- A changed etcd password causes a storm of logins. On MinIO, one failed read fails a whole batch of fences.
-- With flushes of 1.2 s on all nodes, `drain-node` did not finish. A full or damaged leader does not hand over during a move.
-- A restart forgets `follows_trim`, so a full disk may never start its compaction. One full node made 420,000 WAL flushes. An unwritable reserve file may block checkpoints.
-- `get_offset_range` races with trims. 1,000 concurrent scans make their client shed payments. `--producer-id` should stop at 16,384 sequences.
-  An asyncio subscription fails in a second event loop.
-- The retry loop follows a cycle of two hints without a bound. A failing controller with a blocked log may never exit. Slow DNS makes a
-  first attempt use an old address. Cached S3 replies made 5 of 48 edits fail as "another witness store".
-- An attested node that the metadata does not list skips the check of its record. `restart-waves` and `top` may accept endpoints of another
-  cluster. `TWINLOG_WITNESS_*` overrides `--node-config`.
-- A superseded paired leader with a full disk may never stop. `recover` does not repeat its check of the store after the kept node restarts.
-- Repeated `replace-node` runs left 20 and 4 replicas on the nodes of a rack. A TLS reload does not check `serverAuth`.
+- In 7 of 39 runs with WAL damage, a forced recovery lost records that one disk had. None is minimized, and one later fix may cover some.
+- A client of 0.3.0 may have `refused_append_overtaken_by_successor` with nodes of 0.4.0. `GENERATION_MISMATCH` needs no proof of leadership.
+- `find_repair_source` ignores lost keys below the trim point, and the verification of `recover` ignores transient read errors. A repair that waits 60 s
+  behind other downloads counts toward a salvage. An import ignores a scan's `key_count`, and does not check `--min-copies` for earlier batches.
+- A restored backup from before a rebuild, or a delayed `announce_recovery` on MinIO, could make a revoked identity valid. A step back to 0.3.0 can overstate two copies.
+- Each solo batch adds a version in a versioned bucket (10 to 34 ms within 80 s), and a revision with `keep_etcd_history`. etcd's compaction in a long cut
+  is untested. `/readyz` stays 200 with only a relay or a lost store. An isolated solo leader holds reads until their timeout.
+- The rack cut on MinIO fails four to five times as many calls as before `record-per-batch.md`. Not traced.
+- `--disks-are-current` did not resume groups with a node of 0.2.0. A removed node can raise retention limits after a rebuild. A drain's limit also throttles a
+  rebuild. `rebalance` omits a silent node. Failed and slow nodes count separately toward a rack failure. `move-leader` gives up during an index merge.
+- A full or damaged leader does not hand over during a move. Repairs may use up a full disk's reserve. `MAX_UNINDEXED_ENTRY_COUNT` counts entries, not rows.
+- Beside frequent trims, `tail` failed in 2 of 40 runs and `export` in 3. A failover restarts a read's wait. `connect` can exceed its timeout by 12 s without DNS.
+  Older nodes may refuse an import's batch near 2 MiB. One unavailable group stops the ledger's `recover`.
+- 1,000 concurrent scans make their client shed payments. `--producer-id` should stop at 16,384 sequences. An asyncio subscription fails in a second event loop.
+  The retry loop follows a cycle of two hints. A failing controller with a blocked log may never exit. Cached S3 replies fail edits.
+- Repeated `replace-node` runs left 20 and 4 replicas on the nodes of a rack. A TLS reload does not check `serverAuth`. `check_release` passes an old
+  CAS process that answers with an error.
 
-## Gaps in the checks of pass 1
+## Gaps in the checks
 
-- Testers only read, or did not see, about 40 smaller fixes: among them those for retention in a lost range, reflection, the relay's role,
-  the old store identity, DNS, single sectors, the scrub and the thread limit, and the last fixes of their own finds.
-- Most reproductions of fixed bugs ran fewer than 20 times. The exhaustive model scenarios ran before the last protocol changes, and the short ones after them.
-- The rule that stops a leader below the recorded generation is not model-checked. Some later tests of the `cluster` commands were not seen to
-  fail without their fix. The control of `unary_retries_collapse_node` failed on a busy machine.
-- A checker of clients' histories must accept `copies = 1` from a leader that reaches its peer and not the witness (`two-copy-reports.md`).
-- `covered-by-tests.txt` is derived from the journal. No second reader has checked it, or that `many_groups` counts a failed payment as its bug.
-- Random seeds inject no read errors, and the simulator accepts any reported loss.
-- Looser tests: the simulator's isolation check accepts `copies = 1` from a pair, a lookup may take 2.5 reads instead of 2, the damage tests
-  no longer meet fences, and no test covers the command's own resumption on S3, a superseded leader under a new store identity, or a move's wait of 3 s for the register.
+- Testers only read, or did not see, these fixes of pass 2: the attested node, the store's clock, orphans, read errors, transfer and hello checksums, slow links,
+  key run checksums, the detector's new signs, S3 credentials, several refusals of `rebuild-store`, DNS, and most fixes of their own finds. No tester used real power losses with torn sectors.
+- Most scripts ran fewer than 20 times. No model covers the CAS service's rule for starts.
+- `limits::endless_stream_of_calls_does_not_starve_another_client` failed in 1 of 16 runs at a load of 110: its other client waited over 100 ms for the CPU.
+- CI skips `unary_retries_collapse_node`, and its covering test checks only the detector. A second reader compared 162 lines of `covered-by-tests.txt`, and not the later ones.
+- Looser tests: the simulator's isolation check accepts `copies = 1` from a pair, and the harness excuses any such write in a restore. The jitter test has no sparse links.
+  No test checks that the stop for a later generation is durable. The CAS faults `witness_delay` and `witness_limit` spare node records.
+- A follower that returns before its fence lands causes replies with `copies = 1`, which 0.3.0 did not. That is the safe answer, and only the document changed.
+- The simulator still excludes some copies and swaps of disks.
 
 ## Speed targets
 
+These are figures of 0.3.0. `record-per-batch.md` and `cost-of-fixes.md` have what the fixes changed.
 The median of three runs, with the worst in parentheses, from `release-comparison.md`. Latencies are p99 in ms unless named. A figure with
 † is from `f765487`, before `client_poll_interval`. One that names a journal entry is from an earlier build of 0.3.0, and was not repeated.
 
@@ -126,32 +121,9 @@ The median of three runs, with the worst in parentheses, from `release-compariso
 | Bytes written per payment there | 2,000 | 2,176 (2,188), for 40 s † | Missed |
 | `slow-node` before its fault, node CPU per payment | 350 µs | 599 (644) (`front-end.md`) | Missed |
 
-## Damage, disk space and pairing
-
-- A replica with unknown lost keys is not refilled from a peer that has losses too, or is behind its dropped tombstones.
-  Both copies are kept, and the group waits for the operator (`damaged-only-copy.md`). In the seeded storage test, which damages
-  both copies, that happened in 14 of 470 seeds.
-- An offer has no size, and a refused one is repeated only every 4 s. With a load that keeps the disk nearly full,
-  `retention_frees_two_disks_that_filled_in_turn` needs over 30 s in 1 of 100 seeds.
-- The controller does not remember a refused move. If a copy takes over a quarter more space than its source, it moves the group
-  back and forth between two nodes that are that close to full. That was seen only with segments of a few KiB (`full-disks.md`).
-
-## Clocks
-
-- A solo leader that reboots has no second clock. Its timestamps can be up to 2 hours ahead if its clock is, and are early by
-  the downtime if that exceeds 1 to 2 hours, until the other rack returns. No age is affected.
-
-## Formats and upgrades
-
-- Before `finalize-upgrade`, a `cluster` command of 0.1.0 can still drop the idempotency window from the store. A node of 0.3
-  restores it at once, but a node of 0.2.0 has the default window until its next poll (`format-versions.md`).
-
 ## The front end of a node
 
 - On an overloaded machine, 1,000 new subscribers delay an append of another group by 117 to 649 ms (`independent-check.md`).
-- Unary clients without a limit on their calls in progress take a node's successes to 0 from about 1.5 times its CPU capacity
-  (target: 80% at twice), and can start that collapse just below the capacity. Discarding their retries takes the whole
-  thread. With 128 calls per client, successes stay at the capacity up to four times the load (`front-end.md`).
 - The unary rack cut has a healthy p99 of 12 to 55 ms and a solo p99 of 116 to 424 ms, against 4.0 and 13.5 in shorter runs of an earlier build.
   The time is outside the leader, and its cause is not measured (`release-comparison.md`).
 - In unary peak-payments.toml at 100,000/s, nodes and load take 23 of 32 CPUs.
@@ -176,10 +148,7 @@ The median of three runs, with the worst in parentheses, from `release-compariso
 - `many-nodes`: the stall is 138 to 380 ms (target 200), the solo p99 3.6 to 29 ms (10), and the catch-up p99 60 to 112 ms (20). The
   storms saturate the one machine (`failover-timing.md`). On etcd with relays the storm takes 2 to 5 s, and the solo p99 is 367 to 482 ms (15).
 - 500,000 probes/s have a p99 of 8 to 12 ms (target 3) when senders and relays share 32 cores. 250,000/s have 1.6 ms (`relays.md`).
-- Two simulator tests pass with their own seeds only: `link_with_jitter_gets_longer_timeouts_until_it_is_stable_again` fails with 5 of 16
-  seeds, and `paused_node_stalls_writes_for_less_than_200_ms` with some.
 - Single-copy acknowledgements under load alone, as 0.2.0 had with 16 nodes, did not reproduce, so their cause is unknown.
-- One lost packet on a nearly idle link is a silence of TCP's 200 ms, which causes a suspicion.
 
 ## Catch-up and background I/O
 
