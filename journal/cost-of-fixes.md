@@ -1,4 +1,6 @@
-# What the fixes of pass 1 cost
+# What the fixes cost
+
+## Pass 1
 
 `twinlog bench --workload workloads/authorizations-rack-cut.toml`, alternating between `e2c283c` (0.3.0) and `fcd9f13` on an otherwise
 idle machine with 32 AMD EPYC cores. Each cell has the three runs in order. No run had a violation or a failed call.
@@ -14,3 +16,19 @@ idle machine with 32 AMD EPYC cores. Each cell has the three runs in order. No r
 | Node CPU per payment (µs) | 68.9, 68.7, 68.9 | 71.9, 71.3, 71.0 |
 
 `bug-waiting-call-pins-message.md` has the cause of the CPU time. Relays, TLS and later commits were not measured.
+
+## Pass 2
+
+The same method. No run had a violation or a failed call. CPU steal makes the healthy p99 of both versions higher than above, so it shows no difference.
+
+| Measure | 0.3.0 | `6c5ca2cb` |
+|---|---|---|
+| CPU steal (%) | 12.4, 2.4, 2.0 | 2.3, 1.1, 0.0 |
+| p99, healthy (ms) | 36.6, 15.5, 9.0 | 11.7, 10.5, 7.5 |
+| p99, one copy (ms) | 14.5, 7.4, 6.7 | 18.4, 24.3, 14.8 |
+| p99, catch-up (ms) | 22.9, 15.0, 18.1 | 32.8, 23.1, 24.9 |
+| Stall in the cut (ms) | 123, 89, 81 | 102, 101, 101 |
+| Stall in the pause (ms) | 207, 176, 203 | 226, 229, 239 |
+| Node CPU per payment (µs) | 66.2, 70.4, 68.6 | 67.5, 67.1, 66.4 |
+
+`record-per-batch.md` has the cause, and the figures on etcd and MinIO.

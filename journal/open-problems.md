@@ -17,6 +17,9 @@ The scripts are in `testing/reproductions/expected-failures.txt`. Each bug is in
 | `trimmed_old_result_hides_other_amount` | Wrong answer | Proof, with a second reader. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search of 1,024 single reads stalled a node. A paged one is not tried. |
 | `rebooted_solo_leader_on_etcd_stamps_wrong_time` | Wrong answer | etcd sends no time. |
+| `large_records_hide_other_amount` | Wrong answer | Not tried. |
+| `old_client_reorders_refused_append` | Wrong answer | From the fix of `recovery_applies_declined_payment`. Design: an unknown outcome for that refusal. |
+| `recovery_applies_refused_fallback` | Wrong answer | Not tried. |
 | `crash_during_move` | Outage | Three designs, none built. The third needs a flag in format version 4. |
 | `full_etcd_stops_solo_reads` | Outage | From the record per batch. Design: read without a transaction. |
 | `client_port_blocked_with_two_nodes` | Outage | A one-way block could be told apart. Not tried. |
@@ -47,6 +50,7 @@ The scripts are in `testing/reproductions/expected-failures.txt`. Each bug is in
 
 ## Simulation seeds
 
+- 7009651 at `852f9453` is not paired after 30 s, and is not traced. The other 29,999 seeds from 7000000 on pass.
 - 111613 at `f072172`: a download leaves a full follower no space for a manifest. Not traced.
 - 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound, so such a seed can recur.
 - 5002260 and 14029 were not traced. A scripted test of their symptom failed, and passes now. `wal_writes_exhaust_reserve` got no fix, and did not show in 34,000 seeds.
@@ -56,7 +60,7 @@ The scripts are in `testing/reproductions/expected-failures.txt`. Each bug is in
 Read or seen once, and not reproduced. The first four could lose data or give a wrong answer.
 
 - In 7 of 39 runs with WAL damage, a forced recovery lost records that one disk had. None is minimized, and one later fix may cover some.
-- A client of 0.3.0 may have `refused_append_overtaken_by_successor` with nodes of 0.4.0. `GENERATION_MISMATCH` needs no proof of leadership.
+- `GENERATION_MISMATCH` needs no proof of leadership.
 - `find_repair_source` ignores lost keys below the trim point, and the verification of `recover` ignores transient read errors. A repair that waits 60 s
   behind other downloads counts toward a salvage. An import ignores a scan's `key_count`, and does not check `--min-copies` for earlier batches.
 - A restored backup from before a rebuild, or a delayed `announce_recovery` on MinIO, could make a revoked identity valid. A step back to 0.3.0 can overstate two copies.
@@ -77,6 +81,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - Testers only read, or did not see, these fixes of pass 2: the attested node, the store's clock, orphans, read errors, transfer and hello checksums, slow links,
   key run checksums, the detector's new signs, S3 credentials, several refusals of `rebuild-store`, DNS, and most fixes of their own finds. No tester used real power losses with torn sectors.
+- 8 of the 40 exhaustive model scenarios, among them `old-disk`, did not finish on the final protocol. The new tests of the record per batch were seen to fail only together.
 - Most scripts ran fewer than 20 times. No model covers the CAS service's rule for starts.
 - `limits::endless_stream_of_calls_does_not_starve_another_client` failed in 1 of 16 runs at a load of 110: its other client waited over 100 ms for the CPU.
 - CI skips `unary_retries_collapse_node`, and its covering test checks only the detector. A second reader compared 162 lines of `covered-by-tests.txt`, and not the later ones.

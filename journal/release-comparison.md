@@ -77,7 +77,7 @@ alternating runs of 16 s at `8fdb4b1`, p99 was 17, 23 and 33 ms healthy with it,
 with it (one run had no solo phase in its report), and 57, 53 and 64 without. The stalls were 178, 272 and 338 ms, against 199, 166 and 186.
 So it helps healthy and hurts in a cut, and both settings miss the targets. The limit was not timed by itself.
 
-The p99 of each second of `authorizations-rack-cut`, which `docs/rack-cut.svg` shows:
+The p99 of each second of `authorizations-rack-cut`, which `rack-cut.svg` shows:
 
 ```
 5.5,5.9,5.6,6.2,6.7,67.1,6.3,6.3,7.0,8.3,6.1,6.0,6.2,6.4,6.2,43.4,10.5,7.0,6.9,5.4,6.4,5.6,6.0,6.3,6.5,6.9,7.4,26.6,163,6.2,6.2,5.7,5.1,9.1,11.0,7.7,6.7,6.1,6.6,5.6,6.6,7.1,6.3,7.5,6.5
