@@ -69,6 +69,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - The rack cut on MinIO fails four to five times as many calls as before `record-per-batch.md`. Not traced.
 - `--disks-are-current` did not resume groups with a node of 0.2.0. A removed node can raise retention limits after a rebuild. A drain's limit also throttles a
   rebuild. `rebalance` omits a silent node. Failed and slow nodes count separately toward a rack failure. `move-leader` gives up during an index merge.
+- With flushes of 200 ms, a leader's return takes three extra terms, and one reply has `copies = 1`.
 - A full or damaged leader does not hand over during a move. Repairs may use up a full disk's reserve. `MAX_UNINDEXED_ENTRY_COUNT` counts entries, not rows.
 - Beside frequent trims, `tail` failed in 2 of 40 runs and `export` in 3. A failover restarts a read's wait. `connect` can exceed its timeout by 12 s without DNS.
   Older nodes may refuse an import's batch near 2 MiB. One unavailable group stops the ledger's `recover`.
@@ -82,6 +83,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - Testers only read, or did not see, these fixes of pass 2: the attested node, the store's clock, orphans, read errors, transfer and hello checksums, slow links,
   key run checksums, the detector's new signs, S3 credentials, several refusals of `rebuild-store`, DNS, and most fixes of their own finds. No tester used real power losses with torn sectors.
 - 8 of the 40 exhaustive model scenarios, among them `old-disk`, did not finish on the final protocol. The new tests of the record per batch were seen to fail only together.
+- `confirmed_time_is_saved_late` has no deterministic test. No second reader has checked the model's looser guard in `50374a7a`, or the tests that replace `lossy_replica_leads`.
 - Most scripts ran fewer than 20 times. No model covers the CAS service's rule for starts.
 - `limits::endless_stream_of_calls_does_not_starve_another_client` failed in 1 of 16 runs at a load of 110: its other client waited over 100 ms for the CPU.
 - CI skips `unary_retries_collapse_node`, and its covering test checks only the detector. A second reader compared 162 lines of `covered-by-tests.txt`, and not the later ones.

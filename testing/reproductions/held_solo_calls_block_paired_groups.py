@@ -7,7 +7,7 @@ Steps:
    with a timeout of 30 s.
 4. Send a payment to a paired group of node 0, with retries for 10 s.
 
-Expected: "Without the witness, paired groups run as before" (G22).
+Expected: "Without the witness, paired groups run as before".
 Duration: about 25 s.
 """
 

@@ -6,7 +6,7 @@ Steps:
    of 0.25 s. --control sends them before the pause.
 3. After all of them have ended, send payments to a paired group of node 0 for 10 s.
 
-Expected: "Without the witness, paired groups run as before" (G22).
+Expected: "Without the witness, paired groups run as before".
 Duration: about 25 s.
 """
 

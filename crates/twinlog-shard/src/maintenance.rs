@@ -6,7 +6,7 @@ use twinlog_consensus::{CommitMode, GroupId};
 
 use crate::context::ShardContext;
 use crate::group::Group;
-use crate::{MetadataPollStatus, Output, Shard};
+use crate::{MetadataPollStatus, Shard};
 
 /// The progress of the periodic work.
 #[derive(Default)]
@@ -29,9 +29,6 @@ impl Shard {
     pub(crate) fn run_maintenance(&mut self) {
         let (context, state) = (&mut self.context, &mut self.maintenance);
         context.clock.compare_clocks(context.now);
-        context
-            .outputs
-            .extend(context.clock.take_unsaved_time(context.now).map(|unix_ms| Output::SaveTime { unix_ms }));
         let reported_versions = context.peers.nodes.values().map(|peer| peer.detector.get_report().metadata_version);
         state.peer_metadata_version = reported_versions.fold(state.peer_metadata_version, u64::max);
         let is_metadata_outdated =

@@ -80,6 +80,9 @@ impl Shard {
         if self.context.lifecycle != Lifecycle::Failed {
             self.advance_clock(now);
             self.run_iteration();
+            // A report can confirm the time between two ticks, and the wall clock can step before the next.
+            let unsaved_time = self.context.clock.take_unsaved_time(self.context.now);
+            self.context.outputs.extend(unsaved_time.map(|unix_ms| Output::SaveTime { unix_ms }));
         }
         if self.context.lifecycle == Lifecycle::Failed {
             self.context.outputs.retain(|output| matches!(output, Output::Fatal(_)));
