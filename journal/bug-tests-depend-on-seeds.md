@@ -15,6 +15,7 @@ tests of `twinlog-node`, now run with timeouts of 20 s or more.
 
 In 3 of 20 runs beside other test binaries, an admission test of the CAS service read an absent key, twice although its own leader
 had that key. So another service must have taken the port of a stopped process. `LocalService` now keeps its ports bound.
+So do the tests' etcd and MinIO, after one etcd had not served within 60 s. Its output was discarded, so a taken port is only the likely cause.
 
 **One lost packet causes no suspicion on Linux 6.18.** In network namespaces, every 37th packet of one direction of the rack link was
 dropped, at 3 and at about 20 appends per second. 97 drops in 100 s caused no suspicion, and the slowest append took 97 ms. The likely

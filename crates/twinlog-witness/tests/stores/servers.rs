@@ -3,7 +3,6 @@
 use std::{
     fs,
     io::Write,
-    net::TcpListener,
     process::{Command, Stdio},
 };
 
@@ -31,9 +30,15 @@ impl Drop for ServerProcess {
     }
 }
 
+/// Each port stays bound without listening until this process exits, so that no other socket takes it from its server.
 fn find_free_addresses(count: usize) -> Vec<String> {
-    let listeners: Vec<_> = (0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-    listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect()
+    let reserve_address = |_| {
+        let socket = std::mem::ManuallyDrop::new(tokio::net::TcpSocket::new_v4().unwrap());
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket.local_addr().unwrap().to_string()
+    };
+    (0..count).map(reserve_address).collect()
 }
 
 /// Returns an address that refuses connections for as long as the socket exists.
