@@ -87,7 +87,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - Most scripts ran fewer than 20 times. No model covers the CAS service's rule for starts.
 - `limits::endless_stream_of_calls_does_not_starve_another_client` failed in 1 of 16 runs at a load of 110: its other client waited over 100 ms for the CPU.
 - CI skips `unary_retries_collapse_node`, and its covering test checks only the detector. A second reader compared 162 lines of `covered-by-tests.txt`, and not the later ones.
-- Looser tests: the simulator's isolation check accepts `copies = 1` from a pair, and the harness excuses any such write in a restore. The jitter test has no sparse links.
+- Looser tests, besides `changed-tests.md`: the simulator's isolation check accepts `copies = 1` from a pair, and the harness excuses any such write in a restore. The jitter test has no sparse links.
   No test checks that the stop for a later generation is durable. The CAS faults `witness_delay` and `witness_limit` spare node records.
 - A follower that returns before its fence lands causes replies with `copies = 1`, which 0.3.0 did not. That is the safe answer, and only the document changed.
 - The simulator still excludes some copies and swaps of disks.
