@@ -1,6 +1,6 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure. This is the state after **pass 2** of the four passes on correctness.
+Every known fault, failing seed and missed target, with its figure. This is the state in **pass 3** of the four passes on correctness.
 Format version 4 is in use and unreleased. Pass 3 is the last that may change it or the protocol. Its storage fixture is not written yet.
 
 ## Open bugs with a failing test
