@@ -13,6 +13,5 @@
   and `retention_change_misses_leader`, and `isolated_solo_leader_trims_by_old_limit`.
   `only_a_stricter_limit_needs_yes_while_groups_do_not_answer` expected exit status 0 with
   every node dead, and now expects the error and the stored limit.
-- **Cost:** A node that misses any edit just before a witness outage applies no retention until the outage ends. Since pass 2,
-  neither does a solo leader whose latest poll has failed. A pair of which no node reaches the store, the command or a node with the
-  change cannot tell that from a plain witness outage, and keeps its limits. The command then fails, and names both.
+- **Cost:** A node that misses any edit just before a witness outage applies no retention until the outage ends. Since pass 3,
+  no node does (`bug-paused-pair-trims-by-old-limit.md`).

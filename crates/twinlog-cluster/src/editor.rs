@@ -12,6 +12,7 @@ use crate::{
     admin_client::find_newest_node,
     membership::record_mount,
     plan_moves,
+    retention::record_limit_versions,
     status::{index_replicas, is_latest_member},
     upgrade::{check_editable, find_format_version},
 };
@@ -203,11 +204,9 @@ pub async fn read_command_write(witness: &Witness) -> Result<Vec<u8>, WitnessErr
 }
 
 /// Gives `metadata`, an edited copy of `predecessor`, the next version.
-pub fn advance_version(metadata: &mut ClusterMetadata, predecessor: &ClusterMetadata) {
+pub(crate) fn advance_version(metadata: &mut ClusterMetadata, predecessor: &ClusterMetadata) {
     metadata.version = predecessor.version + 1;
-    if metadata.retention != predecessor.retention && metadata.allows_format_version(FormatVersion::V4) {
-        metadata.retention_version = metadata.version;
-    }
+    record_limit_versions(metadata, predecessor);
 }
 
 /// Updates the mount of each node. An empty directory may be a bare mount point, so it replaces no recorded one.

@@ -145,7 +145,7 @@ pub fn build_initial_metadata(
     nodes.iter().for_each(|node| store_id_hasher.update(&node.initial_storage_id.to_le_bytes()));
     Ok(ClusterMetadata {
         generations: Default::default(),
-        retention_version: 0,
+        retention_versions: None,
         format_version: FormatVersion::NEWEST.get_number(),
         cluster_id,
         store_id: store_id_hasher.digest(),

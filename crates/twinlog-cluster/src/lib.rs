@@ -25,7 +25,7 @@ mod upgrade;
 
 pub use admin_client::AdminClient;
 pub use controller::{ControllerConfig, run_controller};
-pub use editor::{ClusterEditor, advance_version, read_command_write};
+pub use editor::{ClusterEditor, read_command_write};
 pub use error::ClusterError;
 pub use init::{InitOptions, MAX_GROUP_COUNT, build_initial_metadata, build_initial_registers, initialize_cluster};
 pub use membership::MetadataChange;
@@ -37,7 +37,7 @@ pub use recovery::{
     select_remaining_groups, select_unavailable_groups,
 };
 pub use restarts::{plan_restart_waves, select_nodes};
-pub use retention::{RetentionImpact, select_higher_limits};
+pub use retention::{RetentionImpact, restore_dropped_limits};
 pub use slow_nodes::{SlowNodeGoal, SlowStage, Slowness};
 pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup,

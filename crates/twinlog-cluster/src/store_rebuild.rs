@@ -33,6 +33,11 @@ pub(crate) fn is_store_rebuilt(metadata: &ClusterMetadata) -> bool {
     metadata.version >= VERSION_STEP
 }
 
+/// Returns the version with which the store identity of `metadata` has started, or 0 for the first identity.
+pub(crate) fn get_rebuild_version(metadata: &ClusterMetadata) -> u64 {
+    metadata.version - metadata.version % VERSION_STEP
+}
+
 /// Returns whether a node that adopts `metadata` may store it as `cached`.
 pub fn is_cached_form(cached: &ClusterMetadata, metadata: &ClusterMetadata) -> bool {
     let mut metadata = ClusterMetadata { format_version: cached.format_version, ..metadata.clone() };

@@ -41,6 +41,11 @@ impl Clock {
         Now { monotonic: MonotonicTime(0) + self.origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
     }
 
+    /// An `instant` before the clock's creation becomes time 0.
+    pub fn convert_from_instant(self, instant: Instant) -> MonotonicTime {
+        MonotonicTime(0) + instant.saturating_duration_since(self.origin)
+    }
+
     fn convert_to_instant(self, time: MonotonicTime) -> Instant {
         self.origin + Duration::from_nanos(time.0)
     }

@@ -14,16 +14,16 @@ use futures::future::try_join_all;
 use prost::Message;
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
-use twinlog_cluster::{advance_version, is_cached_form, record_recoveries, select_higher_limits};
+use twinlog_cluster::{is_cached_form, record_recoveries, restore_dropped_limits};
 use twinlog_consensus::{NodeId, RecordKey, RecordRequest, ReplicaId, StoreId};
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo, RetentionPolicy};
 use twinlog_shard::MetadataPollStatus;
 use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::{StoredMetadata, Witness};
 
-use crate::{NodeError, generations::Generations};
+use crate::{NodeError, event_loop::Clock, generations::Generations};
 
 /// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +40,23 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the reads of one check of the store.
 const MAX_UNLISTED_NODE_COUNT: usize = 1024;
 
+/// The driver's form of [`MetadataPollStatus`].
+#[derive(Default)]
+pub(crate) struct PollResults {
+    /// The start of the latest poll that has found a retention policy which this node may apply, and that policy.
+    stored_policy: Option<(Instant, RetentionPolicy)>,
+    unsaved_generations: BTreeMap<u32, u64>,
+}
+
+impl PollResults {
+    pub fn convert_to_status(&self, clock: Clock) -> MetadataPollStatus {
+        MetadataPollStatus {
+            stored_policy: self.stored_policy.map(|(instant, policy)| (clock.convert_from_instant(instant), policy)),
+            unsaved_generations: self.unsaved_generations.clone(),
+        }
+    }
+}
+
 /// Publishes metadata only after it is durable.
 pub(crate) struct MetadataCache {
     node_id: u32,
@@ -50,7 +67,7 @@ pub(crate) struct MetadataCache {
     /// Serializes updates.
     update_lock: Mutex<()>,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
-    poll_status: watch::Sender<MetadataPollStatus>,
+    poll_status: watch::Sender<PollResults>,
     refresh_request: Notify,
     /// Whether the store's metadata may lack fields that this node has restored.
     needs_store_repair: AtomicBool,
@@ -85,7 +102,7 @@ impl MetadataCache {
             node_file,
             update_lock: Mutex::default(),
             current: watch::Sender::new(metadata),
-            poll_status: watch::Sender::new(MetadataPollStatus { awaits_first_success: true, ..Default::default() }),
+            poll_status: watch::Sender::default(),
             refresh_request: Notify::new(),
             needs_store_repair: AtomicBool::new(false),
             confirmed_checksum: AtomicU64::new(0),
@@ -127,7 +144,7 @@ impl MetadataCache {
     }
 
     /// Returns a receiver of each change in the results of the polls.
-    pub fn subscribe_to_polls(&self) -> watch::Receiver<MetadataPollStatus> {
+    pub fn subscribe_to_polls(&self) -> watch::Receiver<PollResults> {
         self.poll_status.subscribe()
     }
 
@@ -205,7 +222,7 @@ impl MetadataCache {
 
     /// Saves and publishes `metadata`, unless the current version is at least as new.
     async fn adopt_metadata(self: &Arc<Self>, witness: &Witness, mut metadata: ClusterMetadata) -> Result<(), Error> {
-        if self.find_dropped_limits(&metadata).is_some() {
+        if self.add_dropped_limits(&metadata).is_some() {
             // A node at a new address keeps its limits until it is listed there, and may write them.
             if !self.may_write_store() {
                 self.check_address(&metadata).map_err(Error::invalid_argument)?;
@@ -220,28 +237,18 @@ impl MetadataCache {
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
     }
 
-    /// Returns the policy that `metadata` needs, if it keeps less than this node's and may lack the edit that set that.
-    /// A store can lose an edit, and a rebuild may have used the cache of a node that had missed one.
-    fn find_dropped_limits(&self, metadata: &ClusterMetadata) -> Option<RetentionPolicy> {
-        let current = self.get_current()?;
-        let may_lack_edit = metadata.cluster_id == current.cluster_id
-            && (metadata.store_id != current.store_id || metadata.retention_version < current.retention_version)
-            && metadata.version > current.version;
-        let policy = metadata.retention.unwrap_or_default();
-        let higher_policy = select_higher_limits(policy, current.retention.unwrap_or_default());
-        (may_lack_edit && higher_policy != policy).then_some(higher_policy)
+    fn add_dropped_limits(&self, metadata: &ClusterMetadata) -> Option<ClusterMetadata> {
+        restore_dropped_limits(&*self.get_current()?, metadata, self.node_id)
     }
 
-    /// Writes the policy of [`Self::find_dropped_limits`] to the store, and returns the stored metadata.
+    /// Writes the result of [`restore_dropped_limits`] to the store, and returns the stored metadata.
     async fn restore_limits(&self, witness: &Witness) -> Result<ClusterMetadata, String> {
         let stored = read_stored_metadata(witness).await?;
-        let Some(policy) = self.find_dropped_limits(&stored.metadata) else { return Ok(stored.metadata) };
+        let Some(metadata) = self.add_dropped_limits(&stored.metadata) else { return Ok(stored.metadata) };
         tracing::warn!(
-            ?policy,
+            policy = ?metadata.retention.unwrap_or_default(),
             "the store was rebuilt or has lost an edit, and has lower retention limits, so this node raises them"
         );
-        let mut metadata = ClusterMetadata { retention: Some(policy), ..stored.metadata.clone() };
-        advance_version(&mut metadata, &stored.metadata);
         let written = witness.replace_metadata(&stored, metadata).await;
         Ok(written.map_err(|error| error.to_string())?.ok_or("the metadata has changed concurrently")?.metadata)
     }
@@ -338,7 +345,6 @@ impl MetadataCache {
                 tracing::error!(error, "cannot use the witness store; groups cannot fail over while this lasts");
             }
             self.set_store_error(error.clone());
-            self.poll_status.send_modify(|status| status.has_latest_poll_failed &= error.is_some());
             if error.is_none() && self.may_write_store() {
                 self.repair_store(&witness).await;
             }
@@ -364,7 +370,6 @@ impl MetadataCache {
     /// Reports the errors of a poll that is overdue. Its retries can take much longer than a failover.
     async fn report_overdue_poll(&self, witness: &Witness) -> Infallible {
         sleep(STORE_CHECK_TIMEOUT).await;
-        self.poll_status.send_modify(|status| status.has_latest_poll_failed = true);
         loop {
             if let Some(error) = witness.get_latest_error().filter(|_| self.get_store_error().is_none()) {
                 self.set_store_error(Some(error.to_string()));
@@ -392,12 +397,7 @@ impl MetadataCache {
 
     /// Does what a failover needs: a read, and a write unless one has succeeded within `max_write_age`.
     async fn use_store(self: &Arc<Self>, witness: &Witness, max_write_age: Duration) -> Result<(), String> {
-        let result = self.refresh_from_store(witness).await;
-        self.poll_status.send_modify(|status| {
-            status.awaits_first_success &= result.is_err();
-            status.has_latest_poll_failed = result.is_err();
-        });
-        result?;
+        self.refresh_from_store(witness).await?;
         if !self.may_write_store() {
             return Ok(());
         }
@@ -407,7 +407,7 @@ impl MetadataCache {
 
     async fn refresh_from_store(self: &Arc<Self>, witness: &Witness) -> Result<(), String> {
         // Before the read, so that a push during it does not make the store seem to be behind.
-        let current = self.get_current();
+        let (current, start_time) = (self.get_current(), Instant::now());
         let summary = witness.get_metadata_checksum().await.map_err(|error| error.to_string())?;
         match (&current, summary) {
             (None, None) => return Ok(()),
@@ -415,31 +415,48 @@ impl MetadataCache {
             (Some(current), Some((summary, checksum))) => {
                 check_cluster_id(current.cluster_id, summary.cluster_id)?;
                 if summary.version <= current.version {
-                    return self.confirm_stored_metadata(witness, current, summary.version, checksum).await;
+                    if self.confirm_stored_metadata(witness, current, summary.version, checksum).await? {
+                        self.publish_stored_policy(start_time, current);
+                    }
+                    return Ok(());
                 }
             }
             (None, Some(_)) => {}
         }
-        match witness.get_metadata().await.map_err(|error| error.to_string())? {
-            Some(stored) => self.adopt_metadata(witness, stored.metadata).await.map_err(|error| error.message),
-            None => Ok(()),
-        }
+        let Some(stored) = witness.get_metadata().await.map_err(|error| error.to_string())? else { return Ok(()) };
+        // Before the adoption, which fails on a full disk until retention has freed space.
+        self.publish_stored_policy(start_time, &stored.metadata);
+        self.adopt_metadata(witness, stored.metadata).await.map_err(|error| error.message)
+    }
+
+    /// Tells the shard that the store has held the retention policy of `metadata` after `start_time`.
+    fn publish_stored_policy(&self, start_time: Instant, metadata: &ClusterMetadata) {
+        self.poll_status.send_modify(|status| {
+            // Checks of the store run beside the polls.
+            if status.stored_policy.is_none_or(|(latest_start_time, _)| latest_start_time < start_time) {
+                status.stored_policy = Some((start_time, metadata.retention.unwrap_or_default()));
+            }
+        });
     }
 
     /// Fails if the store, whose metadata has `version` and `checksum`, has lost the edit that produced `current`.
+    /// Returns false if it has a later version by now.
     async fn confirm_stored_metadata(
         &self,
         witness: &Witness,
         current: &ClusterMetadata,
         version: u64,
         checksum: u64,
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
         let is_known = version == current.version
             && (checksum == self.confirmed_checksum.load(SeqCst)
                 || checksum == Witness::compute_metadata_checksum(current));
         if !is_known {
             let stored = read_stored_metadata(witness).await?.metadata;
-            if stored.version <= current.version && !is_cached_form(current, &stored) {
+            if stored.version > current.version {
+                return Ok(false);
+            }
+            if !is_cached_form(current, &stored) {
                 return Err(format!(
                     "the store has lost an edit: its metadata (version {}) does not continue this node's (version {}); \
                      run `twinlog cluster rebuild-store`, and repeat any later edit",
@@ -448,7 +465,7 @@ impl MetadataCache {
             }
         }
         self.confirmed_checksum.store(checksum, SeqCst);
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the record counter of each of `node_ids` that has a record for its latest disk (R17).

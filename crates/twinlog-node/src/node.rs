@@ -300,11 +300,10 @@ impl ShardLauncher {
         let get_format_version = Arc::new(move || version_source.get_format_version());
         let peers = PeerTransport::new(self.network, identity, get_format_version, self.peer_listener, events.clone());
         let mut poll_updates = cache.subscribe_to_polls();
-        let first_poll_status = MetadataPollStatus { awaits_first_success: true, ..MetadataPollStatus::default() };
+        let clock = Clock::new();
         let metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
-                // The metadata that this poll has found reaches the shard first.
-                let poll_status = poll_updates.borrow_and_update().clone();
+                let poll_status = poll_updates.borrow_and_update().convert_to_status(clock);
                 let metadata = metadata_updates.borrow_and_update().clone().unwrap_or_default();
                 if metadata.version > controller_metadata.borrow().version {
                     cache.check_address(&metadata).map_err(NodeError::Fatal)?;
@@ -319,7 +318,6 @@ impl ShardLauncher {
                 }
             }
         }));
-        let clock = Clock::new();
         let time_file = TimeFile::new(&crate::disk::resolve_marker_path(&self.config)?);
         let is_empty = self.replicas.iter().all(|replica| replica.summary.get_last_index().0 == 0);
         let setup = ShardSetup {
@@ -336,7 +334,7 @@ impl ShardLauncher {
         };
         let saved_unix_ms = time_file.read_unix_ms();
         let mut shard = Shard::new(setup, clock.read_time());
-        shard.set_metadata_poll_status(first_poll_status);
+        shard.set_metadata_poll_status(MetadataPollStatus::default());
         if let Some(unix_ms) = saved_unix_ms {
             shard.restore_saved_time(unix_ms);
         }

@@ -175,9 +175,8 @@ pub enum AdminReply {
 /// What the driver's polls of the store have shown, beyond the metadata that it has adopted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MetadataPollStatus {
-    /// No poll has succeeded since the process started.
-    pub awaits_first_success: bool,
-    pub has_latest_poll_failed: bool,
+    /// The start of the latest successful poll, and the retention policy that the store has held after that time.
+    pub stored_policy: Option<(MonotonicTime, api::RetentionPolicy)>,
     /// The generations of newer metadata that the driver could not cache, as on a full disk.
     pub unsaved_generations: BTreeMap<u32, u64>,
 }

@@ -6,6 +6,7 @@ use twinlog_consensus::{CommitMode, GroupId};
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::retention::DeletionQueue;
 use crate::{MetadataPollStatus, Shard};
 
 /// The progress of the periodic work.
@@ -18,12 +19,15 @@ pub(crate) struct MaintenanceState {
     /// The highest metadata version that any peer has reported.
     peer_metadata_version: u64,
     pub metadata_poll: MetadataPollStatus,
+    /// `None` with a driver that does not poll the store, such as the simulator.
+    deletion_queue: Option<DeletionQueue>,
 }
 
 impl Shard {
-    /// Reports the result of a poll, after the metadata that it has found.
+    /// Reports the results of the polls. From the first call on, retention deletes only what a poll has confirmed.
     pub fn set_metadata_poll_status(&mut self, status: MetadataPollStatus) {
         self.maintenance.metadata_poll = status;
+        self.maintenance.deletion_queue.get_or_insert_default();
     }
 
     pub(crate) fn run_maintenance(&mut self) {
@@ -31,8 +35,8 @@ impl Shard {
         context.clock.compare_clocks(context.now);
         let reported_versions = context.peers.nodes.values().map(|peer| peer.detector.get_report().metadata_version);
         state.peer_metadata_version = reported_versions.fold(state.peer_metadata_version, u64::max);
-        let is_metadata_outdated =
-            state.peer_metadata_version > context.metadata.version || state.metadata_poll.awaits_first_success;
+        // The operator may have raised a limit.
+        let is_metadata_outdated = state.peer_metadata_version > context.metadata.version;
         state.visit_credit += context.config.heartbeat_interval * self.groups.get_ids().len() as u32;
         while let Some(remaining_credit) = state.visit_credit.checked_sub(context.config.maintenance_interval) {
             state.visit_credit = remaining_credit;
@@ -40,24 +44,36 @@ impl Shard {
             let Some(&group_id) = group_ids.range(state.next_group_id..).next().or(group_ids.first()) else { break };
             state.next_group_id = GroupId(group_id.0 + 1);
             if let Some(group) = self.groups.get_mut(group_id) {
-                // Neither a peer nor the store would tell this leader of an edit.
-                let is_isolated = state.metadata_poll.has_latest_poll_failed
-                    && group.replica.get_commit_mode() == Some(CommitMode::Solo);
-                group.run_maintenance(context, is_metadata_outdated || is_isolated);
+                group.run_maintenance(context, |group, context| {
+                    let deletion = group.find_due_deletion(context).filter(|_| !is_metadata_outdated);
+                    match (deletion, &mut state.deletion_queue) {
+                        (Some(deletion), Some(queue)) => queue.add_deletion(context, group_id, deletion),
+                        (Some(deletion), None) => group.log_deletion(context, deletion),
+                        (None, _) => {}
+                    }
+                });
             }
+        }
+        if let Some(queue) = &mut state.deletion_queue {
+            queue.log_confirmed_deletions(context, &mut self.groups, &state.metadata_poll);
         }
     }
 }
 
 impl Group {
-    fn run_maintenance(&mut self, context: &mut ShardContext, is_metadata_outdated: bool) {
+    fn run_maintenance(
+        &mut self,
+        context: &mut ShardContext,
+        apply_retention: impl FnOnce(&mut Self, &mut ShardContext),
+    ) {
         self.replica.compact_log(context.get_log(self.id).get_first_index().get_previous());
         self.calls.release_unused_memory();
         self.check_invariants(context);
         self.observe_time(context);
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
             self.log_due_time_mark(context);
-            self.apply_retention(context, is_metadata_outdated);
+            apply_retention(self, context);
+            self.expire_idle_producers(context);
             let limits = self.get_producer_limits(context);
             self.expire_excess_producers(context, &limits, None);
         }

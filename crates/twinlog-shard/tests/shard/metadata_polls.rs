@@ -1,6 +1,7 @@
 //! A leader whose metadata may be outdated.
 
-use twinlog_shard::MetadataPollStatus;
+use twinlog_shard::{Input, MetadataPollStatus};
+use twinlog_storage::StorageConfig;
 
 use crate::*;
 
@@ -12,5 +13,28 @@ fn paired_leader_stops_for_a_generation_that_its_node_cannot_save() {
         pair.nodes[LEADER].shard.set_metadata_poll_status(status);
         pair.run_for(Duration::from_secs(2));
         assert_eq!(pair.get_commit_mode(LEADER, GROUP), expected_mode);
+    }
+}
+
+#[test]
+fn retention_deletes_only_after_a_later_poll_has_found_the_same_limits() {
+    let config = StorageConfig { checkpoint_bytes: 8 << 10, ..StorageConfig::default() };
+    let mut pair = ShardPair::start_with_storage_config(1, Duration::ZERO, &config);
+    let policy = api::RetentionPolicy { max_age_ms: 1000, ..Default::default() };
+    let metadata = pair.runtime.block_on(pair.witness.get_metadata()).unwrap().unwrap().metadata;
+    let metadata = api::ClusterMetadata { version: 2, retention: Some(policy), ..metadata };
+    pair.nodes.iter_mut().for_each(|node| node.inputs.push(Input::Metadata(metadata.clone().into())));
+    let append = api::AppendRequest::new([api::NewRecord::put("", vec![0; 20 << 10])]);
+    pair.start_call(LEADER, api::AppendRequest { group: Some(GROUP.0), ..append });
+    // The first poll precedes the expiry, and the second finds that the limit was removed.
+    for (stored_policy, expected_offset) in [(policy, 0), (api::RetentionPolicy::default(), 0), (policy, 1)] {
+        let shard = &mut pair.nodes[LEADER].shard;
+        let stored_policy = Some((shard.get_next_deadline(), stored_policy));
+        shard.set_metadata_poll_status(MetadataPollStatus { stored_policy, ..Default::default() });
+        pair.run_for(Duration::from_secs(30));
+        let call_id =
+            pair.start_call(LEADER, api::ReadRequest { group: GROUP.0, from_offset: 1, ..Default::default() });
+        let Some(Reply::Read(reply)) = pair.find_reply(call_id) else { panic!("{:?}", pair.find_reply(call_id)) };
+        assert_eq!(reply.start_offset, expected_offset, "{stored_policy:?}");
     }
 }

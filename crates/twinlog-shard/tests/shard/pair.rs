@@ -48,11 +48,15 @@ impl ShardPair {
     }
 
     pub fn start_with_contact_grace(group_count: u32, contact_grace: Duration) -> Self {
+        Self::start_with_storage_config(group_count, contact_grace, &StorageConfig::default())
+    }
+
+    pub fn start_with_storage_config(group_count: u32, contact_grace: Duration, config: &StorageConfig) -> Self {
         let opened = [0, 1].map(|node_id| {
             let boot_id = BootId(u64::from(node_id) + 1);
             let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: [node_id as u8; 32] };
             let file_system = Arc::new(SimulatedFileSystem::default());
-            let (storage, recovery) = Storage::open(file_system, StorageConfig::default(), options).unwrap();
+            let (storage, recovery) = Storage::open(file_system, config.clone(), options).unwrap();
             let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: recovery.storage_id };
             (ProcessId { replica_id, boot_id }, storage, recovery)
         });
