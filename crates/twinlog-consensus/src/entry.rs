@@ -27,6 +27,8 @@ pub enum EntryPayload {
 pub struct EpochStart {
     pub pair: Pair,
     pub is_solo: bool,
+    /// Marks a solo epoch as a move epoch (R11), from format version 4.
+    pub is_move: bool,
     pub generation: Generation,
     pub store_id: StoreId,
     /// The leader's two-copy index when the epoch started, or this entry's own index if no register could name one

@@ -8,14 +8,13 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::*;
 
 twinlog_format::implement_serde!(
     Entry => EntryV1,
     EntryPayload => EntryPayloadV1,
-    EpochStart => EpochStartV1,
     LogPosition => LogPositionV1,
     EpochRun => EpochRunV1,
     LogSummary => LogSummaryV1,
@@ -51,13 +50,41 @@ enum EntryPayloadV1 {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "EpochStart")]
 struct EpochStartV1 {
     pair: Pair,
-    is_solo: bool,
+    kind: EpochKind,
     generation: Generation,
     store_id: StoreId,
     two_copy_index: LogIndex,
+}
+
+/// The first two variants have the bytes of the `bool` that format versions 1 to 3 store.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum EpochKind {
+    Paired,
+    Solo,
+    Move,
+}
+
+impl Serialize for EpochStart {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { pair, is_solo, is_move, generation, store_id, two_copy_index } = *self;
+        let kind = match (is_solo, is_move) {
+            (_, true) => EpochKind::Move,
+            (true, false) => EpochKind::Solo,
+            (false, false) => EpochKind::Paired,
+        };
+        EpochStartV1 { pair, kind, generation, store_id, two_copy_index }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for EpochStart {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let EpochStartV1 { pair, kind, generation, store_id, two_copy_index } =
+            EpochStartV1::deserialize(deserializer)?;
+        let (is_solo, is_move) = (kind != EpochKind::Paired, kind == EpochKind::Move);
+        Ok(Self { pair, is_solo, is_move, generation, store_id, two_copy_index })
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -31,10 +31,7 @@ impl Register {
     /// R5's epoch and set test: whether a `candidate` whose log ends in `last_epoch` holds every entry that was
     /// committed behind a fence.
     pub fn admits_candidate(&self, candidate: ReplicaId, last_epoch: Epoch) -> bool {
-        let is_in_replication_set = match self.replication_set {
-            ReplicationSet::Both(pair) => pair.contains(candidate),
-            ReplicationSet::Alone(replica_id) => replica_id == candidate,
-        };
+        let is_in_replication_set = self.replication_set.contains(candidate);
         last_epoch > self.last_epoch || (last_epoch == self.last_epoch && is_in_replication_set)
     }
 
@@ -70,6 +67,20 @@ impl From<ProcessId> for Vote {
 pub enum ReplicationSet {
     Both(Pair),
     Alone(ReplicaId),
+}
+
+impl ReplicationSet {
+    /// Returns whether `replica_id` is a member.
+    pub fn contains(self, replica_id: ReplicaId) -> bool {
+        self.to_pair().contains(replica_id)
+    }
+
+    pub(crate) fn to_pair(self) -> Pair {
+        match self {
+            Self::Both(pair) => pair,
+            Self::Alone(replica_id) => Pair::new(replica_id, replica_id),
+        }
+    }
 }
 
 /// The store's opaque token for one stored value. It never repeats.

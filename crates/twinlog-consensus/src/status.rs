@@ -59,7 +59,7 @@ pub enum CommitMode {
     Paired,
     /// Not at all: the subterm is solo, and its fence has not succeeded yet (R3).
     Fencing,
-    /// Not at all: the leader fences a healthy peer, and then pairs with the learner (R11).
+    /// Not at all: the leader excludes a healthy peer at the witness, and then pairs with the learner (R11).
     Moving,
     /// Alone, behind a successful fence (R3).
     Solo,

@@ -23,6 +23,7 @@ fn create_entries() -> [Entry; 2] {
     let start = EpochStart {
         pair: Pair::new(FIRST_REPLICA, SECOND_REPLICA),
         is_solo: true,
+        is_move: false,
         generation: Generation(11),
         store_id: StoreId(12),
         two_copy_index: LogIndex(13),
@@ -109,4 +110,14 @@ fn log_summary_has_the_bytes_of_release_0_1_0() {
     }
     summary.compact(LogIndex(1));
     assert_golden_bytes("log_summary", summary);
+}
+
+#[test]
+fn move_epoch_differs_from_a_solo_epoch_in_one_byte() {
+    let [Entry { payload: EntryPayload::EpochStart(solo_start), .. }, _] = create_entries() else { unreachable!() };
+    let move_start = EpochStart { is_move: true, ..*solo_start };
+    let [solo_bytes, move_bytes] = [&*solo_start, &move_start].map(|start| postcard::to_stdvec(start).unwrap());
+    let differences: Vec<_> = solo_bytes.iter().zip(&move_bytes).filter(|(solo, moved)| solo != moved).collect();
+    assert_eq!((differences, solo_bytes.len()), (vec![(&1, &2)], move_bytes.len()));
+    assert_eq!(postcard::from_bytes::<EpochStart>(&move_bytes).unwrap(), move_start);
 }

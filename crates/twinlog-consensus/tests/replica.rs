@@ -29,6 +29,7 @@ fn create_entries(terms: &[u64]) -> Vec<Entry> {
     let start = EpochStart {
         pair: create_pair(),
         is_solo: false,
+        is_move: false,
         generation: Generation(1),
         store_id: STORE_ID,
         two_copy_index: LogIndex(0),

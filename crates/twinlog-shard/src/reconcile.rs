@@ -9,10 +9,10 @@ use std::mem;
 use std::time::Duration;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, ReplicaId, Role, Status,
+    BlockedReason, CommitMode, GroupState, MonotonicTime, NodeId, PeerHealth, Replica, ReplicaId, Role, Status,
 };
 use twinlog_proto::v1::GroupPlacement;
-use twinlog_storage::WriteSequence;
+use twinlog_storage::{FormatVersion, WriteSequence};
 
 pub(crate) use self::full_disk::FullPeerFence;
 use crate::Shard;
@@ -29,6 +29,8 @@ const MAX_TRANSFER_TIMEOUT_DOUBLINGS: u32 = 3;
 /// Slow flushes of either node prolong a transfer up to this duration. One that is cancelled during the successor's
 /// election fails again and again, because stepping down resets the doublings.
 const MAX_SLOW_TRANSFER_DURATION: Duration = Duration::from_secs(24);
+/// A move is cancelled if its first entry is not durable on all three replicas after this time.
+const MOVE_REPLICATION_TIMEOUT: Duration = Duration::from_secs(12);
 /// The period in which a node is asked again for a replica that it lacked, and a removal query is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -54,7 +56,9 @@ pub(crate) struct ReconcileState {
     transfer_timeout_doublings: u32,
     /// The last storage write at the start of the current move.
     move_start_sequence: Option<WriteSequence>,
-    /// The time at which a move whose fence has not succeeded is cancelled.
+    /// The time at which a move that still waits for flushes is cancelled.
+    move_replication_deadline: Option<MonotonicTime>,
+    /// The time at which a move whose register write has not succeeded is cancelled.
     move_deadline: Option<MonotonicTime>,
 }
 
@@ -180,7 +184,9 @@ impl Group {
             return false;
         }
         let peer = self.replica.get_peer();
-        if peer.is_none_or(|peer| context.peers.get_suspicion(peer) >= self.get_campaign_threshold(context, peer)) {
+        // The witness can elect the learner of a move, so that waits for its leader as a follower does.
+        let monitored_peer = peer.or(status.leader.filter(|_| self.replica.is_in_move_epoch()));
+        if monitored_peer.is_none_or(|peer| context.peers.get_suspicion(peer) >= self.get_campaign_threshold(context, peer)) {
             self.step_replica(context, |replica, step_context| replica.campaign(step_context, PeerHealth::Failed));
             return matches!(status.blocked_reason, Some(BlockedReason::Fenced { .. }));
         }
@@ -294,18 +300,28 @@ impl Group {
         let is_moving = self.replica.get_commit_mode() == Some(CommitMode::Moving);
         let Some(peer) = self.replica.get_peer().filter(|_| is_moving) else {
             (self.reconcile.move_start_sequence, self.reconcile.move_deadline) = (None, None);
+            self.reconcile.move_replication_deadline = None;
             return;
         };
-        // The fence is sent only once the first entry of its subterm is durable, and that flush is no delay of the witness.
-        let start_sequence = *self.reconcile.move_start_sequence.get_or_insert(context.storage.get_last_sequence());
-        if context.storage.get_durable_sequence() < start_sequence {
-            return;
-        }
-        let timeout = context.config.fence_timeout + context.registers.get_round_trip() * 4;
-        if context.now.monotonic >= *self.reconcile.move_deadline.get_or_insert(context.now.monotonic + timeout) {
+        if self.is_move_stalled(context) {
             // If the peer is not ready, the next tick tries again.
             self.step_replica(context, |replica, step_context| replica.pair_with(step_context, peer)).ok();
         }
+    }
+
+    fn is_move_stalled(&mut self, context: &ShardContext) -> bool {
+        let now = context.now.monotonic;
+        if self.replica.is_replicating_move_epoch() {
+            return !self.list_related_replicas().all(|follower| self.is_stream_live(follower))
+                || now >= *self.reconcile.move_replication_deadline.get_or_insert(now + MOVE_REPLICATION_TIMEOUT);
+        }
+        // The fence is sent only once the first entry of its subterm is durable, and that flush is no delay of the witness.
+        let start_sequence = *self.reconcile.move_start_sequence.get_or_insert(context.storage.get_last_sequence());
+        if context.storage.get_durable_sequence() < start_sequence {
+            return false;
+        }
+        let timeout = context.config.fence_timeout + context.registers.get_round_trip() * 4;
+        now >= *self.reconcile.move_deadline.get_or_insert(now + timeout)
     }
 
     /// Starts a paired subterm with `follower` if it is nearly caught up (R7, R11). Returns whether it did.
@@ -332,8 +348,10 @@ impl Group {
         let is_fence_preferred = context.peers.is_flapping(context.now.monotonic, &context.config, follower)
             && context.registers.is_store_answering(context.now.monotonic, context.config.link_timeout)
             && self.replica.get_status().register_error.is_none();
+        let uses_move_epochs = !is_peer && context.get_format_version() >= FormatVersion::V4;
+        let start_pairing = if uses_move_epochs { Replica::replace_peer } else { Replica::pair_with };
         (is_rejoin_allowed || (mode == Some(CommitMode::Fencing) && !is_fence_preferred))
-            && self.step_replica(context, |replica, step_context| replica.pair_with(step_context, follower)).is_ok()
+            && self.step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower)).is_ok()
     }
 
     /// Hands over the leadership if this node stops, is full, is damaged or is not the preferred one (R15).

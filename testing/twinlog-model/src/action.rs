@@ -94,6 +94,8 @@ pub enum Action {
 
     /// Ends the faults, and checks that the group returns to two copies.
     CheckLiveness,
+    /// Ends the process of a node for good, and requires that the group still commits.
+    CheckFailover(NodeIndex),
 }
 
 /// How a process comes back.
@@ -166,6 +168,7 @@ impl Action {
             | Self::SwitchStore(_)
             | Self::CreateRegister(..)
             | Self::CancelTransfer(_)
+            | Self::CheckFailover(_)
             | Self::CheckLiveness => return None,
             Self::ExpireDeadline(_) => Budget::Deadline,
             Self::Campaign(..) => Budget::Campaign,

@@ -18,7 +18,7 @@ const SOLO: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0)];
 /// Both replicas are verified and connected, and neither leads.
 const LEADERLESS: &[Action] = &[ELECT, CRASH_LEADER, Action::Connect(0, 1)];
 /// Node 2 has copied the log of a paired group.
-const WITH_LEARNER: &[Action] = &[ELECT, Action::SetLearner { leader: 0, learner: Some(2) }];
+pub(crate) const WITH_LEARNER: &[Action] = &[ELECT, Action::SetLearner { leader: 0, learner: Some(2) }];
 const WITH_FOLLOWER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(1)];
 const WITH_STORE_BACKUP: &[Action] = &[ELECT, Action::BackUpStore];
 
@@ -33,6 +33,8 @@ impl Scenario {
             max_term: 3,
             has_instant_flush: false,
             checks_liveness: false,
+            checks_failover: false,
+            uses_move_epochs: true,
         }
     }
 
@@ -42,6 +44,14 @@ impl Scenario {
 
     fn with_liveness(self) -> Self {
         Self { checks_liveness: true, ..self }
+    }
+
+    fn with_failover(self) -> Self {
+        Self { checks_failover: true, ..self }
+    }
+
+    fn without_move_epochs(self) -> Self {
+        Self { uses_move_epochs: false, ..self }
     }
 
     fn with_reordering(self) -> Self {
@@ -61,6 +71,8 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
             .with_instant_flush(),
         Scenario::new("late-fence", PAIRED, &[(Fence, 1), (Reboot, 1), (Wipe, 1)]).with_liveness(),
         Scenario::new("move", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness(),
+        Scenario::new("move-failover", WITH_LEARNER, &[(Pair, 1), (Append, 1)]).with_failover(),
+        Scenario::new("move-version-3", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness().without_move_epochs(),
         Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("lost-generation", SOLO, &[(LostGeneration, 1), (Retire, 1), (ForcedRecovery, 1)])
             .with_liveness(),
@@ -134,6 +146,13 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         Scenario::new("refused-snapshot", PAIRED, &[(Append, 2), (Campaign, 1), (RefusedSnapshot, 1), (Pair, 1)]),
         Scenario::new("old-voter", LEADERLESS, &[(Campaign, 2), (DiskBackup, 1), (OldDisk, 1)]),
         Scenario::new("replacement", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
+        Scenario::new("move-withdrawal", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Campaign, 1), (Crash, 1)])
+            .with_liveness(),
+        Scenario::new("move-duel", WITH_LEARNER, &[(Pair, 2), (Campaign, 2)]),
+        Scenario::new("move-fence", WITH_LEARNER, &[(Pair, 2), (Fence, 1), (Campaign, 1)]).with_liveness(),
+        Scenario::new("move-reboots", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Reboot, 2)]).with_liveness(),
+        Scenario::new("move-old-disk", WITH_LEARNER, &[(Pair, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)])
+            .with_liveness(),
         Scenario::new(
             "wiped-peer",
             SOLO,

@@ -59,7 +59,8 @@ impl World {
         actions.extend(node.has_deadline.then_some(Action::ExpireDeadline(index)));
         actions
             .extend((node.applied_index > replica.get_log().get_compacted_index()).then_some(Action::Compact(index)));
-        if matches!(status.role, Role::Follower | Role::Candidate) {
+        let is_electable_learner = status.role == Role::Learner && replica.is_in_move_epoch();
+        if matches!(status.role, Role::Follower | Role::Candidate) || is_electable_learner {
             actions.push(Action::Campaign(index, PeerHealth::Failed));
             actions.extend((status.role == Role::Follower).then_some(Action::Campaign(index, PeerHealth::Healthy)));
         }
@@ -135,7 +136,7 @@ impl World {
     fn is_old_disk_tolerated(&self, index: NodeIndex) -> bool {
         let node = &self.nodes[index];
         let is_named_alone =
-            |register: &Register| register.replication_set == ReplicationSet::Alone(node.get_replica_id());
+            |register: &Register| self.history.find_trusted_replica(register) == Some(node.get_replica_id());
         let backup_epoch = node.backup.as_ref().map(|backup| backup.summary.get_last_position().epoch);
         let mut stored = self.stores.iter().filter_map(|store| store.register.as_ref());
         let log = &node.get_cached_disk().summary;
@@ -150,8 +151,12 @@ impl World {
         let is_loss_excluded = |register: &Register| {
             backup_epoch < Some(register.last_epoch) || (has_solo_commits && backup_epoch == Some(register.last_epoch))
         };
+        // The old peer has the epoch of a move before its write is sent.
+        let is_later_move = |register: &Register| {
+            matches!(register.replication_set, ReplicationSet::Both(_)) && backup_epoch < Some(register.last_epoch)
+        };
         node.log_report.is_none()
-            && !self.iterate_writes_in_flight().any(is_named_alone)
+            && self.iterate_writes_in_flight().all(|register| !is_named_alone(register) || is_later_move(register))
             && stored.all(|register| !is_named_alone(register) || is_loss_excluded(register))
     }
 
@@ -224,6 +229,10 @@ impl World {
         let last = self.nodes[index].disk.summary.get_last_position();
         let register = self.get_register().filter(|register| register.generation == status.generation);
         let register = register.filter(|register| register.admits_candidate(replica_id, last.epoch));
+        let is_in_move_epoch = self.nodes[index].replica.as_ref().is_some_and(Replica::is_in_move_epoch);
+        if is_in_move_epoch && !register.is_some_and(|register| register.replication_set.contains(replica_id)) {
+            return false;
+        }
         let is_verified = status.verification == Verification::Verified;
         if register.is_some_and(|register| is_verified || register.replication_set == ReplicationSet::Alone(replica_id))
         {

@@ -36,6 +36,9 @@ impl Model for Scenario {
         if self.checks_liveness {
             actions.push(Action::CheckLiveness);
         }
+        if self.checks_failover {
+            actions.extend((0..self.node_count).map(Action::CheckFailover));
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -46,7 +49,7 @@ impl Model for Scenario {
         }
         match self.apply_action(&mut world, action) {
             Err(_) => Some(State::Violated),
-            Ok(()) if action == Action::CheckLiveness => Some(State::Finished),
+            Ok(()) if matches!(action, Action::CheckLiveness | Action::CheckFailover(_)) => Some(State::Finished),
             Ok(()) => self.is_within_bounds(&world).then(|| State::Running { world: Arc::new(world), budgets }),
         }
     }

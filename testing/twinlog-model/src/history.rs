@@ -16,6 +16,8 @@ pub(crate) struct History {
     led_terms: BTreeSet<(Generation, Term)>,
     /// The epochs for which the store has accepted a fence.
     fences: BTreeSet<(Generation, Epoch)>,
+    /// The leader of each move epoch.
+    pub move_leaders: BTreeMap<(Generation, Epoch), ReplicaId>,
     /// The entries that replicas held durably before they lost them. Acknowledgements of these may be in flight.
     lost_entries: BTreeMap<ReplicaId, BTreeSet<LogPosition>>,
     /// A fault has destroyed data on a disk or in the store, or a replica was retired.
@@ -30,6 +32,7 @@ impl History {
             committed: Vec::new(),
             led_terms: BTreeSet::new(),
             fences: BTreeSet::new(),
+            move_leaders: BTreeMap::new(),
             lost_entries: BTreeMap::new(),
             has_lost_storage: false,
         }
@@ -50,6 +53,14 @@ impl History {
 
     pub fn is_fenced(&self, generation: Generation, epoch: Epoch) -> bool {
         self.fences.contains(&(generation, epoch))
+    }
+
+    /// Returns the replica that `register` elects also on an unverified disk (R10.2).
+    pub fn find_trusted_replica(&self, register: &Register) -> Option<ReplicaId> {
+        match register.replication_set {
+            ReplicationSet::Alone(replica_id) => Some(replica_id),
+            ReplicationSet::Both(_) => self.move_leaders.get(&(register.generation, register.last_epoch)).copied(),
+        }
     }
 
     /// Returns whether a store has accepted the register of a forced recovery into `generation`.

@@ -26,6 +26,11 @@ impl World {
             .describe_stall(&format!("the group is still busy after {MAX_SETTLE_STEP_COUNT} steps, with {pending:#?}")))
     }
 
+    /// Applies `actions`, and completes all work in flight after each.
+    pub(crate) fn apply_setup(&mut self, actions: &[Action]) -> Result<(), String> {
+        actions.iter().try_for_each(|action| self.apply_and_settle(*action))
+    }
+
     fn apply_and_settle(&mut self, action: Action) -> Result<(), String> {
         self.apply_action(action)?;
         self.settle(|_, _| true)
@@ -60,6 +65,33 @@ impl World {
             return Err(self.describe_stall("a paired group does not commit or read"));
         }
         Ok(())
+    }
+
+    /// Ends the process of `failed_node`, and requires that another node commits without it.
+    pub(crate) fn check_failover(&mut self, failed_node: NodeIndex) -> Result<(), String> {
+        let failed_id = self.nodes[failed_node].get_replica_id();
+        self.end_process(failed_node);
+        self.settle(|_, _| true)?;
+        for node in (0..self.nodes.len()).cycle().take(MAX_ROUND_COUNT * self.nodes.len()) {
+            if self.nodes[node].has_deadline {
+                self.apply_and_settle(Action::ExpireDeadline(node))?;
+            }
+            let Some(replica) = &self.nodes[node].replica else { continue };
+            let action = match replica.is_leader() {
+                false if replica.get_leader() == Some(failed_id) => Action::Campaign(node, PeerHealth::Failed),
+                false => continue,
+                true if replica.get_learner() == Some(failed_id) => Action::SetLearner { leader: node, learner: None },
+                true if replica.get_peer() == Some(failed_id) => Action::Fence(node),
+                true => Action::Read(node),
+            };
+            self.apply_and_settle(action)?;
+            let last_index = self.nodes[node].disk.summary.get_last_index();
+            self.apply_and_settle(Action::Append(node))?;
+            if self.nodes[node].get_leading_replica().is_some_and(|replica| replica.get_commit_index() > last_index) {
+                return Ok(());
+            }
+        }
+        Err(self.describe_stall(&format!("the group does not commit without node {failed_node}")))
     }
 
     fn rebuild_store_if_lost(&mut self) -> Result<(), String> {
@@ -119,7 +151,10 @@ impl World {
         let Some(mode) = replica.get_commit_mode() else {
             return match (peer.filter(has_replica), replica.get_leader()) {
                 (Some(_), Some(_)) => None,
-                _ if replica.get_status().role == Role::Learner => None,
+                (_, leader) if replica.get_status().role == Role::Learner => {
+                    let is_orphaned = leader.and_then(|leader| self.find_node(leader)).filter(has_replica).is_none();
+                    (is_orphaned && replica.is_in_move_epoch()).then_some(Action::Campaign(index, PeerHealth::Failed))
+                }
                 (Some(_), None) => Some(Action::Campaign(index, PeerHealth::Healthy)),
                 (None, _) => Some(Action::Campaign(index, PeerHealth::Failed)),
             };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::{
     BlockedReason, CommitMode, Context, DiskWrite, LogIndex, LogPosition, Output, ReadStatus, Replica, ReplicaConfig,
-    ReplicaId, ReplicationSet, Status, StopReason,
+    ReplicaId, Status, StopReason,
 };
 
 use crate::{Call, Disk, NodeIndex, Payload, World, node::Unhashed};
@@ -117,6 +117,10 @@ impl World {
         if *replica.get_log() != node.get_cached_disk().summary {
             return Err("interface: the replica's log summary differs from its writes".into());
         }
+        if replica.is_leader() && replica.is_in_move_epoch() {
+            let (epoch, leader) = ((replica.get_generation(), replica.get_epoch()), node.get_replica_id());
+            self.get_history_mut().move_leaders.insert(epoch, leader);
+        }
         self.send_appends(index)
     }
 
@@ -183,7 +187,7 @@ impl World {
             Some(start) if start.is_solo => self.history.is_fenced(start.generation, epoch),
             _ => is_on_peer(commit_index),
         };
-        if !is_justified || replica.get_commit_mode() == Some(CommitMode::Moving) {
+        if !is_justified || replica.get_commit_mode() == Some(CommitMode::Moving) || replica.is_in_move_epoch() {
             return Err(format!("durability: index {commit_index} commits in epoch {epoch} without a copy or a fence"));
         }
         Ok(())
@@ -206,7 +210,7 @@ impl World {
         let stored = self.stores[node.config.store_id.0 as usize].register.iter();
         let fence = stored.chain(self.iterate_applicable_writes(node.config.store_id)).find(|register| {
             let is_restored = Some((register.store_id, register.get_rank())) < replica.get_hard_state().newest_register;
-            matches!(register.replication_set, ReplicationSet::Alone(_))
+            self.history.find_trusted_replica(register).is_some()
                 && register.generation == replica.get_generation()
                 && register.last_epoch <= predecessor.epoch
                 && !is_restored

@@ -4,7 +4,7 @@ use std::{ops::Range, thread};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::{Action, Budget, Counterexample, Delivery, Statistics, World};
+use crate::{Action, Budget, Counterexample, Delivery, Statistics, World, catalog::WITH_LEARNER};
 
 const STEP_COUNT: usize = 400;
 
@@ -53,6 +53,11 @@ pub fn check_random_walk(seed: u64) -> Result<(), Counterexample> {
     let mut initial_world = World::new(random.random_range(2..=3), delivery);
     initial_world.max_batch_size = random.random_range(1..=3);
     initial_world.returns_value_on_conflict = random.random();
+    initial_world.uses_move_epochs = !seed.is_multiple_of(4);
+    // A planned move needs a healthy group with a learner, which few walks reach by themselves.
+    if initial_world.nodes.len() == 3 && seed.is_multiple_of(3) {
+        initial_world.apply_setup(WITH_LEARNER).expect("a healthy group breaks no property");
+    }
     let weights = draw_weights(&mut random);
 
     let mut world = initial_world.clone();

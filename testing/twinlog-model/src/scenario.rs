@@ -21,6 +21,9 @@ pub struct Scenario {
     pub has_instant_flush: bool,
     /// Runs the liveness check from every state.
     pub checks_liveness: bool,
+    /// Requires from every state that the group continues without any one node.
+    pub checks_failover: bool,
+    pub uses_move_epochs: bool,
 }
 
 /// The size of a check that has passed.
@@ -41,10 +44,8 @@ pub struct Counterexample {
 impl Scenario {
     pub(crate) fn build_world(&self) -> Result<World, String> {
         let mut world = World::new(self.node_count, self.delivery);
-        for action in self.setup {
-            world.apply_action(*action)?;
-            world.settle(|_, _| true)?;
-        }
+        world.uses_move_epochs = self.uses_move_epochs;
+        world.apply_setup(self.setup)?;
         Ok(world)
     }
 

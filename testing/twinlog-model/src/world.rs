@@ -22,6 +22,8 @@ pub struct World {
     pub max_batch_size: u64,
     /// Whether a failed compare-and-swap returns the current value, as etcd does and an object store does not.
     pub returns_value_on_conflict: bool,
+    /// Whether planned moves use move epochs, as from format version 4.
+    pub uses_move_epochs: bool,
     pub(crate) nodes: Vec<Arc<Node>>,
     pub(crate) network: Network,
     /// The store with identity N is at index N.
@@ -42,6 +44,7 @@ impl World {
             now: MonotonicTime(u64::MAX),
             max_batch_size: 1,
             returns_value_on_conflict: true,
+            uses_move_epochs: true,
             nodes,
             network: Network { delivery, envelopes: Vec::new(), broken_links: Default::default() },
             stores: vec![Store { register: Some(Register::new_initial(StoreId(0), pair)) }],
@@ -144,7 +147,11 @@ impl World {
             Action::Fence(node) => self.call_replica(node, Replica::fence_peer),
             Action::PairWith { leader, follower } => {
                 let follower = self.nodes[follower].get_replica_id();
-                self.call_replica(leader, |replica, context| replica.pair_with(context, follower))
+                let uses_move_epochs = self.uses_move_epochs;
+                self.call_replica(leader, |replica, context| match replica.get_learner() {
+                    Some(learner) if learner == follower && uses_move_epochs => replica.replace_peer(context, learner),
+                    _ => replica.pair_with(context, follower),
+                })
             }
             Action::SetLearner { leader, learner } => {
                 let learner = learner.map(|learner| self.nodes[learner].get_replica_id());
@@ -204,6 +211,7 @@ impl World {
             }
             Action::AbandonRecovery(node) => self.call_replica(node, Replica::abandon_forced_recovery),
             Action::CheckLiveness => self.check_liveness(),
+            Action::CheckFailover(node) => self.check_failover(node),
             _ => {
                 self.change_environment(action);
                 Ok(())
@@ -385,7 +393,7 @@ impl World {
         self.get_history_mut().record_lost_disk(replica_id, &lost_disk);
     }
 
-    fn end_process(&mut self, index: NodeIndex) {
+    pub(crate) fn end_process(&mut self, index: NodeIndex) {
         self.drop_replica(index);
         self.get_node_mut(index).config.process_id.boot_id.0 += 1;
         self.network.drop_if_ordered(|envelope| envelope.destination == index);

@@ -316,7 +316,10 @@ impl Simulation {
             // The register and the record show whatever a solo leader has committed (R9).
             let is_recorded = self.store.loss_count == 0
                 && self.get_replica(node_id, group).and_then(Replica::get_commit_mode) == Some(CommitMode::Solo);
+            let move_leader = (self.get_replica(node_id, group).zip(self.get_register(group)))
+                .and_then(|(replica, register)| replica.find_move_leader(register));
             (self.store.may_name_alone(group as usize, NodeId(node_id)) && !is_recorded)
+                || move_leader.is_some_and(|leader| leader.node_id.0 == node_id)
                 || (0..self.config.node_count).any(|other_id| other_id != node_id && self.is_damaged(other_id, group))
         });
         let is_shown_by_record = self.is_backup_outdated(node_id);

@@ -32,6 +32,8 @@ pub(super) struct Campaign {
     pub witness_use: WitnessUse,
     peer_health: PeerHealth,
     contest_count: u32,
+    /// The last term in which the peer has voted for this replica in a move epoch (R11).
+    peer_vote_term: Option<Term>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,7 +59,13 @@ pub(super) enum WitnessUse {
 
 impl Campaign {
     pub fn new(phase: Phase) -> Self {
-        Self { phase, witness_use: WitnessUse::Unneeded, peer_health: PeerHealth::Healthy, contest_count: 0 }
+        Self {
+            phase,
+            witness_use: WitnessUse::Unneeded,
+            peer_health: PeerHealth::Healthy,
+            contest_count: 0,
+            peer_vote_term: None,
+        }
     }
 
     pub fn return_to_pre_vote(&mut self) {
@@ -103,7 +111,7 @@ impl Replica {
     pub(super) fn may_campaign(&self) -> bool {
         !self.is_leader()
             && !self.is_suspended()
-            && self.is_member()
+            && (self.is_member() || self.is_in_move_epoch())
             && self.hard_state.verification != Verification::RolledBack
     }
 
@@ -175,9 +183,22 @@ impl Replica {
         if decision != VoteDecision::Granted || !self.is_qualified_for_peer_vote() {
             self.handle_refusal(context, decision);
         } else if is_term_current && self.is_candidate_of_current_term() {
+            self.accept_peer_vote(context);
+        }
+    }
+
+    /// In a move epoch the peer's vote elects nobody. It only lets an unverified replica take the witness's vote (R11).
+    fn accept_peer_vote(&mut self, context: &mut Context) {
+        if !self.is_in_move_epoch() {
             // The cached register may predate the previous leader's writes.
             self.witness.is_observation_current = false;
             self.become_leader(context);
+        } else if let Some(campaign) = &mut self.campaign {
+            campaign.peer_vote_term = Some(self.hard_state.term);
+            if campaign.witness_use == WitnessUse::Refused {
+                self.cancel_back_off();
+            }
+            self.retry_refused_witness_vote();
         }
     }
 
@@ -225,6 +246,9 @@ impl Replica {
         if !self.may_campaign() {
             self.campaign = None;
         }
+        if self.is_in_move_epoch() {
+            self.enable_witness_vote();
+        }
         let Some(&Campaign { phase, witness_use, .. }) = self.campaign.as_ref() else { return };
         let own_vote = Some(self.get_own_vote());
         if let Some(register) = self.witness.get_current_register()
@@ -270,9 +294,9 @@ impl Replica {
     }
 
     /// Returns whether a fence from before the replica's reboot could still land, which would satisfy R10.2.
-    /// No other write can turn a refusal into a vote.
+    /// Besides that, only the write of a move can turn a refusal into a vote, for its learner.
     fn may_be_named_by_late_fence(&self, register: &Register) -> bool {
-        self.hard_state.verification == Verification::Unverified
+        (self.hard_state.verification == Verification::Unverified || !self.is_member())
             && self.log.may_have_solo_epoch_after(register.last_epoch)
     }
 
@@ -280,8 +304,10 @@ impl Replica {
     fn may_take_witness_vote(&self, register: &Register) -> bool {
         let replica_id = self.get_replica_id();
         let is_trusted = self.hard_state.verification == Verification::Verified
-            || register.replication_set == ReplicationSet::Alone(replica_id);
-        is_trusted && register.admits_candidate(replica_id, self.log.get_last_position().epoch)
+            || register.replication_set == ReplicationSet::Alone(replica_id)
+            || self.find_move_leader(register) == Some(replica_id)
+            || self.campaign.as_ref().is_some_and(|campaign| campaign.peer_vote_term == Some(self.hard_state.term));
+        is_trusted && self.is_admitted_by(register)
     }
 
     /// Votes for itself in the next term. That write follows every log write, so once it is durable and the

@@ -38,8 +38,8 @@ impl Replica {
     /// Records a message from the leader of the current term.
     pub(super) fn follow_leader(&mut self, leader: ReplicaId, is_term_new: bool) {
         self.following.leader = Some(leader);
-
-        self.campaign.take_if(|campaign| is_term_new || !campaign.is_replacing_failed_leader());
+        let is_learner = !self.is_member();
+        self.campaign.take_if(|campaign| is_term_new || is_learner || !campaign.is_replacing_failed_leader());
     }
 
     /// Returns whether `append` comes from the known leader, continues the log and starts no epoch.

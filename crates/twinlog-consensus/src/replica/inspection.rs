@@ -131,14 +131,13 @@ impl Replica {
         let is_refused = self.campaign.as_ref().is_some_and(|campaign| campaign.witness_use == WitnessUse::Refused);
         let needs_quorum =
             self.campaign.is_some() || (self.is_leader() && self.get_group_state() == GroupState::Unavailable);
-        let last_epoch = self.log.get_last_position().epoch;
         match (self.witness.error, self.witness.get_last_register()) {
             (Some(error), _) if needs_quorum || self.must_read_register() => {
                 Some(BlockedReason::InvalidRegister(error))
             }
             _ if self.must_read_register() => Some(BlockedReason::RegisterNotRead),
             _ if self.hard_state.verification == Verification::RolledBack => Some(BlockedReason::RolledBack),
-            (_, Some(register)) if is_refused && !register.admits_candidate(self.get_replica_id(), last_epoch) => {
+            (_, Some(register)) if is_refused && !self.is_admitted_by(register) => {
                 Some(BlockedReason::Fenced { last_epoch: register.last_epoch })
             }
             _ if is_refused => Some(BlockedReason::Unverified),

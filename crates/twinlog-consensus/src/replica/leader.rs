@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Replica, reads::ReadRounds, transfer::TransferPhase};
+use super::{Replica, move_epochs::MovePhase, reads::ReadRounds, transfer::TransferPhase};
 use crate::{
     Acknowledgement, Append, BootId, CommitMode, Context, Defect, Entries, Entry, EntryPayload, Epoch,
     FollowerProgress, LogIndex, LogPosition, Message, MessageBody, MonotonicTime, NodeId, Output, ProcessId, ReplicaId,
@@ -28,6 +28,8 @@ pub(super) struct Leadership {
     pub two_copy_limit: Option<LogIndex>,
     /// When the current subterm has completed or cancelled a planned move (R11).
     pub move_ended_at: Option<MonotonicTime>,
+    /// Set in a move epoch (R11).
+    pub move_phase: Option<MovePhase>,
     /// Absent after a forced recovery.
     pub peer: Option<Follower>,
     pub learner: Option<Follower>,
@@ -84,6 +86,7 @@ impl Leadership {
             is_register_paired: false,
             two_copy_limit,
             move_ended_at: None,
+            move_phase: None,
             peer: peer.map(Follower::new),
             learner: None,
             reads: ReadRounds::default(),

@@ -7,6 +7,7 @@ mod follower;
 mod forced_recovery;
 mod inspection;
 mod leader;
+mod move_epochs;
 mod reads;
 mod register_calls;
 mod replacement;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Replica, leader::Follower};
+use super::{Replica, leader::Follower, move_epochs::MovePhase};
 use crate::{
     CommitMode, Context, Generation, HardState, LogSummary, ReplicaConfig, ReplicaId, RequestError, Verification,
 };
@@ -46,14 +46,26 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn start_replacement(&mut self, context: &mut Context, learner: ReplicaId) -> Result<(), RequestError> {
+    /// Like [`Self::pair_with`] for the learner, but a planned move uses move epochs, which need format version 4.
+    pub fn replace_peer(&mut self, context: &mut Context, learner: ReplicaId) -> Result<(), RequestError> {
+        let phase = MovePhase::Replicating { learner };
+        self.process_input(context, |replica, context| replica.start_replacement(context, learner, Some(phase)))
+    }
+
+    /// A planned move starts in `phase`, or with a plain fence if that is `None`.
+    pub(super) fn start_replacement(
+        &mut self,
+        context: &mut Context,
+        learner: ReplicaId,
+        phase: Option<MovePhase>,
+    ) -> Result<(), RequestError> {
         if self.get_learner() != Some(learner) || !self.is_learner_ready() {
             return Err(RequestError::FollowerNotReady { replica_id: learner });
         }
         let leadership = self.get_leadership()?;
         match leadership.mode {
             CommitMode::Solo => self.promote_learner(context),
-            CommitMode::Paired if leadership.is_register_paired => self.start_move(context),
+            CommitMode::Paired if leadership.is_register_paired => self.start_move(context, phase),
             // After a failed attempt, R7's write shows that the witness is back before commits are held again.
             CommitMode::Paired => return Err(RequestError::NotPaired { group_state: self.get_group_state() }),
             CommitMode::Moving => {}
@@ -62,23 +74,28 @@ impl Replica {
         Ok(())
     }
 
-    /// Ends the `Moving` mode after its fence has succeeded.
+    /// Ends the `Moving` mode once the register excludes the old peer.
     pub(super) fn complete_move(&mut self, context: &mut Context) {
         if self.is_learner_ready() { self.promote_learner(context) } else { self.cancel_move(context) }
     }
 
     /// Returns from the `Moving` mode to the old peer, which has kept receiving the log.
     pub(super) fn cancel_move(&mut self, context: &mut Context) {
-        if self.get_commit_mode() == Some(CommitMode::Moving) {
-            self.start_subterm(context, CommitMode::Paired);
+        match self.get_commit_mode() {
+            Some(CommitMode::Moving) if self.get_move_phase().is_some() => {
+                self.withdraw_move(context, CommitMode::Paired)
+            }
+            Some(CommitMode::Moving) => self.start_subterm(context, CommitMode::Paired),
+            _ => {}
         }
     }
 
     /// Starts the fence of a planned move if the store has just answered, and otherwise reads the register. A fence that
     /// stays unanswered would cost the healthy pair its two copies (R7).
-    fn start_move(&mut self, context: &mut Context) {
+    fn start_move(&mut self, context: &mut Context, phase: Option<MovePhase>) {
         let is_recent = context.now.duration_since(self.witness.observed_at) <= MAX_READING_AGE_FOR_MOVE;
         if is_recent && self.witness.get_last_register().is_some() {
+            self.set_move_phase(phase);
             self.start_subterm(context, CommitMode::Moving);
         } else {
             self.read_register(context, true);
@@ -90,13 +107,14 @@ impl Replica {
         progress.is_some_and(|progress| progress.is_verified)
     }
 
-    /// Starts a paired subterm with the learner. The old peer must be fenced in the current subterm.
+    /// Starts a paired subterm with the learner. The register of the current epoch must exclude the old peer.
     fn promote_learner(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
         if let Some(previous_peer) = &mut leadership.peer {
             previous_peer.reset_progress(context);
         }
         leadership.peer = leadership.learner.take();
+        leadership.move_phase = None;
         leadership.pair_change_index = self.log.get_last_index().get_next();
         let peer_index = leadership.get_peer_progress().map(|progress| progress.durable_index).unwrap_or_default();
         self.update_indexes(context, self.commit_index, peer_index);

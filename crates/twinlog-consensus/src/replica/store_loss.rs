@@ -28,7 +28,8 @@ impl Replica {
 
     /// Returns the replica's log, if it is a member that is not known to be old, and has seen no register in its store.
     pub fn create_log_report(&self) -> Option<LogReport> {
-        let store_id = self.get_new_store_id()?;
+        // After a move epoch, the lost store may have elected a learner that no log of the pair names (R11).
+        let store_id = self.get_new_store_id().filter(|_| !self.is_in_move_epoch())?;
         // A register that names the replica in an epoch that a crash removes would make it old (R10.1).
         let is_epoch_durable = self.log.get_runs().last().is_none_or(|run| run.first_index <= self.disk.durable_index);
         if !is_epoch_durable || self.is_suspended() || self.hard_state.verification == Verification::RolledBack {

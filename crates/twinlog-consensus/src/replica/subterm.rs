@@ -2,10 +2,10 @@
 
 use smallvec::smallvec;
 
-use super::{Replica, leader::Leadership};
+use super::{Replica, leader::Leadership, move_epochs::MovePhase};
 use crate::{
-    CommitMode, Context, Entry, EntryPayload, Epoch, EpochStart, LogIndex, Output, Pair, Register, ReplicaId,
-    ReplicationSet, RequestError, Subterm,
+    CommitMode, Context, Entry, EntryPayload, Epoch, EpochStart, Output, Pair, Register, ReplicaId, ReplicationSet,
+    RequestError, Subterm,
 };
 
 impl Replica {
@@ -28,23 +28,36 @@ impl Replica {
         }
         self.process_input(context, |replica, context| {
             if !is_peer {
-                return replica.start_replacement(context, follower);
+                return replica.start_replacement(context, follower, None);
             }
             replica.get_follower_progress(follower).ok_or(RequestError::FollowerNotReady { replica_id: follower })?;
-            replica.start_subterm(context, CommitMode::Paired);
+            if replica.is_in_move_epoch() {
+                replica.withdraw_move(context, CommitMode::Paired);
+            } else {
+                replica.start_subterm(context, CommitMode::Paired);
+            }
             Ok(())
         })
     }
 
-    /// Starts subterm 0 of a term that the replica has just won (R1).
+    /// Starts subterm 0 of a term that the replica has just won (R1). It is a move epoch if the log ends in one (R11).
     pub(super) fn become_leader(&mut self, context: &mut Context) {
         self.campaign = None;
         self.mark_verified(context);
-        let peer = self.get_peer();
+        // Only the register tells an elected learner its peer.
+        let named_peer = self.witness.get_last_register().filter(|_| !self.is_member());
+        let named_peer =
+            named_peer.and_then(|register| register.replication_set.to_pair().get_peer(self.get_replica_id()));
+        let peer = self.get_peer().or(named_peer);
         let leadership = Leadership::new(self.log.get_last_index().get_next(), peer, self.read_logged_two_copy_limit());
         self.leadership = Some(Box::new(leadership));
         context.outputs.push(Output::BecameLeader);
-        self.start_subterm(context, CommitMode::Paired);
+        if self.is_in_move_epoch() {
+            self.set_move_phase(Some(MovePhase::Withdrawing { learner: None }));
+            self.start_subterm(context, CommitMode::Fencing);
+        } else {
+            self.start_subterm(context, CommitMode::Paired);
+        }
         if let Some(peer) = peer {
             self.synchronize_follower(context, peer);
         }
@@ -54,6 +67,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         match leadership.mode {
             CommitMode::Paired => self.start_subterm(context, CommitMode::Fencing),
+            CommitMode::Moving if leadership.move_phase.is_some() => self.withdraw_move(context, CommitMode::Fencing),
             CommitMode::Moving => leadership.mode = CommitMode::Fencing,
             CommitMode::Fencing | CommitMode::Solo => {}
         }
@@ -82,6 +96,7 @@ impl Replica {
         let start = EpochStart {
             pair: Pair::new(replica_id, leadership.peer.as_ref().map_or(replica_id, |peer| peer.replica_id)),
             is_solo: mode != CommitMode::Paired,
+            is_move: leadership.move_phase.is_some(),
             generation: self.hard_state.generation,
             store_id: self.config.store_id,
             two_copy_index: if leadership.two_copy_limit.is_some() { two_copy_index } else { index },
@@ -98,8 +113,11 @@ impl Replica {
     /// Makes the register call that the leader's subterm needs next, if any.
     pub(super) fn advance_subterm(&mut self, context: &mut Context) {
         let Some(leadership) = &self.leadership else { return };
+        if let Some(phase) = leadership.move_phase {
+            return self.advance_move_epoch(context, phase);
+        }
         match leadership.mode {
-            CommitMode::Fencing | CommitMode::Moving => self.advance_fence(context, leadership.epoch_start_index),
+            CommitMode::Fencing | CommitMode::Moving => self.advance_fence(context),
             CommitMode::Paired if !leadership.is_register_paired => {
                 self.advance_register_rebuild(context);
                 self.advance_rejoin(context);
@@ -110,7 +128,8 @@ impl Replica {
     }
 
     /// R3. The fence has succeeded once the store has returned or accepted this epoch's own value (R4).
-    fn advance_fence(&mut self, context: &mut Context, epoch_start_index: LogIndex) {
+    pub(super) fn advance_fence(&mut self, context: &mut Context) {
+        let Some(&Leadership { epoch_start_index, .. }) = self.leadership.as_deref() else { return };
         let alone = ReplicationSet::Alone(self.get_replica_id());
         let Some(register) = self.witness.get_current_register() else {
             return self.read_register(context, false);
@@ -124,8 +143,12 @@ impl Replica {
 
     fn complete_fence(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
+        let is_move_epoch = leadership.move_phase.take().is_some();
         if leadership.mode == CommitMode::Moving {
             return self.complete_move(context);
+        }
+        if is_move_epoch {
+            return self.start_subterm(context, CommitMode::Fencing);
         }
         leadership.mode = CommitMode::Solo;
         let epoch_start_index = leadership.epoch_start_index;
@@ -145,7 +168,10 @@ impl Replica {
             return;
         };
         // The fence of a later solo epoch may still be in flight, and only a write invalidates its expected version.
-        if register.replication_set != both || self.log.may_have_solo_epoch_after(register.last_epoch) {
+        if register.replication_set != both
+            || self.log.may_have_solo_epoch_after(register.last_epoch)
+            || self.find_move_leader(register).is_some()
+        {
             self.write_replication_set(context, both, move_ended_at.is_none());
         } else if two_copy_limit.is_some() {
             // The new subterm tells every later leader that the register names the pair.
@@ -161,7 +187,12 @@ impl Replica {
     }
 
     /// Writes the current epoch and `replication_set` under R3's condition.
-    fn write_replication_set(&mut self, context: &mut Context, replication_set: ReplicationSet, is_background: bool) {
+    pub(super) fn write_replication_set(
+        &mut self,
+        context: &mut Context,
+        replication_set: ReplicationSet,
+        is_background: bool,
+    ) {
         let Some(register) = self.witness.get_current_register() else { return };
         let epoch = self.get_epoch();
         if register.term <= epoch.term && register.last_epoch < epoch {

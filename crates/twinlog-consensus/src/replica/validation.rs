@@ -77,6 +77,7 @@ impl Replica {
             (is_mode_logged, "the commit mode matches the last epoch"),
             (self.get_peer() == leadership.peer.as_ref().map(|peer| peer.replica_id), "the peer is that of the log"),
             (is_progress_ordered, "each follower's indexes are ordered and within the log"),
+            (self.is_in_move_epoch() == leadership.move_phase.is_some(), "exactly a move epoch has a move phase"),
             (is_paired || !leadership.is_register_paired, "a solo subterm is not reported as paired"),
             (is_paired || leadership.transfer.is_none(), "only a paired leader transfers"),
         ])

@@ -81,6 +81,7 @@ impl Driver {
         let start = EpochStart {
             pair: Pair::new(replica_id, replica_id),
             is_solo: false,
+            is_move: false,
             generation: Default::default(),
             store_id: Default::default(),
             two_copy_index: LogIndex(0),

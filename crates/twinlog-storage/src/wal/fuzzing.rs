@@ -65,6 +65,7 @@ mod tests {
         let start = EpochStart {
             pair: Pair::new(replica_id, replica_id),
             is_solo: false,
+            is_move: false,
             generation: Default::default(),
             store_id: Default::default(),
             two_copy_index: LogIndex(0),

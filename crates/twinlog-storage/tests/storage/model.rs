@@ -64,6 +64,7 @@ impl ModelLog {
         let start = EpochStart {
             pair: Pair::new(create_replica_id(0), create_replica_id(1)),
             is_solo: false,
+            is_move: false,
             generation: Generation(1),
             store_id: StoreId(1),
             two_copy_index: LogIndex(0),

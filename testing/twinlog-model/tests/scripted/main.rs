@@ -3,6 +3,7 @@
 mod elections;
 mod forgotten_leader;
 mod late_replies;
+mod move_epochs;
 mod operations;
 mod regressions;
 mod restarts;

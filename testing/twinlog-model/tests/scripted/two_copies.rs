@@ -67,8 +67,10 @@ fn move_fences_only_directly_after_a_reply_of_the_store() {
     assert_eq!(commit_entry(&mut group, A), 2);
 
     group.release(Hold::Requests(A));
-    group.hold(Hold::AcknowledgementsFrom(C));
+    group.hold(Hold::Replies(A));
     group.run(Action::PairWith { leader: A, follower: C });
+    group.hold(Hold::AcknowledgementsFrom(C));
+    group.release(Hold::Replies(A));
     let expected_status = TwoCopyStatus::AwaitingRegister { move_ended_at: Some(now) };
     assert_eq!(group.get_replica(A).get_two_copy_status(), expected_status);
 }

@@ -18,6 +18,7 @@ pub(crate) fn create_sample_entries() -> Vec<Entry> {
     let start = EpochStart {
         pair: Pair::new(first, second),
         is_solo: true,
+        is_move: false,
         generation: Generation(7),
         store_id: StoreId(8),
         two_copy_index: LogIndex(9),

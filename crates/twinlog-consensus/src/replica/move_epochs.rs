@@ -1,0 +1,119 @@
+//! A planned move that survives the failure of any one node or of the witness (R11), from format version 4.
+//!
+//! The old pair, and the learner with the witness, are quorums that do not intersect. So while the register can name
+//! either pair, the logs of the old pair end in a *move epoch*. Nothing commits in one, and only the witness elects a
+//! replica whose log ends in one.
+
+use super::Replica;
+use crate::{CommitMode, Context, Pair, Register, ReplicaId, ReplicationSet};
+
+/// What the leader of a move epoch waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum MovePhase {
+    /// The first entry of the epoch is not yet durable on all three replicas.
+    Replicating { learner: ReplicaId },
+    /// The write that names the leader and `learner` may have been sent.
+    Proposed { learner: ReplicaId },
+    /// That write belongs to an earlier epoch. A fence makes it void, and so does this epoch in the log of `learner`.
+    Withdrawing { learner: Option<ReplicaId> },
+}
+
+impl Replica {
+    /// Returns whether the log ends in a move epoch.
+    pub fn is_in_move_epoch(&self) -> bool {
+        let start = self.log.get_last_epoch_start();
+        start.is_some_and(|start| start.is_move && start.generation == self.hard_state.generation)
+    }
+
+    /// Returns whether a planned move waits for flushes, and has not called the witness yet.
+    pub fn is_replicating_move_epoch(&self) -> bool {
+        matches!(self.get_move_phase(), Some(MovePhase::Replicating { .. }))
+    }
+
+    pub(super) fn get_move_phase(&self) -> Option<MovePhase> {
+        self.leadership.as_ref()?.move_phase
+    }
+
+    /// Determines whether the next subterm is a move epoch.
+    pub(super) fn set_move_phase(&mut self, phase: Option<MovePhase>) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.move_phase = phase;
+        }
+    }
+
+    /// Gives up the move. The leader continues in `next_mode`, `Paired` or `Fencing`, as soon as the witness cannot
+    /// elect the learner.
+    pub(super) fn withdraw_move(&mut self, context: &mut Context, next_mode: CommitMode) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let waiting_mode = if next_mode == CommitMode::Paired { CommitMode::Moving } else { next_mode };
+        match leadership.move_phase {
+            Some(MovePhase::Replicating { .. }) => {
+                leadership.move_phase = None;
+                self.start_subterm(context, next_mode);
+            }
+            Some(MovePhase::Proposed { learner }) => {
+                leadership.move_phase = Some(MovePhase::Withdrawing { learner: Some(learner) });
+                self.start_subterm(context, waiting_mode);
+            }
+            Some(MovePhase::Withdrawing { .. }) => leadership.mode = waiting_mode,
+            None => {}
+        }
+    }
+
+    /// Takes the next step of a leader in a move epoch.
+    pub(super) fn advance_move_epoch(&mut self, context: &mut Context, phase: MovePhase) {
+        match phase {
+            MovePhase::Replicating { learner } => {
+                // The old peer needs the epoch too, or it would elect the leader on an old disk without the witness.
+                if self.get_peer().into_iter().chain([learner]).all(|follower| self.is_epoch_shared_with(follower)) {
+                    self.set_move_phase(Some(MovePhase::Proposed { learner }));
+                    self.propose_pair(context, learner);
+                }
+            }
+            MovePhase::Proposed { learner } => self.propose_pair(context, learner),
+            MovePhase::Withdrawing { learner: Some(learner) } if self.is_epoch_shared_with(learner) => {
+                let Some(leadership) = &mut self.leadership else { return };
+                let mode = if leadership.mode == CommitMode::Moving { CommitMode::Paired } else { leadership.mode };
+                leadership.move_phase = None;
+                self.start_subterm(context, mode);
+            }
+            MovePhase::Withdrawing { .. } => self.advance_fence(context),
+        }
+    }
+
+    /// Returns whether the first entry of the leader's epoch is durable here and on `follower`.
+    fn is_epoch_shared_with(&self, follower: ReplicaId) -> bool {
+        self.leadership.as_ref().zip(self.get_follower_progress(follower)).is_some_and(|(leadership, progress)| {
+            progress.durable_index.min(self.disk.durable_index) >= leadership.epoch_start_index
+        })
+    }
+
+    fn propose_pair(&mut self, context: &mut Context, learner: ReplicaId) {
+        let both = ReplicationSet::Both(Pair::new(self.get_replica_id(), learner));
+        match self.witness.get_current_register() {
+            None => self.read_register(context, false),
+            Some(register) if (register.last_epoch, register.replication_set) == (self.get_epoch(), both) => {
+                self.complete_move(context);
+            }
+            Some(_) => self.write_replication_set(context, both, false),
+        }
+    }
+
+    /// R5's admission test for this replica. In a move epoch the register must also name it, and it must name a
+    /// learner in the last epoch of its log, because a later one withdraws the move.
+    pub(super) fn is_admitted_by(&self, register: &Register) -> bool {
+        let (replica_id, last_epoch) = (self.get_replica_id(), self.log.get_last_position().epoch);
+        let is_named =
+            register.replication_set.contains(replica_id) && (self.is_member() || register.last_epoch == last_epoch);
+        register.admits_candidate(replica_id, last_epoch) && (is_named || !self.is_in_move_epoch())
+    }
+
+    /// Returns the leader of the move epoch that `register` holds, if it holds one. For R7 and R10.2 that value counts as
+    /// a fence of that replica, because the learner's log may not let it vote yet.
+    pub fn find_move_leader(&self, register: &Register) -> Option<ReplicaId> {
+        let run = self.log.get_runs().iter().rfind(|run| run.epoch <= register.last_epoch)?;
+        let mut members = run.start.pair.get_members().into_iter();
+        let leader = members.find(|member| register.replication_set.contains(*member));
+        leader.filter(|_| run.epoch == register.last_epoch && run.start.is_move)
+    }
+}

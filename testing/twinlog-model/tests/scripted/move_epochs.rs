@@ -1,0 +1,115 @@
+//! Faults during a planned move from B to C (R11).
+
+use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth};
+use twinlog_model::{Action, NodeIndex, RestartKind};
+
+use crate::test_group::{A, B, C, Hold, TestGroup};
+
+/// Returns a group whose move has run until `hold` stops it.
+fn start_move(hold: Hold) -> TestGroup {
+    let mut group = TestGroup::start_paired();
+    group.run(Action::SetLearner { leader: A, learner: Some(C) });
+    group.run(Action::BackUpDisk(A));
+    group.hold(hold);
+    group.run(Action::PairWith { leader: A, follower: C });
+    assert_eq!(group.get_status(A).commit_mode, Some(CommitMode::Moving));
+    group
+}
+
+#[track_caller]
+fn assert_fenced(group: &mut TestGroup, node: NodeIndex) {
+    group.campaign_alone(node);
+    assert!(
+        matches!(group.get_blocked_reason(node), Some(BlockedReason::Fenced { .. })),
+        "{:?}",
+        group.get_status(node)
+    );
+}
+
+#[test]
+fn replica_that_the_register_names_takes_over_after_the_leaders_crash() {
+    for (hold, successor, other) in [(Hold::Requests(A), B, C), (Hold::Replies(A), C, B)] {
+        let mut group = start_move(hold);
+        group.restart(A, RestartKind::Crash);
+        assert_fenced(&mut group, other);
+        group.campaign_alone(successor);
+        group.assert_solo(successor);
+    }
+}
+
+#[test]
+fn learner_takes_over_if_the_write_lands_after_its_first_read() {
+    let mut group = start_move(Hold::Requests(A));
+    group.restart(A, RestartKind::Crash);
+    assert_fenced(&mut group, C);
+    group.run(Action::ExecuteAbandonedWrite(0));
+    assert_fenced(&mut group, B);
+    group.run(Action::ExpireDeadline(C));
+    group.assert_solo(C);
+}
+
+#[test]
+fn old_pair_resumes_without_the_witness_once_the_learner_has_the_withdrawal() {
+    for hold in [Hold::Flushes(C), Hold::Flushes(A)] {
+        let mut group = start_move(Hold::Requests(A));
+        group.hold(hold);
+        group.time_out_call(A);
+        assert!(group.get_replica(B).is_in_move_epoch());
+        group.assert_serves_nothing(A);
+        group.release(hold);
+        group.assert_commits(A);
+    }
+}
+
+#[test]
+fn withdrawn_move_elects_neither_the_learner_nor_the_excluded_peer() {
+    let mut group = start_move(Hold::Requests(A));
+    group.hold(Hold::AcknowledgementsFrom(C));
+    group.time_out_call(A);
+    group.run(Action::ExecuteAbandonedWrite(0));
+    group.run(Action::Disconnect(A, C));
+    assert_fenced(&mut group, C);
+    assert_fenced(&mut group, B);
+}
+
+#[test]
+fn old_pair_elects_no_leader_without_the_witness() {
+    for (kind, candidate) in [(RestartKind::Crash, A), (RestartKind::Crash, B), (RestartKind::OldDisk, B)] {
+        let mut group = start_move(Hold::Requests(A));
+        group.restart(A, kind);
+        group.release(Hold::Requests(A));
+        group.run(Action::Connect(A, B));
+        group.hold(Hold::Requests(candidate));
+        group.hold(Hold::MessagesFrom(candidate));
+        group.run(Action::Campaign(candidate, PeerHealth::Healthy));
+        group.run(Action::ExecuteCall(candidate));
+        group.release(Hold::MessagesFrom(candidate));
+        assert_eq!((group.get_term(A), group.get_term(B), group.is_leader(candidate)), (2, 2, false));
+        group.release(Hold::Requests(candidate));
+        group.assert_solo(candidate);
+    }
+}
+
+#[test]
+fn write_waits_until_all_three_replicas_have_the_move_epoch() {
+    for node in [A, B, C] {
+        let mut group = start_move(Hold::Flushes(node));
+        assert_eq!(group.get_register().last_epoch, Default::default());
+        group.release(Hold::Flushes(node));
+        group.assert_paired(A);
+    }
+}
+
+#[test]
+fn group_resumes_after_a_power_loss_of_all_three_nodes() {
+    for hold in [Hold::Requests(A), Hold::Replies(A)] {
+        let mut group = start_move(hold);
+        for node in [A, B, C] {
+            group.restart(node, RestartKind::Reboot);
+        }
+        group.release(hold);
+        group.run(Action::Connect(A, B));
+        group.run(Action::Campaign(A, PeerHealth::Healthy));
+        group.assert_solo(A);
+    }
+}
