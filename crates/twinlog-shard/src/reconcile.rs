@@ -186,7 +186,9 @@ impl Group {
         let peer = self.replica.get_peer();
         // The witness can elect the learner of a move, so that waits for its leader as a follower does.
         let monitored_peer = peer.or(status.leader.filter(|_| self.replica.is_in_move_epoch()));
-        if monitored_peer.is_none_or(|peer| context.peers.get_suspicion(peer) >= self.get_campaign_threshold(context, peer)) {
+        if monitored_peer
+            .is_none_or(|peer| context.peers.get_suspicion(peer) >= self.get_campaign_threshold(context, peer))
+        {
             self.step_replica(context, |replica, step_context| replica.campaign(step_context, PeerHealth::Failed));
             return matches!(status.blocked_reason, Some(BlockedReason::Fenced { .. }));
         }
@@ -351,7 +353,9 @@ impl Group {
         let uses_move_epochs = !is_peer && context.get_format_version() >= FormatVersion::V4;
         let start_pairing = if uses_move_epochs { Replica::replace_peer } else { Replica::pair_with };
         (is_rejoin_allowed || (mode == Some(CommitMode::Fencing) && !is_fence_preferred))
-            && self.step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower)).is_ok()
+            && self
+                .step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower))
+                .is_ok()
     }
 
     /// Hands over the leadership if this node stops, is full, is damaged or is not the preferred one (R15).

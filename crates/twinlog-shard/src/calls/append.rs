@@ -53,7 +53,7 @@ impl Group {
 
     pub(super) fn start_trim(&mut self, context: &mut ShardContext, Call { caller, request }: Call<api::TrimRequest>) {
         if let Err(error) = self.check_generation(context, Some(request.generation.max(1))) {
-            return context.refuse_call(caller, error);
+            return self.queue_reply(context, caller, Reply::Error(error), ReplyBasis::ExistingEntries(LogIndex(0)), 1);
         }
         let Some(state) = self.tail.as_ref().map(|tail| &tail.state) else { return };
         let (before_offset, next_offset) = (request.before_offset, state.get_next_offset());

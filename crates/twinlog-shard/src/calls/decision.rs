@@ -66,7 +66,9 @@ impl Group {
         request: &api::AppendRequest,
         reads: &mut AppendReads,
     ) -> Result<(Bytes, Reply), EarlyExit> {
-        self.check_generation(context, request.get_required_generation()).map_err(EarlyExit::Refuse)?;
+        // A leader that a forced recovery has replaced would report its own generation as the group's.
+        self.check_generation(context, request.get_required_generation())
+            .map_err(|error| EarlyExit::Answer(Reply::Error(error), LogIndex(0)))?;
         let append = Append::new(request);
         let limits = self.get_producer_limits(context);
         let needs_expiry_lookup = append.needs_expiry_lookup(self.get_tail_state());

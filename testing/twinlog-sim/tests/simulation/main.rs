@@ -4,6 +4,7 @@ mod capacity;
 mod clocks;
 mod damage;
 mod failover;
+mod generations;
 mod moves;
 mod operator;
 mod producers;
