@@ -3,11 +3,14 @@
 //! A leader that knows of damage on either replica lowers `two_copy_offset`, lets the intact replica lead, and approves
 //! no removal of a third one.
 
+mod orphans;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime, NodeId, Role, Verification};
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId, Verification};
 
+use self::orphans::OrphanTracker;
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -19,8 +22,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// Within this time, a peer with a lost range asks for it again or stops relying on the answer, and reports its damage.
 const PRESUMED_DAMAGE_LIFETIME: Duration = Duration::from_secs(6);
-/// Orphaned files must be obsolete for this long before they are deleted. A stale leader steps down sooner.
-const ORPHAN_DELETION_DELAY: Duration = Duration::from_secs(10);
 
 struct OwnDamage {
     found_at: MonotonicTime,
@@ -54,8 +55,7 @@ impl DamageEvidence {
 pub(crate) struct DamageTracker {
     own: BTreeMap<GroupId, OwnDamage>,
     peers: BTreeMap<(GroupId, NodeId, DamageEvidence), PeerDamage>,
-    orphans_obsolete_since: Option<MonotonicTime>,
-    next_orphan_check_at: MonotonicTime,
+    pub orphans: OrphanTracker,
 }
 
 impl ShardContext {
@@ -171,24 +171,6 @@ impl Shard {
             }
         }
     }
-
-    /// Deletes the orphaned files once this node knows which records its groups have lost. Storage keeps those.
-    fn delete_obsolete_orphans(&mut self) {
-        let context = &mut self.context;
-        let now = context.now.monotonic;
-        if !context.storage.has_orphaned_files() || now < context.damage.next_orphan_check_at {
-            return;
-        }
-        context.damage.next_orphan_check_at = now + REPORT_INTERVAL;
-        let is_superseded = |group_id| self.groups.get(group_id).is_some_and(|group| group.supersedes_orphans(context));
-        let mut group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
-        if !group_ids.all(|group_id| !context.is_placed_here(group_id) || is_superseded(group_id)) {
-            context.damage.orphans_obsolete_since = None;
-        } else if now >= *context.damage.orphans_obsolete_since.get_or_insert(now) + ORPHAN_DELETION_DELAY {
-            context.damage.orphans_obsolete_since = None;
-            context.storage.delete_orphaned_files();
-        }
-    }
 }
 
 impl Group {
@@ -208,17 +190,6 @@ impl Group {
             let last_index = self.replica.get_log().get_last_index().0;
             tracing::info!(group = self.id.0, last_index, "restored entries after damage in the WAL");
         }
-    }
-
-    /// Returns whether this replica is refilled. If the orphaned files leave no space for that, a leader without known
-    /// damage suffices.
-    fn supersedes_orphans(&self, context: &ShardContext) -> bool {
-        let storage = &context.storage;
-        let is_refilled = matches!(self.replica.get_status().role, Role::Leader | Role::Follower);
-        let lacks_space = storage.get_pressure().is_disk_full || storage.lacks_space_for_snapshot(self.id);
-        (is_refilled || lacks_space)
-            && self.replica.get_leader().is_some()
-            && self.find_first_damaged_offset(context).is_none()
     }
 
     /// Returns the lowest offset that this replica or its peer is known to be unable to read.

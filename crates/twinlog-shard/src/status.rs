@@ -132,6 +132,7 @@ impl Group {
                 .into_iter()
                 .map(|offsets| api::OffsetRange { start_offset: offsets.start, end_offset: offsets.end })
                 .collect(),
+            exhausted_source_node_ids: context.storage.list_exhausted_sources(self.id).map(|id| id.0).collect(),
             log_report: self.replica.create_log_report().map(|report| api::LogReport {
                 store_id: report.store_id.0,
                 last_term: report.last_position.epoch.term.0,

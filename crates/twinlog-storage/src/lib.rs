@@ -22,6 +22,7 @@ mod wal;
 
 pub use codec::{DecodeError, compute_checksum};
 pub use config::StorageConfig;
+pub use disk::entry_search::LostEntries;
 pub use disk::node_file::NodeFile;
 pub use disk::orphans::OLD_DISK_FILE_NAME;
 pub use error::{OpenError, StorageError};

@@ -24,6 +24,12 @@ impl Simulation {
         }
     }
 
+    /// Returns the number of the node's files whose names contain `file_name_part`.
+    pub fn count_files(&self, node_id: u32, file_name_part: &str) -> usize {
+        let files = self.nodes[node_id as usize].file_system.list_files().unwrap_or_default();
+        files.iter().filter(|(name, _)| name.contains(file_name_part)).count()
+    }
+
     /// Lets the final checks accept records that both replicas report as lost. Otherwise every record must be there.
     pub fn allow_lost_records(&mut self) {
         self.config.allows_lost_records = true;

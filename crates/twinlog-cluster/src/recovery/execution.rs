@@ -293,17 +293,21 @@ fn get_loss(plan: &RecoveryPlan) -> (Option<(u32, u64)>, Option<u32>) {
 
 /// Returns the node of another replica that may have records which `kept` cannot read.
 fn find_repair_source(replicas: &GroupReplicas, kept: &ReplicaStatus) -> Option<u32> {
-    let is_source = |replica: &ReplicaStatus| {
+    let is_source = |node_id: u32, replica: &ReplicaStatus| {
+        // A replica without a leader may not know that its last entries are committed. One that has trimmed the range
+        // still has the latest records of its keys.
+        let end_offset = if replica.last_index > replica.commit_index { u64::MAX } else { replica.end_offset };
         let has_records = |range: &OffsetRange| {
-            let (start, end) = (range.start_offset.max(replica.start_offset), range.end_offset.min(replica.end_offset));
+            let (start, end) = (range.start_offset, range.end_offset.min(end_offset));
             start < end && !replica.lost_ranges.iter().any(|lost| lost.start_offset <= start && end <= lost.end_offset)
         };
         replica.generation == kept.generation
             && replica.last_index > 0
             && !std::ptr::eq(replica, kept)
-            && (kept.damaged || kept.lost_ranges.iter().any(has_records))
+            && (kept.damaged
+                || (!kept.exhausted_source_node_ids.contains(&node_id) && kept.lost_ranges.iter().any(has_records)))
     };
-    replicas.iter().find(|(_, replica)| is_source(replica)).map(|(node_id, _)| *node_id)
+    replicas.iter().find(|(node_id, replica)| is_source(**node_id, replica)).map(|(node_id, _)| *node_id)
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -411,6 +415,25 @@ mod tests {
             let replicas = &index_replicas(&metadata, &reports)[0];
             let next_plan = replan_recovery(&metadata, &reports, &request, &plan, replicas, has_restarted);
             assert_eq!(next_plan.as_ref(), is_expected.then_some(&plan));
+        }
+    }
+
+    #[test]
+    fn replica_that_was_not_asked_is_a_source_unless_its_log_ends_before_the_lost_range() {
+        let lost_ranges = vec![OffsetRange { start_offset: 10, end_offset: 12 }];
+        for (offsets, commit_index, is_asked, expected) in [
+            (0..20, 5, false, Some(1)),
+            (20..20, 5, false, Some(1)),
+            (0..10, 4, false, Some(1)),
+            (0..10, 4, true, None),
+            (0..10, 5, false, None),
+        ] {
+            let exhausted_source_node_ids = if is_asked { vec![1, 2] } else { vec![2] };
+            let kept =
+                ReplicaStatus { lost_ranges: lost_ranges.clone(), exhausted_source_node_ids, ..Default::default() };
+            let (start_offset, end_offset) = (offsets.start, offsets.end);
+            let other = ReplicaStatus { start_offset, end_offset, commit_index, last_index: 5, ..Default::default() };
+            assert_eq!(find_repair_source(&[(0, &kept), (1, &other)].into(), &kept), expected, "{other:?}");
         }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{EntryPayload, Epoch, Generation, GroupId, Message, MessageBody};
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
 use twinlog_state_machine::Command;
-use twinlog_storage::{DecodeError, compute_checksum};
+use twinlog_storage::{DecodeError, LostEntries, compute_checksum};
 
 use super::report::{LinkReport, read_version_number, split_off_tail};
 
@@ -35,6 +35,16 @@ pub(crate) enum Item {
     DamageReport {
         group_id: GroupId,
         first_offset: Option<u64>,
+    },
+    /// From version 4: the sender has orphaned files, and no replica of the group.
+    LossQuery {
+        group_id: GroupId,
+    },
+    /// From version 4: the sender leads the group, and knows of no damage other than `lost_entries`.
+    LossAnswer {
+        group_id: GroupId,
+        is_paired: bool,
+        lost_entries: Option<LostEntries>,
     },
 }
 

@@ -80,6 +80,10 @@ impl Shard {
             Item::DamageReport { group_id, first_offset } => {
                 self.handle_damage_report(sender.replica_id.node_id, group_id, first_offset)
             }
+            Item::LossQuery { group_id } => self.answer_loss_query(sender.replica_id.node_id, group_id),
+            Item::LossAnswer { group_id, is_paired, lost_entries } => {
+                self.handle_loss_answer(group_id, is_paired, lost_entries)
+            }
             Item::RemovalQuery { group_id } => self.answer_removal_query(sender.replica_id.node_id, group_id),
             Item::RemovalApproval { group_id, generation, epoch } => {
                 self.handle_removal_approval(group_id, generation, epoch)

@@ -117,6 +117,7 @@ impl Shard {
         let own_node_id = context.get_node_id();
         let placements = context.metadata.groups.iter().zip(0..).filter(|(placement, group)| {
             placement.list_node_ids().any(|id| id == own_node_id.0)
+                || context.damage.orphans.is_querying()
                 || self.groups.get(twinlog_consensus::GroupId(*group)).is_some()
         });
         let mut node_ids: BTreeSet<NodeId> =

@@ -1,11 +1,12 @@
 //! Finds lost entries in files whose manifest is missing, so that nothing says where their segments are.
 
-use std::io;
+use std::{io, ops::RangeInclusive};
 
+use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entry, Epoch, LogIndex, LogSummary, Subterm, Term};
 use twinlog_state_machine::{get_entry_offsets, verify_entry, visit_index_rows};
 
-use super::{losses::LostRange, pacing::PacedDisk};
+use super::{losses::Losses, pacing::PacedDisk};
 use crate::codec::{Decoder, decode_entries};
 use crate::wal::{self, sectors::FileEncoding};
 use crate::{OpenMode, PAGE_BYTES};
@@ -15,20 +16,26 @@ const MAX_HEADER_BYTES: u64 = 40;
 /// Values can imitate headers, so the reads of candidates are limited to this multiple of the file's size.
 const MAX_READ_FACTOR: u64 = 16;
 
-/// The lost entries of one group.
-#[derive(Clone)]
-pub(crate) struct LostEntries {
-    pub ranges: Vec<LostRange>,
-    pub summary: LogSummary,
+/// The lost entries of one group. The order of the fields is their encoding in a frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostEntries {
+    ranges: Vec<RangeInclusive<LogIndex>>,
+    summary: LogSummary,
 }
 
 impl LostEntries {
+    /// Returns `None` if `losses` has no range.
+    pub(crate) fn new(losses: &Losses, summary: &LogSummary) -> Option<Self> {
+        let ranges: Vec<_> = losses.get_ranges().iter().map(|range| range.first_index..=range.last_index).collect();
+        (!ranges.is_empty()).then(|| Self { ranges, summary: summary.clone() })
+    }
+
     /// Returns the size of the entry at the start of `bytes`, if its header can be that of a lost command.
     fn match_header(&self, bytes: &[u8]) -> Option<u64> {
         let mut decoder = Decoder::new(bytes);
         let index = LogIndex(decoder.read_varint().ok()?);
-        let range = self.ranges.get(self.ranges.partition_point(|range| range.last_index < index));
-        range.filter(|range| range.first_index <= index)?;
+        let range = self.ranges.get(self.ranges.partition_point(|range| *range.end() < index));
+        range.filter(|range| range.contains(&index))?;
         let epoch = Epoch { term: Term(decoder.read_varint().ok()?), subterm: Subterm(decoder.read_varint().ok()?) };
         let length_field = decoder.read_varint().ok()?;
         let has_epoch = match self.summary.get_epoch(index) {

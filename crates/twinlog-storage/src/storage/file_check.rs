@@ -8,8 +8,8 @@ use twinlog_consensus::GroupId;
 
 use super::Storage;
 use super::scheduler::IoClass;
+use crate::disk::entry_search::LostEntries;
 use crate::disk::{Disk, ReadError, atomic_file, data_file, layout::Layout, manifest, orphans, parse_file_number};
-use crate::disk::{entry_search::LostEntries, losses::LostRange};
 use crate::timer::Timer;
 use crate::wal::{self, writer::WalFileInfo};
 use crate::{DecodeError, JobClass};
@@ -23,8 +23,8 @@ pub(super) struct FileCheck {
     /// Stopped while a check runs.
     timer: Timer,
     has_orphans: bool,
-    /// The lost ranges and the lack of space at the last deletion of orphaned files. A repeat would delete no more.
-    last_deletion_inputs: Option<(Vec<LostRange>, bool)>,
+    /// The lack of space at the last deletion of orphaned files.
+    has_deleted_without_space: Option<bool>,
     is_deleting_orphans: bool,
     /// Set if a WAL file that the running check expects is being created anew.
     has_outdated_wal_files: bool,
@@ -89,27 +89,49 @@ impl Storage {
         self.file_check.has_orphans
     }
 
-    /// Deletes those files, unless they hold entries that a group has lost. After a failure, the next check finds them.
+    /// Returns whether [`Self::delete_orphaned_files`] may delete any. A repeat does only once space has become short.
+    pub fn has_deletable_orphans(&self) -> bool {
+        self.file_check.has_orphans
+            && !self.file_check.is_deleting_orphans
+            && self.file_check.has_deleted_without_space < Some(self.lacks_space())
+    }
+
+    /// Returns whether the disk is full, or has had no space for a snapshot.
+    pub fn lacks_space(&self) -> bool {
+        self.space.is_full() || self.count_replicas_without_space() > 0
+    }
+
+    /// Returns the entries that the replica has given up, if any.
+    pub fn get_lost_entries(&self, group_id: GroupId) -> Option<LostEntries> {
+        let log = self.get_log(group_id)?;
+        LostEntries::new(&log.stored.layout.losses, log.get_summary())
+    }
+
+    /// Records the result of [`Self::get_lost_entries`] on the group's leader.
+    pub fn record_leader_losses(&mut self, group_id: GroupId, lost_entries: Option<LostEntries>) {
+        match lost_entries {
+            Some(lost_entries) => self.transfers.offered_losses.insert(group_id, lost_entries),
+            None => self.transfers.offered_losses.remove(&group_id),
+        };
+    }
+
+    /// Deletes the orphaned files, unless they hold entries that a group has lost. After a failure, the next check finds them.
     pub fn delete_orphaned_files(&mut self) {
-        let own_losses = self.replicas.get_logs().filter_map(|log| {
-            let ranges = log.stored.layout.losses.get_ranges().to_vec();
-            (!ranges.is_empty()).then(|| LostEntries { ranges, summary: log.get_summary().clone() })
-        });
-        let lost_entries: Vec<_> = own_losses.chain(self.transfers.offered_losses.values().cloned()).collect();
-        let lacks_space = self.space.is_full() || self.count_replicas_without_space() > 0;
-        let inputs = Some((lost_entries.iter().flat_map(|entries| entries.ranges.clone()).collect(), lacks_space));
-        if self.file_check.is_deleting_orphans || self.file_check.last_deletion_inputs == inputs {
+        if !self.has_deletable_orphans() {
             return;
         }
+        let own_losses = self.replicas.get_logs().filter_map(|log| self.get_lost_entries(log.get_group_id()));
+        let lost_entries: Vec<_> = own_losses.chain(self.transfers.offered_losses.values().cloned()).collect();
+        let lacks_space = self.lacks_space();
         tracing::info!("deleting the orphaned files of the data directory, unless they hold lost records");
-        (self.file_check.last_deletion_inputs, self.file_check.is_deleting_orphans) = (inputs, true);
+        (self.file_check.has_deleted_without_space, self.file_check.is_deleting_orphans) = (Some(lacks_space), true);
         self.file_check.has_orphans = false;
         self.needs_poll = true;
         let delete = move |disk| orphans::delete_orphans(disk, lost_entries, lacks_space);
         self.start_paced_job(IoClass::Transfer, "delete orphaned files", delete, |storage, result| {
             storage.file_check.is_deleting_orphans = false;
             if let Err(error) = result {
-                storage.file_check.last_deletion_inputs = None;
+                storage.file_check.has_deleted_without_space = None;
                 storage.report_write_error("the deletion of orphaned files", &error);
             }
         });

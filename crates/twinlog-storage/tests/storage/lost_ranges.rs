@@ -908,3 +908,47 @@ fn lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0() {
         });
     }
 }
+
+#[test]
+fn silent_source_counts_as_unreachable_and_not_as_a_refusal() {
+    for is_file_missing in [true, false] {
+        let mut pair = create_pair(100);
+        pair.transfer_snapshot();
+        if is_file_missing {
+            pair.delete_segment_file(0, 50);
+        } else {
+            pair.damage_record(0, 50);
+        }
+        let node = &mut pair.nodes[0];
+        let salvage_counts = [330, 3600].map(|duration_s| {
+            for _ in 0..duration_s {
+                node.storage.start_repair(GROUP, &[NodeId(1)]);
+                node.run_for(Duration::from_secs(1));
+                node.events.clear();
+            }
+            node.get_metric("salvages")
+        });
+        assert_eq!(salvage_counts, [0, u64::from(!is_file_missing)]);
+        pair.run_rounds(7000);
+        pair.nodes[0].verify_group(GROUP, &pair.log);
+    }
+}
+
+#[test]
+fn next_source_takes_over_from_a_silent_one() {
+    let mut pair = create_pair(100);
+    pair.transfer_snapshot();
+    pair.damage_record(0, 50);
+    let [node, source] = &mut pair.nodes;
+    for _ in 0..200 {
+        node.storage.start_repair(GROUP, &[EMPTY_NODE_ID, NodeId(1)]);
+        node.run_for(Duration::from_millis(500));
+        for event in std::mem::take(&mut node.events) {
+            if let Event::SendTransferMessage { peer: NodeId(1), message } = event {
+                source.storage.handle_transfer_message(NodeId(0), message).unwrap();
+            }
+        }
+        deliver_messages(source, NodeId(1), node);
+    }
+    assert_eq!(["repairs", "salvages"].map(|name| node.get_metric(name)), [1, 0]);
+}

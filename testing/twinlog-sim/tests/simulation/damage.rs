@@ -161,3 +161,38 @@ fn restarted_leader_counts_no_damaged_record_of_its_peer_as_a_second_copy() -> T
     }
     Ok(())
 }
+
+#[test]
+fn orphaned_files_stay_while_a_group_that_has_moved_away_may_need_them() -> TestResult {
+    for (seed, loses_records) in (0..3).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut simulation = start_cluster(create_config(seed, 4))?;
+        simulation.allow_lost_records();
+        simulation.run_for(SECOND * 3)?;
+        simulation.set_request_rate(0.0);
+        simulation.run_for(SECOND * 5)?;
+        let [leader_id, peer_id] = simulation.find_pair(0).expect("the group is paired");
+        let kill = simulation.start_fault(Fault::Kill { node_id: peer_id });
+        while simulation.count_files(peer_id, "manifest") > 0 {
+            simulation.start_fault(Fault::DeleteFile { node_id: peer_id, file_name_part: "manifest" });
+        }
+        if loses_records {
+            delete_data_files(&mut simulation, leader_id);
+        }
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: peer_id }), MoveGoal::default());
+        simulation.run_until("the move has ended", SETTLE_TIMEOUT * 2, |simulation| {
+            Ok(simulation.get_metadata().groups[0].list_node_ids().all(|node_id| node_id != peer_id))
+        })?;
+        simulation.end_fault(kill);
+        if !loses_records {
+            let kill = simulation.start_fault(Fault::Kill { node_id: leader_id });
+            simulation.run_for(SECOND * 30)?;
+            assert!(simulation.count_files(peer_id, ".orphan") > 0, "seed {seed}");
+            simulation.end_fault(kill);
+        }
+        simulation.run_for(SECOND * 30)?;
+        let has_files = [".orphan", ".kept.orphan"].map(|suffix| simulation.count_files(peer_id, suffix) > 0);
+        assert_eq!(has_files, [loses_records; 2], "seed {seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}

@@ -79,12 +79,7 @@ impl Storage {
         if losses.get_last_index().max(losses.get_reference_index()) > offer.summary.get_last_index() {
             return Err(DecodeError("a lost range lies beyond its snapshot"));
         }
-        if losses.get_ranges().is_empty() {
-            self.transfers.offered_losses.remove(&group_id);
-        } else {
-            let entries = LostEntries { ranges: losses.get_ranges().to_vec(), summary: offer.summary.clone() };
-            self.transfers.offered_losses.insert(group_id, entries);
-        }
+        self.record_leader_losses(group_id, LostEntries::new(&losses, &offer.summary));
         let Some(log) = self.replicas.get_log(group_id).ok().filter(|log| !has_lost_entries(log, &offer, &losses))
         else {
             self.send_message(

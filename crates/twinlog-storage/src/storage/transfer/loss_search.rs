@@ -139,6 +139,13 @@ impl Storage {
         has_ranges && self.damage.get(group_id).is_none_or(|damage| damage.search.may_have_lost_entries(node_id))
     }
 
+    /// Returns the nodes that have answered that they lack this replica's lost entries too.
+    pub fn list_exhausted_sources(&self, group_id: GroupId) -> impl Iterator<Item = NodeId> {
+        self.damage.get(group_id).into_iter().flat_map(|damage| {
+            damage.search.sources.iter().copied().filter(|node_id| !damage.search.may_have_lost_entries(*node_id))
+        })
+    }
+
     pub(super) fn needs_to_ask(&mut self, group_id: GroupId, node_id: NodeId) -> bool {
         let needs_to_ask = self.may_have_lost_entries(group_id, node_id);
         if needs_to_ask && let Some(damage) = self.damage.get_mut(group_id) {

@@ -47,7 +47,7 @@ pub(super) struct Transfers {
     reattachment: reattachment::Reattachment,
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
-    /// The lost ranges of each group's latest offer, until a snapshot is installed, also if the group has moved away.
+    /// The lost ranges that each group's leader has named last, until a snapshot is installed, also if the group has moved away.
     pub offered_losses: BTreeMap<GroupId, LostEntries>,
     /// The peers from which a chunk or a part of a message has arrived in this tick. Their answers may wait behind it.
     sending_node_ids: BTreeSet<NodeId>,

@@ -434,6 +434,9 @@ impl Storage {
         if !self.is_expected_reply(group_id, peer, request) {
             return;
         }
+        if let Some(damage) = self.damage.get_mut(group_id) {
+            damage.repair.record_answer();
+        }
         // The sender's lost ranges matter only if they overlap the request, and then it narrows the next one.
         if chunk.is_partial && self.transfers.receiver.request_available_part(group_id) {
             return;
@@ -496,8 +499,9 @@ impl Storage {
     }
 
     pub(super) fn tick_receiver(&mut self, sending_node_ids: &BTreeSet<NodeId>) {
+        let is_blocked = !self.has_disk_space_for_chunks();
         let receiver = &mut self.transfers.receiver;
-        let (mut timed_out, mut silent) = (Vec::new(), Vec::new());
+        let (mut timed_out, mut silent, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
         for (group_id, download) in &mut receiver.downloads {
             let sent_count = receiver.peers.get(&download.peer).map_or(0, |queue| queue.sent_count);
             let is_overtaken =
@@ -506,13 +510,20 @@ impl Storage {
                 // On a slow link, a repeated request would add a second copy of its chunk to the sender's queue.
                 continue;
             }
-            let awaits_job = download.is_staged() && matches!(download.goal, Goal::Repair { .. });
-            download.silent_tick_count += u32::from(!awaits_job);
+            // No probes keep a repair alive while it waits for other downloads or for a job.
+            let is_queued = matches!(download.goal, Goal::Repair { .. })
+                && download.request_tick_count.is_none()
+                && (download.is_staged() || !is_blocked);
+            download.silent_tick_count += u32::from(!is_queued);
             download.request_tick_count = download.request_tick_count.map(|tick_count| tick_count + 1);
             let has_timed_out = download.request_tick_count >= Some(download.timeout_tick_count);
             // A sender does not answer such a request while it cannot read the chunk.
             let is_refused = has_timed_out && download.get_scope() == ChunkScope::Available;
-            if download.silent_tick_count >= MAX_SILENT_TICK_COUNT || is_refused {
+            let is_silent = download.silent_tick_count >= MAX_SILENT_TICK_COUNT;
+            // Without space for a repair, only a salvage lets compaction free any.
+            if is_refused || (is_silent && is_blocked) {
+                rejected.push(*group_id);
+            } else if is_silent {
                 silent.push(*group_id);
             } else if has_timed_out {
                 download.timeout_tick_count = (2 * download.timeout_tick_count).min(MAX_SILENT_TICK_COUNT);
@@ -523,10 +534,15 @@ impl Storage {
             receiver.end_request(group_id);
             receiver.peers.entry(peer).or_default().waiting.push_back(group_id);
         }
-        for group_id in silent {
-            self.reject_download(group_id, "the sender is silent");
+        for group_id in rejected {
+            self.reject_download(group_id, "the sender cannot read a chunk, or the disk has no space for it");
         }
-        let is_blocked = !self.has_disk_space_for_chunks();
+        for group_id in silent {
+            if let Some(damage) = self.damage.get_mut(group_id) {
+                damage.repair.record_timeout();
+            }
+            self.fail_download(group_id, "the sender is silent");
+        }
         if self.space.is_full() || is_blocked {
             for group_id in self.transfers.receiver.downloads.keys().copied().collect::<Vec<_>>() {
                 self.enforce_space_limit(group_id);

@@ -44,6 +44,10 @@ pub(in crate::storage) struct SegmentRepair {
     failed_round_count: u32,
     pause_tick_count: u32,
     source_count: u32,
+    /// The downloads that have ended because their source was silent. Each makes the next source take over.
+    timeout_count: u32,
+    /// Set from such a timeout until a source answers. That time counts as one without a source.
+    is_source_silent: bool,
     sourceless_tick_count: u32,
     age_tick_count: u32,
     failed_salvage_count: u32,
@@ -76,6 +80,16 @@ impl SegmentRepair {
         self.salvage_pause_tick_count = self.salvage_pause_tick_count.saturating_sub(1);
         self.sourceless_tick_count += 1;
         self.age_tick_count += 1;
+    }
+
+    /// Records that a source has not answered. Unlike a refusal, that does not show that it lacks the entries.
+    pub fn record_timeout(&mut self) {
+        self.timeout_count += 1;
+        self.is_source_silent = true;
+    }
+
+    pub fn record_answer(&mut self) {
+        self.is_source_silent = false;
     }
 
     /// Records that a source has refused because of an I/O error, so that it may still have the entries.
@@ -153,6 +167,7 @@ impl SegmentRepair {
     }
 
     fn record_refusal(&mut self) {
+        self.record_answer();
         match self.requested_extents[..] {
             [extent] => drop(self.refused_extents.insert(extent)),
             _ => self.halving_count = (self.halving_count + 1).min(MAX_SEGMENTS_PER_REQUEST.ilog2()),
@@ -171,7 +186,9 @@ impl Storage {
         if !log.stored.layout.has_damaged_segments() || sources.is_empty() {
             return;
         }
-        repair.sourceless_tick_count = 0;
+        if !repair.is_source_silent {
+            repair.sourceless_tick_count = 0;
+        }
         repair.source_count = sources.len() as u32;
         let is_busy = self.transfers.receiver.get_download(group_id).is_some_and(|download| {
             sources.contains(&download.peer) || download.is_staged() || matches!(download.goal, Goal::Snapshot { .. })
@@ -186,7 +203,7 @@ impl Storage {
             self.needs_poll = true;
             return;
         };
-        let peer = sources[repair.failed_round_count as usize % sources.len()];
+        let peer = sources[(repair.failed_round_count + repair.timeout_count) as usize % sources.len()];
         let method = if repair.uses_index(layout) {
             RepairMethod::FilterByIndex
         } else if first.first_index <= layout.compacted_index {
