@@ -43,6 +43,7 @@ pub(crate) struct ReconcileState {
     pub has_status_changed: bool,
     /// The time at which a leader's group ceased to be paired.
     pub single_copy_since: Option<MonotonicTime>,
+    leading_since: Option<MonotonicTime>,
     /// Set if a node has said that it runs no replica of the group. It may create one later.
     has_unavailable_follower: bool,
     next_retry_at: MonotonicTime,
@@ -66,7 +67,7 @@ impl ReconcileState {
     /// Leaves the successor time until `campaign_at` to win its election.
     pub fn handle_step_down(&mut self, campaign_at: MonotonicTime) {
         self.campaign_at = Some(campaign_at);
-        self.single_copy_since = None;
+        (self.single_copy_since, self.leading_since) = (None, None);
         self.transfer_timeout_doublings = 0;
     }
 
@@ -385,8 +386,11 @@ impl Group {
         let is_leaving_full_disk = self.can_leave_full_disk(context);
         let is_peer_full = self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer));
         let own_node_id = context.get_node_id().0;
-        let is_preferred =
-            placement.primary_node_id == own_node_id || (placement.secondary_node_id == own_node_id && is_peer_full);
+        // A leaving node stays long enough for the retry of the append that its full peer has refused.
+        let awaits_append = now < *self.reconcile.leading_since.get_or_insert(now) + context.config.leader_return_delay
+            && !context.storage.get_pressure().is_disk_full;
+        let is_preferred = placement.primary_node_id == own_node_id
+            || ((placement.secondary_node_id == own_node_id || awaits_append) && is_peer_full);
         let is_less_damaged = if is_peer_full { None } else { self.compare_damage(context) };
         if is_less_damaged.unwrap_or(is_preferred) && !is_stopping && !is_leaving_full_disk {
             return true;
@@ -396,8 +400,11 @@ impl Group {
         };
         let is_peer_ready = peer.detector.get_healthy_duration(now) >= context.config.leader_return_delay
             && !peer.detector.get_report().extension.has_fragmented_key_index;
+        // A move waits for the repair in any case.
+        let is_leaving_damage = is_less_damaged == Some(false)
+            && placement.leaving_node_id == self.replica.get_peer().map(|peer| peer.node_id.0);
         let is_due = is_stopping
-            || (is_leaving_full_disk && now >= self.reconcile.next_transfer_at)
+            || ((is_leaving_full_disk || is_leaving_damage) && now >= self.reconcile.next_transfer_at)
             || (is_peer_placed
                 && (is_less_damaged.is_some() || is_peer_ready)
                 && now >= self.reconcile.next_transfer_at);

@@ -23,6 +23,8 @@ pub(crate) struct FullPeerFence {
     deadline: MonotonicTime,
     /// Until then, appends are refused instead of starting another fence.
     retry_at: MonotonicTime,
+    /// Until then, a full leader that has refused an append also hands over to a peer that is leaving the group.
+    handover_deadline: MonotonicTime,
 }
 
 impl FullPeerFence {
@@ -39,6 +41,9 @@ impl Group {
     /// Refuses an append that the disks or the memory have no space for.
     pub fn check_capacity(&mut self, context: &mut ShardContext, min_copies: u32) -> Result<(), api::Error> {
         let (pressure, node_id) = (context.storage.get_pressure(), context.get_node_id());
+        if pressure.is_disk_full {
+            self.full_peer_fence.handover_deadline = context.now.monotonic + context.config.campaign_timeout;
+        }
         if pressure.is_disk_full && self.can_leave_full_disk(context) {
             let message = format!("the disk of node {node_id} is full, so it hands over group {}", self.id);
             return Err(api::Error::not_applied(ErrorCode::Unavailable, message));
@@ -86,10 +91,12 @@ impl Group {
         let (Some(peer), Some(placement)) = (self.replica.get_peer(), context.get_placement(self.id)) else {
             return false;
         };
-        // A peer that is leaving the group would hand the leadership back.
         let is_peer_staying = [placement.primary_node_id, placement.secondary_node_id].contains(&peer.node_id.0);
+        // The move cannot continue from a leaving peer, so only an append interrupts it.
+        let interrupts_move = placement.leaving_node_id == Some(peer.node_id.0)
+            && context.now.monotonic < self.full_peer_fence.handover_deadline;
         context.storage.get_pressure().is_disk_full
-            && is_peer_staying
+            && (is_peer_staying || interrupts_move)
             && self.replica.get_commit_mode() == Some(CommitMode::Paired)
             && context.peers.get_healthy_replica(peer.node_id) == Some(peer)
             && !context.peers.is_disk_full(peer)

@@ -352,3 +352,23 @@ fn largest_appends_replicate_and_catch_up_within_the_frame_limit() -> TestResult
     }
     Ok(())
 }
+
+#[test]
+fn full_leader_hands_over_to_a_peer_that_is_leaving_only_for_an_append() -> TestResult {
+    for seed in 0..4 {
+        let mut config = SimulationConfig { cold_key_count: 3000, ..SimulationConfig::new(seed, 4, 1) };
+        config.storage.min_free_disk_bytes = 256 << 10;
+        let mut simulation = start_cluster(config)?;
+        let [leader_id, peer_id] = start_slow_move(&mut simulation)?;
+        stop_load(&mut simulation)?;
+        simulation.start_fault(Fault::FullDisk { node_id: leader_id, free_bytes: 128 << 10 });
+        wait_until_full(&mut simulation, &[leader_id])?;
+        assert_eq!(simulation.find_pair(0), Some([leader_id, peer_id]));
+        assert_eq!(append_on_node(&mut simulation, leader_id)?, Err(Some(ErrorCode::Unavailable)));
+        simulation.run_for(SECOND / 2)?;
+        assert!(append_on_node(&mut simulation, peer_id)?.is_ok());
+        wait_until_solo(&mut simulation, peer_id)?;
+        finish_slow_move(&mut simulation, [leader_id, peer_id])?;
+    }
+    Ok(())
+}

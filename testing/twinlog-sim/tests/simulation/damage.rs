@@ -5,7 +5,8 @@ use twinlog_proto::v1::{ReadRequest, call::Request, call_reply::Result as CallRe
 use twinlog_sim::{Fault, Simulation, SimulationConfig};
 
 use crate::support::{
-    NODE_A, NODE_B, SECOND, SETTLE_TIMEOUT, TestResult, run_script, start_cluster, wait_until_paired,
+    NODE_A, NODE_B, SECOND, SETTLE_TIMEOUT, TestResult, finish_slow_move, run_script, start_cluster, start_slow_move,
+    wait_until_paired,
 };
 
 /// Returns a configuration in which most records stay the latest of their key.
@@ -193,6 +194,20 @@ fn orphaned_files_stay_while_a_group_that_has_moved_away_may_need_them() -> Test
         let has_files = [".orphan", ".kept.orphan"].map(|suffix| simulation.count_files(peer_id, suffix) > 0);
         assert_eq!(has_files, [loses_records; 2], "seed {seed}");
         simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damaged_leader_hands_over_to_a_peer_that_is_leaving() -> TestResult {
+    for seed in 0..4 {
+        let mut simulation = start_cluster(create_config(seed, 4))?;
+        let [leader_id, peer_id] = start_slow_move(&mut simulation)?;
+        simulation.start_fault(Fault::ReadErrors { node_id: leader_id });
+        simulation.run_until("the peer leads", SETTLE_TIMEOUT, |simulation| {
+            Ok(simulation.get_replica(peer_id, 0).is_some_and(|replica| replica.is_leader()))
+        })?;
+        finish_slow_move(&mut simulation, [leader_id, peer_id])?;
     }
     Ok(())
 }

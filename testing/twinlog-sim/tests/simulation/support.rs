@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_consensus::{CommitMode, Replica};
 use twinlog_proto::v1::{
     AppendRequest, ErrorCode, GetRequest, NewRecord, call::Request, call_reply::Result as CallResult,
@@ -73,4 +74,32 @@ pub fn assert_refuses_service(simulation: &mut Simulation, node_id: u32) -> Test
         simulation.call_node(node_id, 0, Request::Get(GetRequest { group: Some(0), ..GetRequest::new(["key-0"]) }))?;
     assert!(matches!(get_result, Some(CallResult::Error(_))), "{get_result:?}");
     Ok(())
+}
+
+/// Starts to drain the follower of group 0 to a node that cannot finish its download. Returns the leader and the follower.
+pub fn start_slow_move(simulation: &mut Simulation) -> Result<[u32; 2], Violation> {
+    simulation.run_for(SECOND * 5)?;
+    simulation.trim_all_groups()?;
+    simulation.run_for(SECOND * 5)?;
+    let pair = simulation.find_pair(0).expect("the group is paired");
+    for node_id in list_other_nodes(simulation, pair) {
+        simulation.start_fault(Fault::SlowJobs { node_id, delay: SECOND * 3600 });
+    }
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: pair[1] }), MoveGoal::default());
+    simulation.run_until("the leader has a learner", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.get_replica(pair[0], 0).and_then(Replica::get_learner).is_some())
+    })?;
+    Ok(pair)
+}
+
+/// Restarts the nodes outside `pair`, whose running jobs stay slow, and makes the final checks.
+pub fn finish_slow_move(simulation: &mut Simulation, pair: [u32; 2]) -> TestResult {
+    for node_id in list_other_nodes(simulation, pair) {
+        simulation.start_fault(Fault::Kill { node_id });
+    }
+    simulation.finish()
+}
+
+fn list_other_nodes(simulation: &Simulation, pair: [u32; 2]) -> Vec<u32> {
+    (0..simulation.get_metadata().nodes.len() as u32).filter(|node_id| !pair.contains(node_id)).collect()
 }
