@@ -180,7 +180,10 @@ impl Group {
         // The manifest holds the entries, and the refill may need that space.
         let lacks_space =
             context.storage.get_pressure().is_disk_full || context.storage.lacks_space_for_snapshot(self.id);
-        if status.verification == Verification::Verified || (status.leader.is_some() && lacks_space) {
+        let has_intact_leader = status.leader.is_some_and(|leader| {
+            !context.damage.peers.contains_key(&(self.id, leader.node_id, DamageEvidence::Reported))
+        });
+        if status.verification == Verification::Verified || (has_intact_leader && lacks_space) {
             return context.storage.release_detached_entries(self.id, Some(status.generation));
         }
         while self.replica.can_restore_entries()

@@ -1,8 +1,8 @@
 //! Intact entries that recovery found behind damage in the WAL. They wait for the entries that the log lacks before them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use twinlog_consensus::{Entry, EntryPayload, Generation, LogIndex, LogPosition};
+use twinlog_consensus::{Entry, EntryPayload, Epoch, Generation, LogIndex, LogPosition};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DetachedEntries {
@@ -32,6 +32,16 @@ impl DetachedEntries {
             earlier.last().map_or(is_from_same_leader, |entry| entry.epoch == previous.epoch).then_some(later)
         });
         candidates.max_by_key(|entries| entries.last().map(|entry| (entry.epoch, entry.index))).unwrap_or_default()
+    }
+
+    /// Returns consecutive entries of `epoch` among `indexes`, if any fragment has one.
+    pub fn find_entries(&self, indexes: RangeInclusive<LogIndex>, epoch: Epoch) -> &[Entry] {
+        let is_match = |entry: &Entry| indexes.contains(&entry.index) && entry.epoch == epoch && !is_placeholder(entry);
+        let mut candidates = self.fragments.iter().filter_map(|fragment| {
+            let entries = &fragment[fragment.iter().position(is_match)?..];
+            Some(&entries[..entries.partition_point(is_match)])
+        });
+        candidates.next().unwrap_or_default()
     }
 
     /// Returns one entry for each index, from the latest fragment that has it.

@@ -77,6 +77,19 @@ fn replicas_with_different_corrupt_wal_records_restore_each_other() {
 }
 
 #[test]
+fn detached_entries_repair_a_later_block_of_the_leader() {
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    pair.nodes[1] = TestNode::open_with_config(&pair.disks[1], create_config(), 1);
+    pair.nodes[1].storage.create_replica(GROUP, Default::default()).unwrap();
+    let log = pair.log.clone();
+    write_damaged_log(&mut pair, 1, &log, &[10]);
+    pair.damage_record(0, 50);
+    pair.run_rounds(2000);
+    pair.nodes[0].verify_group(GROUP, &log);
+    pair.transfer_snapshot();
+}
+
+#[test]
 fn peer_that_lacks_the_next_term_closes_the_gap_before_it() {
     let mut pair = NodePair::new(0, create_config());
     let mut log = pair.log.clone();

@@ -7,11 +7,11 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Generation, GroupId, LogPosition, NodeId};
 
-use super::message::{GapRequest, Message};
+use super::message::{ChunkHeader, ChunkRequest, GapRequest, Message};
 use super::sender::get_generation;
 use crate::codec::{compute_checksum, decode_entries, get_payload_bytes, put_entry};
 use crate::disk::manifest::QuarantinedReplica;
-use crate::disk::{Disk, ReadError, segment::Scan};
+use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
 use crate::memory::detached_entries::DetachedEntries;
 use crate::{DecodeError, Event, JobClass, Storage, WriteSequence};
 
@@ -52,12 +52,19 @@ impl Storage {
     }
 
     /// Ends the wait of the group's detached entries. A leader of `leader_generation` has each committed one if that is
-    /// their generation. Otherwise they are kept for export, as a quarantined replica.
+    /// their generation, except in lost ranges. The others are kept for export, as a quarantined replica.
     pub fn release_detached_entries(&mut self, group_id: GroupId, leader_generation: Option<Generation>) {
         self.transfers.reattachment.received_entries.remove(&group_id);
         let Some(detached) = self.replicas.detached.remove(&group_id) else { return };
-        let entries = (leader_generation != Some(detached.generation)).then(|| detached.merge_fragments());
-        if let Some(entries) = entries.filter(|entries| !entries.is_empty()) {
+        let mut entries = Vec::new();
+        let losses = self.get_log(group_id).map(|log| &log.stored.layout.losses).filter(|losses| !losses.is_empty());
+        if leader_generation != Some(detached.generation) {
+            entries = detached.merge_fragments();
+        } else if let Some(losses) = losses {
+            entries = detached.merge_fragments();
+            entries.retain(|entry| losses.affects(entry.index..=entry.index, false));
+        }
+        if !entries.is_empty() {
             tracing::warn!(%group_id, "archiving the intact entries that followed the damage in the WAL");
             let sequence = WriteSequence(0);
             let replica = QuarantinedReplica { sequence, group_id, layout: Arc::default(), entries };
@@ -163,6 +170,28 @@ impl Storage {
                 }
             },
         );
+    }
+
+    /// Answers a request for lost entries with the first detached ones of its epoch. Returns false if there are none.
+    pub(super) fn send_detached_chunk(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest) -> bool {
+        let Some((detached, epoch)) = self.replicas.detached.get(&group_id).zip(request.last_epoch) else {
+            return false;
+        };
+        let entries = self.collect_chunk(detached.find_entries(request.first_index..=request.last_index, epoch).iter());
+        let Some((first, last)) = entries.first().zip(entries.last()) else { return false };
+        let mut bytes = Vec::new();
+        entries.iter().for_each(|entry| put_entry(&mut bytes, entry));
+        let header = ChunkHeader {
+            request: ChunkRequest { first_index: first.index, last_index: last.index, ..request },
+            last_index: last.index,
+            // No compaction has changed them.
+            prefix: self.describe_prefix(&Layout::default()),
+            generation: Some(detached.generation),
+            checksum: compute_checksum(&bytes),
+        };
+        let message = Message::Chunk(header).encode(self.format_version, group_id, &bytes);
+        self.events.push_back(Event::SendTransferMessage { peer, message });
+        true
     }
 
     /// Returns the first of `entries`, and further ones up to the size of a chunk.

@@ -218,6 +218,9 @@ impl Storage {
         };
         if scope == ChunkScope::Available {
             let Some(narrowed_request) = narrow_request(log, request) else {
+                if self.send_detached_chunk(group_id, peer, request) {
+                    return;
+                }
                 if let Some(damage) = self.damage.get_mut(group_id) {
                     damage.refused_node_ids.insert(peer);
                 }
