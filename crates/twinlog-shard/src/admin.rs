@@ -37,7 +37,7 @@ impl Shard {
         let replies = &mut self.durable_admin_replies;
         while let Some((_, request_id, group_id)) = replies.pop_front_if(|reply| reply.0 <= durable_sequence) {
             let group = self.groups.get(group_id).ok_or_else(|| self.context.create_no_replica_error(group_id));
-            let reply = group.map(|group| AdminReply::ReplicaStatus(group.get_replica_status(&self.context)));
+            let reply = group.map(|group| AdminReply::ReplicaStatus(group.get_replica_status(&self.context).into()));
             self.context.outputs.push(Output::AdminReply { request_id, reply });
         }
     }

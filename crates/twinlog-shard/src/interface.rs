@@ -169,7 +169,7 @@ pub enum AdminRequest {
 pub enum AdminReply {
     NodeStatus(Box<api::NodeStatus>),
     Read(api::ReadReply),
-    ReplicaStatus(api::ReplicaStatus),
+    ReplicaStatus(Box<api::ReplicaStatus>),
 }
 
 /// What the driver's polls of the store have shown, beyond the metadata that it has adopted.

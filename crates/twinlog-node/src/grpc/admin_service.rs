@@ -78,7 +78,7 @@ impl AdminService {
     async fn change_replica(&self, request: Request<AdminRequest>) -> Reply<api::ReplicaStatus> {
         require_permission(&request, Permission::Administer)?;
         match self.context.execute_admin_request(request.into_inner()).await? {
-            AdminReply::ReplicaStatus(status) => Ok(status.into()),
+            AdminReply::ReplicaStatus(status) => Ok((*status).into()),
             _ => Err(create_reply_type_error().into()),
         }
     }
