@@ -2,7 +2,11 @@
 
 use std::{
     fs,
-    sync::{Arc, PoisonError, RwLock, Weak, mpsc},
+    sync::{
+        Arc, PoisonError, RwLock, Weak,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -24,6 +28,8 @@ const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
 pub(crate) struct Credentials {
     context: RwLock<Arc<TlsContext>>,
     new_certificates: mpsc::Sender<RemoteCertificate>,
+    /// Whether a new certificate must be valid for a server too.
+    pub has_listener: AtomicBool,
 }
 
 impl Credentials {
@@ -32,7 +38,8 @@ impl Credentials {
         let contents = read_files(options);
         let Some(context) = TlsContext::load(options)? else { return Ok(None) };
         let (new_certificates, receiver) = mpsc::channel();
-        let credentials = Arc::new(Self { context: RwLock::new(Arc::new(context)), new_certificates });
+        let credentials =
+            Arc::new(Self { context: RwLock::new(Arc::new(context)), new_certificates, has_listener: false.into() });
         let (weak_credentials, options) = (Arc::downgrade(&credentials), options.clone());
         // A thread, because a read can block, and a client may be created outside a runtime.
         let builder = thread::Builder::new().name("certificates".into());
@@ -80,8 +87,12 @@ impl Credentials {
 
     fn replace_context(&self, context: TlsContext) -> Result<(), NetError> {
         // An external store may verify its clients with another CA than its own, so a start does not require this.
-        if let (Some(error), None) = (&context.verification_error, &self.get_context().verification_error) {
-            return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
+        let previous_context = self.get_context();
+        let usage_count = if self.has_listener.load(Ordering::Relaxed) { 2 } else { 1 };
+        for errors in context.verification_errors.iter().zip(&previous_context.verification_errors).take(usage_count) {
+            if let (Some(error), None) = errors {
+                return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
+            }
         }
         *self.context.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(context);
         Ok(())

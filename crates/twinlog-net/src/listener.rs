@@ -94,6 +94,9 @@ impl Network {
         let create_error = |cause| NetError::Listen { address: address.into(), cause };
         let (socket, local_address) = bind_socket(socket_address).map_err(create_error)?;
         let handshake_thread = self.tls.is_some().then(HandshakeThread::start).transpose().map_err(create_error)?;
+        if let Some(credentials) = &self.tls {
+            credentials.has_listener.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
         let authenticator = Arc::new(Authenticator { network: self.clone(), handshake_thread });
         let (sender, connections) = mpsc::channel(64);
         let mut accept_task = JoinSet::new();
@@ -184,6 +187,8 @@ async fn accept_connections(
                         handshakes.spawn(async move {
                             match authenticator.authenticate_connection(socket, permit).await {
                                 Ok(connection) => sender.send(connection).await.err().map(|error| error.to_string()),
+                                // A check of the port closes its connection without a handshake.
+                                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
                                 Err(error) => Some(format!("the handshake with {remote_address} failed: {error}")),
                             }
                         });

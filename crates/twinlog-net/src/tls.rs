@@ -92,8 +92,8 @@ pub(crate) struct TlsContext {
     own_certificate: Option<Arc<OwnCertificate>>,
     /// When the own certificate chain becomes valid, and when it or its CA expires.
     pub validity: Range<UnixTime>,
-    /// Why a peer with the same CA file would refuse the own certificate within its validity.
-    pub verification_error: Option<rustls::Error>,
+    /// Why a peer with the same CA file would refuse the own certificate within its validity, from a client and from a server.
+    pub verification_errors: [Option<rustls::Error>; 2],
 }
 
 struct OwnCertificate {
@@ -160,12 +160,14 @@ impl TlsContext {
             authorities: authorities.clone(),
             own_certificate: own_certificate.clone(),
             validity: UnixTime::since_unix_epoch(Duration::ZERO)..authorities.expiry_time,
-            verification_error: None,
+            verification_errors: [None, None],
         };
         let Some(OwnCertificate { key, validity }) = own_certificate.as_deref() else { return Ok(context) };
 
         context.role = get_certificate_role(&key.cert[0]).ok();
-        context.verification_error = authorities.verify_chain(&key.cert, None, validity.start).err();
+        let server_name = context.role.and_then(|role| ServerName::try_from(role.get_dns_name()).ok());
+        context.verification_errors =
+            [None, server_name.as_ref()].map(|name| authorities.verify_chain(&key.cert, name, validity.start).err());
         let issuer_expiry = authorities.find_issuer_expiry(&key.cert, validity.start);
         context.validity = validity.start..validity.end.min(issuer_expiry.unwrap_or(authorities.expiry_time));
         let resolver = Arc::new(SingleCertAndKey::from(key.clone()));

@@ -133,6 +133,28 @@ async fn certificate_of_an_untrusted_authority_is_ignored_after_a_start_outside_
     }
 }
 
+#[tokio::test]
+async fn certificate_without_server_auth_is_loaded_only_by_a_process_that_does_not_listen() {
+    let authority = create_authority("ca", 200);
+    let files = CredentialFiles::new(&[&authority], &authority, DEFAULT_VALIDITY_S);
+    let (server, client) = (files.create_network(), files.create_network());
+    let (mut listener, _) = create_listener(&server).await;
+    let first_expiry_s = server.get_certificate_expiry_s();
+    let (mut parameters, key) = create_parameters("alice", -DAY_S..150 * DAY_S);
+    parameters.extended_key_usages = vec![rcgen::ExtendedKeyUsagePurpose::ClientAuth];
+    files.replace_file("cert", &parameters.signed_by(&key, &authority).unwrap().pem());
+    files.replace_file("key", &key.serialize_pem());
+    let wait_for_reload = async {
+        while client.get_certificate_expiry_s() == first_expiry_s {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(CONDITION_TIMEOUT, wait_for_reload).await.expect("the client loads the certificate");
+    sleep(Duration::from_millis(1500)).await;
+    assert_eq!(server.get_certificate_expiry_s(), first_expiry_s);
+    assert_open(connect_to_listener(&client, &mut listener).await).await;
+}
+
 #[test]
 fn reported_expiry_is_that_of_the_issuing_authority() {
     let (old_authority, new_authority) = (create_authority("old", 2), create_authority("new", 50));
