@@ -109,6 +109,11 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns why a node whose process runs is not ready.
+    pub fn get_unready_reason(&self, node_id: u32) -> Option<twinlog_shard::UnreadyReason> {
+        self.get_process(node_id)?.shard.get_unready_reason()
+    }
+
     /// Returns the replica of `group` on a node whose process runs.
     pub fn get_replica(&self, node_id: u32, group: u32) -> Option<&Replica> {
         self.get_process(node_id)?.shard.get_replica(GroupId(group))

@@ -171,7 +171,8 @@ impl Group {
                 context.refuse_call(caller, error.clone());
             }
         }
-        self.expire_pending_replies(context, expiry);
+        // No other replica can commit a solo leader's entry, so an early end would only make its outcome unknown.
+        self.expire_pending_replies(context, Expiry { is_cut_off: expiry.is_cut_off && !self.is_solo(), ..expiry });
         // A frame without the acknowledgement may have ended the wait that the last request started.
         if (!self.calls.awaiting_commit.is_empty() || !self.calls.unconfirmed_reads.is_empty())
             && self.replica.get_commit_mode() == Some(CommitMode::Paired)

@@ -154,6 +154,24 @@ fn link_with_jitter_gets_longer_timeouts_until_it_is_stable_again() -> TestResul
     Ok(())
 }
 
+/// A link on which no client waits during a pause is not measured, so the next pause can raise a suspicion on it.
+#[test]
+fn jitter_on_sparsely_used_links_fences_few_groups_and_changes_no_leader() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_cluster(SimulationConfig { request_rate: 100.0, ..create_config(seed) })?;
+        let list_pairs =
+            |simulation: &Simulation| Vec::from_iter((0..GROUP_COUNT).map(|group| simulation.find_pair(group)));
+        let expected_pairs = list_pairs(&simulation);
+        for duration_ms in [40, 65, 90] {
+            let statistics = run_faults(&mut simulation, &RACK_PAUSE, duration_ms)?;
+            assert_eq!(list_pairs(&simulation), expected_pairs, "seed {seed}, {duration_ms} ms: {statistics:?}");
+            assert!(count_register_calls(&statistics) < u64::from(GROUP_COUNT / 2), "seed {seed}: {statistics:?}");
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn peer_that_returns_during_the_fence_causes_no_single_copy_append() -> TestResult {
     let mut simulation = start_cluster(create_config(0))?;

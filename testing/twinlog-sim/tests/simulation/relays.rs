@@ -1,8 +1,16 @@
 //! Relays that are dead, slow or cut off from the store. No acknowledgement depends on one (R9).
 
+use twinlog_proto::v1::{ErrorCode, GetRequest, call::Request, call_reply::Result as CallResult};
+use twinlog_shard::UnreadyReason;
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
 
 use crate::support::*;
+
+const RELAY_FAULTS: [Fault; 3] = [
+    Fault::KillRelay { index: 0 },
+    Fault::Delay { from: Target::Relay(0), to: Target::AllNodes, delay: SECOND },
+    Fault::Cut { from: Target::Relay(0), to: Target::Store },
+];
 
 /// Runs `script` while A commits alone and has one relay.
 fn run_relay_script(script: impl Fn(&mut Simulation) -> TestResult) -> TestResult {
@@ -26,11 +34,7 @@ fn assert_acknowledges_without_delay(simulation: &mut Simulation) -> TestResult 
 #[test]
 fn node_acknowledges_while_its_relay_fails() -> TestResult {
     run_relay_script(|simulation| {
-        for fault in [
-            Fault::KillRelay { index: 0 },
-            Fault::Delay { from: Target::Relay(0), to: Target::AllNodes, delay: SECOND },
-            Fault::Cut { from: Target::Relay(0), to: Target::Store },
-        ] {
+        for fault in RELAY_FAULTS {
             let fault_id = simulation.start_fault(fault);
             assert_acknowledges_without_delay(simulation)?;
             simulation.end_fault(fault_id);
@@ -59,5 +63,68 @@ fn node_that_reaches_only_its_relay_serves_nothing() -> TestResult {
         assert!(simulation.take_statistics().get_count("relayed_probes") > 0);
         simulation.end_fault(cut);
         assert_acknowledges_without_delay(simulation)
+    })
+}
+
+/// Returns the probes of one second to the relay, and to the store.
+fn count_probes(simulation: &mut Simulation) -> Result<[u64; 2], twinlog_sim::Violation> {
+    simulation.run_for(SECOND * 2)?;
+    simulation.take_statistics();
+    simulation.run_for(SECOND)?;
+    let statistics = simulation.take_statistics();
+    Ok(["relayed_probes", "witness_probes"].map(|name| statistics.get_count(name)))
+}
+
+#[test]
+fn node_probes_the_store_while_its_relay_fails() -> TestResult {
+    (0..8).try_for_each(|seed| {
+        let mut simulation = start_cluster(SimulationConfig { relay_count: 1, ..SimulationConfig::new(seed, 2, 1) })?;
+        // A node probes for as long as its fence is unanswered.
+        simulation.start_fault(Fault::WitnessDelay { delay: SECOND, reply_loss: 1.0 });
+        simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        for fault in RELAY_FAULTS {
+            let fault_id = simulation.start_fault(fault);
+            let [_, direct_count] = count_probes(&mut simulation)?;
+            assert!(direct_count > 10, "{fault:?}: {direct_count} probes");
+            simulation.end_fault(fault_id);
+            let [relayed_count, direct_count] = count_probes(&mut simulation)?;
+            assert!(relayed_count > 5 * direct_count, "{fault:?}: {relayed_count} and {direct_count} probes");
+        }
+        simulation.finish().map(drop)
+    })
+}
+
+#[test]
+fn solo_leader_is_not_ready_with_only_a_relay_or_a_lost_store() -> TestResult {
+    run_relay_script(|simulation| {
+        for (fault, expected_reason) in [
+            (Fault::WitnessDelay { delay: SECOND * 3, reply_loss: 0.0 }, None),
+            (Fault::Cut { from: Target::AllNodes, to: Target::Store }, Some(UnreadyReason::CutOff)),
+            (Fault::KillRelay { index: 0 }, None),
+            (Fault::EmptyStore, Some(UnreadyReason::StoreLost)),
+        ] {
+            let fault_id = simulation.start_fault(fault);
+            simulation.run_for(SECOND * 20)?;
+            assert_eq!(simulation.get_unready_reason(NODE_A), expected_reason, "{fault:?}");
+            simulation.end_fault(fault_id);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn isolated_solo_leader_refuses_a_read_at_once() -> TestResult {
+    run_relay_script(|simulation| {
+        simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Witness });
+        simulation.run_for(SECOND * 2)?;
+        let (start_time, request) =
+            (simulation.get_time(), GetRequest { group: Some(0), ..GetRequest::new(["key-0"]) });
+        let result = simulation.call_node(NODE_A, 0, Request::Get(request))?;
+        assert!(
+            matches!(&result, Some(CallResult::Error(error)) if error.code() == ErrorCode::Unavailable),
+            "{result:?}"
+        );
+        assert!(simulation.get_time() - start_time < SECOND / 10);
+        Ok(())
     })
 }
