@@ -11,7 +11,7 @@
 - **Rejected:** Both reports at every start. A restart while one process is down would stop the service, and the first case below
   would remain, because a memory image resumes without a start.
 - **Tests:** `admission::undetectable_old_copy_does_not_serve_with_a_process_that_missed_a_write`,
-  `admission::processes_restart_in_turn_while_the_third_is_down`, and the reproduction. No model covers the admission rule.
+  `admission::processes_restart_in_turn_while_the_third_is_down`, and the reproduction.
 - **Cost:** The operator's flag is needed if one process is down or has lost its directory, and the other two were both stopped, or
   one of them has rebooted. Restarts and reboots of a healthy service need none, and neither does the replacement of one disk.
 
@@ -24,4 +24,5 @@ In each row, every process that answers has the same state in both executions. T
 | Process 2 is cut off, and process 0 is imaged with its memory. The processes 0 and 1 confirm a write. Process 1 stops, the image resumes, and the cut ends. | Process 0 pauses at the time of the image, and nothing is written. Process 1 stops, process 0 resumes, and the cut ends. |
 | Process 2 is down, and the other two directories are copied. A write is confirmed. Both machines reboot on the copies. | Both machines lose power at the time of the copies. |
 
-The reproduction `cas_service_accepts_memory_image` shows the first, as an expected failure. Detection is then left to the nodes' records.
+The reproduction `cas_service_accepts_two_restored_directories` shows the second, as an expected failure. An image whose process
+[restarts](bug-cas-service-accepts-memory-image.md) is refused. Detection is then left to the nodes' records.

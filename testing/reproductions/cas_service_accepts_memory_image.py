@@ -14,18 +14,8 @@ import signal
 import time
 
 from rollback_support import IS_CONTROL, FaultCluster
-from support import report_result, wait_until
-from witness_support import CasConnection, is_witness_ready, start_witness_with_flags
-
-
-def execute_operation(cluster, timeout_s, **operation):
-    """Returns the outcome of operation on one key through process 0, or None after timeout_s."""
-    if not wait_until(lambda: is_witness_ready(cluster, 0), timeout_s):
-        return None
-    connection, operation = CasConnection(cluster.witness_addresses[0], 30), {"key": "test/register", **operation}
-    outcomes = wait_until(lambda: connection.execute_operations(operation).outcomes.outcomes, timeout_s)
-    return outcomes[0] if outcomes else None
-
+from support import wait_until
+from witness_support import execute_on_test_key, is_witness_ready, report_test_key, start_witness_with_flags
 
 with FaultCluster() as cluster:
     fault_paths = [cluster.directory / f"witness-{index}.faults" for index in range(3)]
@@ -41,7 +31,7 @@ with FaultCluster() as cluster:
     assert wait_until(lambda: not is_witness_ready(cluster, 2), 30), "process 2 is ready 30 s after the cut"
     time.sleep(1)
     cluster.save_snapshots("witness-0")
-    assert execute_operation(cluster, 30, kind="KIND_CREATE", value=b"fenced"), "the write fails for 30 s"
+    assert execute_on_test_key(cluster, 30, kind="KIND_CREATE", value=b"fenced"), "the write fails for 30 s"
     for name in ("witness-0", "witness-1"):
         cluster.stop_process(name)
     if not IS_CONTROL:
@@ -49,10 +39,6 @@ with FaultCluster() as cluster:
     cluster.start_witness(0)
     fault_paths[2].write_text(json.dumps({"sequence": 2}))
     cluster.processes["witness-2"].send_signal(signal.SIGUSR1)
-    outcome = execute_operation(cluster, 20)
+    outcome = execute_on_test_key(cluster, 20)
 
-report_result(
-    "the value b'fenced', or a refusal",
-    f"the value {outcome.value}" if outcome else "a refusal",
-    not outcome or outcome.value == b"fenced",
-)
+report_test_key(outcome)

@@ -11,7 +11,7 @@ import tempfile
 import threading
 import time
 
-from support import TWINLOG, ProcessCluster, create_stub, describe_error, grpc, log_pb2, wait_until
+from support import TWINLOG, ProcessCluster, create_stub, describe_error, grpc, log_pb2, report_result, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 PROXY_PORT = ProcessCluster.MINIO_PORT + 1
@@ -363,3 +363,20 @@ def is_witness_ready(cluster, index):
         return cluster.get_witness_metrics(index)["cas_ready"] == 1
     except OSError:
         return False
+
+
+def execute_on_test_key(cluster, timeout_s, **operation):
+    """Returns the outcome of operation on one key through process 0, or None after timeout_s."""
+    if not wait_until(lambda: is_witness_ready(cluster, 0), timeout_s):
+        return None
+    connection, operation = CasConnection(cluster.witness_addresses[0], 30), {"key": "test/register", **operation}
+    outcomes = wait_until(lambda: connection.execute_operations(operation).outcomes.outcomes, timeout_s)
+    return outcomes[0] if outcomes else None
+
+
+def report_test_key(outcome):
+    report_result(
+        "the value b'fenced', or a refusal",
+        f"the value {outcome.value}" if outcome else "a refusal",
+        not outcome or outcome.value == b"fenced",
+    )

@@ -11,13 +11,20 @@ use std::{
 use tokio::sync::{Mutex, watch};
 use twinlog_net::{FaultInjector, fault::FaultFile};
 use twinlog_proto::v1::{WitnessOperations, WitnessReply};
+use twinlog_witness::is_record_path;
 
 /// The rate limit lets a request use capacity that is this old, because timers fire late.
 const TIMER_TOLERANCE: Duration = Duration::from_millis(5);
 /// Replies beyond this many delayed ones are lost.
 const MAX_DELAYED_REPLIES: usize = 1 << 18;
 
-/// Queues register operations above `ops_per_s`, in the order of arrival.
+/// Returns the number of operations on registers, or 1 for a call on a node's record alone.
+pub fn count_affected_operations(request: &WitnessOperations) -> usize {
+    let has_record = request.operations.iter().any(|operation| is_record_path(&operation.key));
+    request.operations.iter().filter(|operation| operation.is_register).count().max(has_record.into())
+}
+
+/// Queues operations on registers and records above `ops_per_s`, in the order of arrival.
 pub struct RateLimiter {
     faults: watch::Receiver<FaultFile>,
     /// When the previous request was admitted. The mutex is fair, and its waiters are the queue.
@@ -30,7 +37,7 @@ impl RateLimiter {
     }
 
     pub async fn wait_for_capacity(&self, request: &WitnessOperations) {
-        let operation_count = request.operations.iter().filter(|operation| operation.is_register).count();
+        let operation_count = count_affected_operations(request);
         if operation_count == 0 || self.faults.borrow().witness.ops_per_s.is_none() {
             return;
         }
@@ -55,7 +62,7 @@ pub enum ReplyClass {
     Internal,
     /// Any other reply to a client: `base_delay_ms`.
     Client,
-    /// A reply to register operations: also `delay_ms`, `jitter_ms` and `reply_loss`.
+    /// A reply to operations on registers or records: also `delay_ms`, `jitter_ms` and `reply_loss`.
     Register,
 }
 

@@ -34,7 +34,7 @@ use crate::{
     admission::PeerMonitor,
     connection::{MAX_CONTROL_FRAME_BYTES, Service},
     executor::{Executor, MAJORITY_TIMEOUT},
-    faults::{ReplyClass, ReplyQueue, ReplySender},
+    faults::{ReplyClass, ReplyQueue, ReplySender, count_affected_operations},
     format::{decode_extended, encode_extended},
     key_value::{MAX_REQUEST_BYTES, validate_request},
     monitoring::register_probe_metrics,
@@ -115,7 +115,8 @@ impl Frontend {
         }
         let Some(sender_index) = message.body.get_sender_index() else {
             let (position, details) = self.monitor.create_report(sender_boot_id).await?;
-            return encode_extended(&position, &details).map(Reply::Replication);
+            // In this order, the mask covers the start of each process that `details` names.
+            return encode_extended(&(position, details), &self.monitor.get_unobserved_mask()).map(Reply::Replication);
         };
         let executor = self.wait_for_executor().await?;
         self.monitor.check_sender(sender_index, sender_boot_id).map_err(std::io::Error::other)?;
@@ -182,13 +183,11 @@ impl Frontend {
 
     /// Counts the register operations of a client's request, and returns the class of its reply.
     fn count_operations(&self, request: &WitnessOperations) -> ReplyClass {
-        let mut class = ReplyClass::Client;
         for operation in request.operations.iter().filter(|operation| operation.is_register) {
             let is_read = operation.kind() == witness_operation::Kind::Read;
             if is_read { &self.read_count } else { &self.cas_count }.fetch_add(1, Ordering::Relaxed);
-            class = ReplyClass::Register;
         }
-        class
+        if count_affected_operations(request) > 0 { ReplyClass::Register } else { ReplyClass::Client }
     }
 }
 
@@ -257,6 +256,7 @@ impl Service for Frontend {
             read_count: self.read_count.load(Ordering::Relaxed),
             cas_count: self.cas_count.load(Ordering::Relaxed),
             probe_count: self.probe_count.load(Ordering::Relaxed),
+            process_index: Some(self.index),
         }
     }
 

@@ -26,6 +26,7 @@ pub use backend::{
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use directory_record::DirectoryRecord;
 pub use metadata::{MetadataSummary, StoredMetadata};
+pub use node_record::is_record_path;
 pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
 pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;
 pub use twinlog_witness_scheduler::*;

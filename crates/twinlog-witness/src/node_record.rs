@@ -53,6 +53,13 @@ fn get_record_key(RecordKey { store_id, replica_id }: RecordKey) -> Key {
     Key::Named(format!("records/{:016x}/{}-{:016x}", store_id.0, replica_id.node_id, replica_id.storage_id.0))
 }
 
+/// Returns whether `path`, which starts with a cluster's prefix, is that of a node's record.
+pub fn is_record_path(path: &str) -> bool {
+    let mut segments = path.rsplit('/');
+    segments.nth(1).is_some_and(|store_id| u64::from_str_radix(store_id, 16).is_ok())
+        && segments.next() == Some("records")
+}
+
 /// Returns the operation on the record, and then that on the store's identity.
 pub(crate) fn list_record_operations(
     key: RecordKey,

@@ -5,11 +5,13 @@
 //!
 //! - `marker` shows whether its data directory is current.
 //! - `monitor` keeps a report of each other process, and identifies the senders of Raft messages.
+//! - `observation` shows whether another process has only restarted.
 //! - `rule` decides from those reports.
 
 mod attestation;
 mod marker;
 mod monitor;
+mod observation;
 mod rule;
 
 pub use attestation::AttestationNonce;
@@ -63,6 +65,9 @@ pub struct ProcessDetails {
 pub struct ProcessReport {
     pub position: LogPosition,
     pub details: Option<ProcessDetails>,
+    /// Has the bit of each process that may have confirmed writes and been restored without the reporter noticing. Release
+    /// 0.3.0 and earlier ones set none.
+    pub unobserved_mask: u64,
 }
 
 /// Identifies one state of a data directory. It changes as soon as the process takes part again, so a flag that is left

@@ -13,6 +13,7 @@ use tokio::{
 
 use super::{
     Admission, BlockedReason, DirectoryState, ProcessDetails, ProcessReport,
+    observation::Observation,
     rule::{Reports, check_directories, check_same_service, decide_admission},
 };
 use crate::{
@@ -31,6 +32,8 @@ const REPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 const OPTIONAL_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Above this round trip between the processes, elections time out before their votes arrive.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A machine that neither accepts nor refuses a connection within this time is unreachable.
+const PORT_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct PeerMonitor {
     index: usize,
@@ -50,6 +53,7 @@ struct State {
     last_reports: [Option<ProcessReport>; PROCESS_COUNT],
     /// How long the latest report of each other process took.
     latencies: [Duration; PROCESS_COUNT],
+    observations: [Observation; PROCESS_COUNT],
     counts: ReportCounts,
 }
 
@@ -70,6 +74,7 @@ impl PeerMonitor {
             reports,
             last_reports: [None; PROCESS_COUNT],
             latencies: Default::default(),
+            observations: [Observation::new(); PROCESS_COUNT],
             counts: ReportCounts::default(),
         });
         Self { index, is_attested, log_store, peers, state, poll_requests: Default::default() }
@@ -87,7 +92,10 @@ impl PeerMonitor {
         let mut has_logged_failure = false;
         loop {
             let start = Instant::now();
-            let result = timeout(REPORT_TIMEOUT, self.peers.get_peer(index as u64).request_report()).await;
+            let result = tokio::select! {
+                result = timeout(REPORT_TIMEOUT, self.peers.get_peer(index as u64).request_report()) => result,
+                never = self.observe_port(index) => match never {},
+            };
             let result = match result {
                 Ok(result) => result.map_err(|error| error.to_string()),
                 Err(_) => Err(format!("no reply within {REPORT_TIMEOUT:?}")),
@@ -101,6 +109,7 @@ impl PeerMonitor {
             self.state.send_modify(|state| {
                 if let Ok(report) = result {
                     state.last_reports[index] = Some(report);
+                    state.observations[index].record_answer(start, Some(&report));
                     state.latencies[index] = start.elapsed();
                     state.counts.received_counts[index] += 1;
                 }
@@ -111,6 +120,30 @@ impl PeerMonitor {
                 let _elapsed = timeout(POLL_INTERVAL, self.poll_requests[index].notified()).await;
             }
         }
+    }
+
+    /// Finds out whether a process that is late with its report is down or unreachable.
+    async fn observe_port(&self, index: usize) -> Infallible {
+        loop {
+            sleep(MAX_ROUND_TRIP).await;
+            let start_time = Instant::now();
+            match timeout(PORT_CHECK_TIMEOUT, self.peers.get_peer(index as u64).check_port()).await {
+                Ok(Ok(())) => sleep(POLL_INTERVAL).await,
+                Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    self.state.send_modify(|state| state.observations[index].record_answer(start_time, None));
+                }
+                // A process that exits resets the connections that it has not accepted yet.
+                Ok(Err(error))
+                    if matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::NotConnected) => {}
+                _ => self.state.send_modify(|state| state.observations[index].has_gap = true),
+            }
+        }
+    }
+
+    /// See [`ProcessReport::unobserved_mask`].
+    pub fn get_unobserved_mask(&self) -> u64 {
+        let state = self.state.borrow();
+        self.list_other_indexes().map(|index| u64::from(state.observations[index].has_gap) << index).sum()
     }
 
     /// Returns the report for the process that started as `sender_boot_id`.
@@ -175,7 +208,11 @@ impl PeerMonitor {
     }
 
     fn get_own_report(&self) -> ProcessReport {
-        ProcessReport { position: self.log_store.get_position(), details: Some(self.get_own_details()) }
+        ProcessReport {
+            position: self.log_store.get_position(),
+            details: Some(self.get_own_details()),
+            unobserved_mask: 0,
+        }
     }
 
     /// Returns the report of this process, and the reports of all three.

@@ -7,7 +7,7 @@
 //! data too. So beside one that is known to have lost data, both other processes must be admitted already.
 //!
 //! A restart marker is restored with a memory image. It replaces the second report only if the first is of an admitted
-//! process, which would also accept a process that resumes from that image without a start.
+//! process that has observed the restart without a gap.
 
 use super::{DirectoryState, ProcessDetails, ProcessReport, compute_state_id};
 use crate::{
@@ -82,7 +82,7 @@ fn describe_directories(directories: &[(usize, DirectoryState)]) -> String {
             DirectoryState::Empty => "has an empty data directory",
             DirectoryState::RolledBack => "has an old copy of its data directory",
             DirectoryState::Unverified => "has no restart marker for its data directory and addresses",
-            DirectoryState::Current => "has restarted while no other process takes part",
+            DirectoryState::Current => "has restarted, unobserved by any process that takes part",
             DirectoryState::Admitted => "takes part",
         };
         format!("process {index} {description}")
@@ -101,10 +101,11 @@ pub fn decide_admission(
     let other_indexes = (0..PROCESS_COUNT).filter(|other_index| *other_index != index);
     let checks: Vec<_> = other_indexes.map(|other_index| check_peer(index, own, other_index, reports)).collect();
     let directory = own.get_directory_state();
-    let has_admitted_peer =
-        checks.iter().flatten().any(|report| report.get_directory_state() == DirectoryState::Admitted);
+    let is_restart_observed = checks.iter().flatten().any(|report| {
+        report.get_directory_state() == DirectoryState::Admitted && report.unobserved_mask & (1 << index) == 0
+    });
     let mut sources = vec![*own];
-    if is_attested || (directory == DirectoryState::Current && has_admitted_peer) {
+    if is_attested || (directory == DirectoryState::Current && is_restart_observed) {
         // The directory needs no confirmation, but a copy of the whole machine would say the same.
         sources.extend(checks.iter().flatten());
         if let [Err(blocked_reason), Err(_)] = &checks[..] {
@@ -117,7 +118,7 @@ pub fn decide_admission(
         }
         check_admitted_processes(reports)?;
         // Changed addresses need both reports, but cast no doubt on the directory.
-        if !(directory == DirectoryState::Unverified && has_current_marker && has_admitted_peer) {
+        if !(directory == DirectoryState::Unverified && has_current_marker && is_restart_observed) {
             check_remaining_directories(index, reports)?;
         }
     }
@@ -251,7 +252,7 @@ mod tests {
                 known_boot_ids: [Some(0), Some(1), Some(2)],
             };
             let position = LogPosition { vote, last_log_id: last_index.map(create_log_id) };
-            Ok(ProcessReport { position, details: Some(details) })
+            Ok(ProcessReport { position, details: Some(details), unobserved_mask: 0 })
         })
     }
 
@@ -281,6 +282,82 @@ mod tests {
             |last_index| decide_on_first(&create_reports([(Empty, None), (Empty, None), (Admitted, Some(last_index))]));
         assert!(decide(0).unwrap().is_new_service);
         assert_eq!(decide(1), Err(BlockedReason::LostDirectories(vec![(0, Empty), (1, Empty)])));
+    }
+
+    /// A process of the exhaustive test. `has_lost_data` is the truth, which `directory` need not show.
+    #[derive(Clone, Copy, Debug)]
+    struct Process {
+        directory: DirectoryState,
+        has_lost_data: bool,
+        is_reachable: bool,
+    }
+
+    fn list_processes() -> Vec<Process> {
+        use DirectoryState::*;
+        let mut processes = Vec::new();
+        for directory in [Empty, RolledBack, Unverified, Current, Admitted] {
+            for has_lost_data in [true, false].into_iter().filter(|has_lost| *has_lost || !directory.is_lost()) {
+                processes.extend([true, false].map(|is_reachable| Process { directory, has_lost_data, is_reachable }));
+            }
+        }
+        processes
+    }
+
+    /// Checks the start of process 0, after all processes but `outdated_index` have confirmed entry 9 and a vote in term 7.
+    /// An admitted process that has lost them has adopted them, which is what this proves for process 0.
+    fn check_start(processes: [Process; PROCESS_COUNT], outdated_index: usize, has_current_marker: bool) {
+        let mut reports = create_reports(
+            processes.map(|Process { directory, .. }| (directory, (directory != DirectoryState::Empty).then_some(3))),
+        );
+        for (index, process) in processes.iter().enumerate() {
+            let report = reports[index].as_mut().unwrap();
+            if index == outdated_index {
+                report.unobserved_mask = processes[0].has_lost_data.into();
+            } else if !process.has_lost_data || process.directory == DirectoryState::Admitted {
+                report.position.vote.as_mut().unwrap().leader_id.term = 7;
+                let required_log_id = &mut report.details.as_mut().unwrap().required_log_id;
+                let log_id = if process.has_lost_data { required_log_id } else { &mut report.position.last_log_id };
+                *log_id = Some(create_log_id(9));
+            }
+            if !process.is_reachable {
+                reports[index] = Err("down".into());
+            }
+        }
+        let result = decide_admission(0, reports[0].as_ref().unwrap(), &reports, false, has_current_marker);
+        let context = format!("{processes:?}, {outdated_index}, {has_current_marker}: {result:?}");
+        let is_admitted = |process: &Process| process.directory == DirectoryState::Admitted;
+        let is_hidden_copy =
+            |process: &&Process| process.has_lost_data && !process.directory.is_lost() && !is_admitted(process);
+        match result {
+            // Two such copies are the same as a power loss of both machines.
+            Ok(_) if outdated_index == 0 || processes.iter().filter(is_hidden_copy).count() >= 2 => {}
+            Ok(admission) => {
+                assert_eq!(admission.required_log_id, Some(create_log_id(9)), "{context}");
+                assert_eq!(admission.highest_leader_id.unwrap().term, 7, "{context}");
+            }
+            Err(_) => {
+                let peer_count =
+                    processes.iter().filter(|process| process.is_reachable && is_admitted(process)).count();
+                let is_plain_restart = processes[0].directory == DirectoryState::Current && !processes[0].has_lost_data;
+                assert!(peer_count < if is_plain_restart { 1 } else { 2 }, "{context}");
+                assert!(processes.iter().any(|process| process.has_lost_data || !process.is_reachable), "{context}");
+            }
+        }
+    }
+
+    #[test]
+    fn every_start_adopts_what_the_process_has_confirmed_and_only_a_double_fault_blocks_it() {
+        let processes = list_processes();
+        for own in processes.iter().filter(|own| own.is_reachable && own.directory != DirectoryState::Admitted) {
+            for (second, third) in
+                processes.iter().flat_map(|second| processes.iter().map(move |third| (second, third)))
+            {
+                for outdated_index in 0..PROCESS_COUNT {
+                    check_start([*own, *second, *third], outdated_index, false);
+                    check_start([*own, *second, *third], outdated_index, true);
+                }
+            }
+        }
     }
 
     #[test]

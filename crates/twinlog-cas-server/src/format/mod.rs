@@ -4,7 +4,8 @@
 //! memory nor an update of openraft can alter. Version 1 is that of release 0.1.0, and is frozen.
 //!
 //! Version 2 only adds data that release 0.1.0 ignores: further fields of the database, and an
-//! extension after a message of version 1. So a process can go back to that release at any time.
+//! extension after a message of version 1. So a process can go back to that release at any time. A report has a
+//! second extension, which the releases before 0.4 ignore in the same way.
 
 #[cfg(test)]
 mod tests;
@@ -75,5 +76,17 @@ impl<T: Versioned> Versioned for Option<T> {
 
     fn from_encoded(encoded: Self::Encoded) -> Self {
         encoded.map(T::from_encoded)
+    }
+}
+
+impl<A: Versioned, B: Versioned> Versioned for (A, B) {
+    type Encoded = (A::Encoded, B::Encoded);
+
+    fn to_encoded(&self) -> Self::Encoded {
+        (self.0.to_encoded(), self.1.to_encoded())
+    }
+
+    fn from_encoded((first, second): Self::Encoded) -> Self {
+        (A::from_encoded(first), B::from_encoded(second))
     }
 }

@@ -21,9 +21,9 @@ use twinlog_net::Network;
 use twinlog_proto::v1::{WitnessEmpty, witness_reply, witness_request};
 use twinlog_witness::cas::{HealthCheck, Session, get_transfer_timeout};
 
-use super::{Snapshot, TypeConfig, Vote};
+use super::{LogPosition, Snapshot, TypeConfig, Vote};
 use crate::{
-    admission::ProcessReport,
+    admission::{ProcessDetails, ProcessReport},
     format::{Versioned, decode, decode_extended, encode_extended},
 };
 
@@ -62,6 +62,8 @@ impl MessageBody {
 #[derive(Clone)]
 pub struct Peer {
     index: u64,
+    network: Network,
+    address: String,
     own_boot_id: u64,
     is_suspended: Arc<AtomicBool>,
     replication_session: Arc<Session>,
@@ -75,7 +77,13 @@ impl Peer {
     pub async fn request_report(&self) -> io::Result<ProcessReport> {
         let reply = self.send_message(&self.control_session, MessageBody::GetPosition).await?;
         let (position, details) = decode_extended(&reply)?;
-        Ok(ProcessReport { position, details })
+        let unobserved_mask = details.and_then(|_| decode_extended::<(LogPosition, ProcessDetails), _>(&reply).ok()?.1);
+        Ok(ProcessReport { position, details, unobserved_mask: unobserved_mask.unwrap_or(0) })
+    }
+
+    /// Opens and closes a TCP connection to the process.
+    pub async fn check_port(&self) -> io::Result<()> {
+        self.network.connect_without_tls(&self.address).await.map(drop)
     }
 
     pub async fn send_ping(&self) -> io::Result<()> {
@@ -117,6 +125,8 @@ impl Peers {
                 || Arc::new(Session::new(network.clone(), vec![address.clone()], HealthCheck::Reachable));
             Peer {
                 index,
+                network: network.clone(),
+                address: address.clone(),
                 own_boot_id: boot_id,
                 is_suspended: Arc::default(),
                 replication_session: create_session(),

@@ -257,6 +257,30 @@ async fn undetectable_old_copy_does_not_serve_with_a_process_that_missed_a_write
 }
 
 #[tokio::test]
+async fn old_copy_with_its_marker_does_not_serve_with_a_process_that_was_cut_off() {
+    let mut test = TestService::start().await;
+    let addresses = test.service.get_addresses();
+    for (index, remotes) in [&addresses[2..], &addresses[2..], &addresses[..2]].into_iter().enumerate() {
+        test.injectors[index].set_faults(create_cut(remotes.into()));
+    }
+    let has_noticed_cut = async || test.get_status(2).await.problem.contains("process 0 does not answer");
+    wait_until("process 2 notices the cut", has_noticed_cut).await;
+    test.stop_processes(&[0]).await;
+    let files = test.read_files(0);
+    test.start_processes(&[0]).await;
+    let expected_count = increment_counter(&test.connect()).await;
+    test.stop_processes(&[0, 1]).await;
+    files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+    test.injectors.iter().for_each(|injector| injector.set_faults(Default::default()));
+    test.start_processes(&[0]).await;
+    let is_recognized = async || test.get_status(2).await.problem.contains("process 0 is not admitted");
+    wait_until("process 2 reaches process 0", is_recognized).await;
+    assert_refusal(&test.connect(), "unobserved by any process that takes part, so it waits for process 1").await;
+    test.start_processes(&[1]).await;
+    assert_eq!(read_counter(&test.connect()).await.0, expected_count);
+}
+
+#[tokio::test]
 async fn processes_restart_in_turn_while_the_third_is_down() {
     let mut test = TestService::start().await;
     test.stop_processes(&[2]).await;

@@ -322,6 +322,11 @@ async fn injected_delays_are_lower_bounds() {
     let start = Instant::now();
     read_counter(&store).await;
     assert!(start.elapsed() >= Duration::from_millis(230));
+    let faults = WitnessFaults { delay_ms: 200, ops_per_s: Some(5), ..WitnessFaults::default() };
+    test.set_witness_faults(faults);
+    let (start, read) = (Instant::now(), vec![(Key::Named("records/1/2-3".into()), Operation::Read)]);
+    wait_until("the record is read", async || store.execute(read.clone()).await.is_ok()).await;
+    assert!(start.elapsed() >= Duration::from_millis(395));
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! One conformance suite on every backend, and the tests of single backends.
 //!
-//! The tests that need `etcd`, `etcdctl`, `openssl` or `minio` on `PATH` are ignored by default, and start those
+//! The tests that need `etcd`, `etcdctl`, `openssl`, `curl` or `minio` on `PATH` are ignored by default, and start those
 //! programs on loopback. `.ci/install-stores` installs them.
 
 mod bit_flips;
@@ -75,6 +75,31 @@ async fn cas_service_admits_only_nodes_and_operators() {
         }
     }
     assert!(connect(&config).probe().await.is_err(), "a client without TLS was served");
+}
+
+#[tokio::test]
+async fn release_check_refuses_an_earlier_process_that_has_no_majority() {
+    use twinlog_proto::v1::{
+        WitnessReply, WitnessRequest, witness_reply::Kind as Reply, witness_request::Kind as Request,
+    };
+    use twinlog_witness::cas::{MAX_FRAME_BYTES, receive_messages, send_messages};
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoints = vec![listener.local_addr().unwrap().to_string()];
+    tokio::spawn(async move {
+        let (reader, writer) = listener.accept().await.unwrap().0.into_split();
+        let (sender, replies) = tokio::sync::mpsc::channel(1);
+        let answer_request = move |WitnessRequest { id, kind, .. }| {
+            let kind = match kind {
+                Some(Request::GetStatus(_)) => Reply::Status(Default::default()),
+                _ => Reply::Unavailable("no contact with a majority".into()),
+            };
+            sender.try_send(WitnessReply { id, kind: Some(kind) }).unwrap();
+        };
+        tokio::try_join!(receive_messages(reader, MAX_FRAME_BYTES, answer_request), send_messages(writer, replies))
+    });
+    let error = connect(&WitnessConfig { endpoints, ..WitnessConfig::default() }).check_release().await.unwrap_err();
+    assert!(error.to_string().contains("upgrade it first"), "{error}");
 }
 
 #[tokio::test]

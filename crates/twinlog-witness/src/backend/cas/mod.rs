@@ -26,19 +26,11 @@ use crate::{
 /// A process that takes longer to name its release counts as down.
 const RELEASE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
-async fn call_process(
-    network: &Network,
-    address: &str,
-    request: witness_request::Kind,
-) -> Result<witness_reply::Kind, StoreError> {
-    let connection =
-        connection::CallConnection::open(network, address, ServerIdentity::Witness, Default::default()).await?;
-    connection.send_request(request).await
-}
-
 /// Returns the readiness and the counters of the process at `address`. The caller sets the timeout.
 pub async fn get_cas_process_status(network: &Network, address: &str) -> Result<WitnessStatus, StoreError> {
-    match call_process(network, address, witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
+    let connection =
+        connection::CallConnection::open(network, address, ServerIdentity::Witness, Default::default()).await?;
+    match connection.send_request(witness_request::Kind::GetStatus(WitnessEmpty {})).await? {
         witness_reply::Kind::Status(status) => Ok(status),
         _ => Err(StoreError::new_mismatch()),
     }
@@ -128,18 +120,18 @@ impl Store for CasStore {
         Ok(())
     }
 
-    /// Earlier releases do not name their index in the reply to a probe. A process that is down passes.
+    /// Earlier releases do not name their index in their status. A process that is down passes.
     async fn check_release(&self) -> Result<(), StoreError> {
-        let check_process = async |address: &String| {
-            let probe = call_process(&self.network, address, witness_request::Kind::Probe(WitnessEmpty {}));
-            match tokio::time::timeout(RELEASE_CHECK_TIMEOUT, probe).await {
-                Ok(Ok(witness_reply::Kind::Acknowledgement(reply))) if reply.process_index.is_none() => {
-                    Err(StoreError::Refused(format!(
-                        "the witness process at {address} runs release 0.3.0 or an earlier one; upgrade it first"
-                    )))
-                }
-                _ => Ok(()),
-            }
+        let check_process = async |address: &String| match tokio::time::timeout(
+            RELEASE_CHECK_TIMEOUT,
+            get_cas_process_status(&self.network, address),
+        )
+        .await
+        {
+            Ok(Ok(status)) if status.process_index.is_none() => Err(StoreError::Refused(format!(
+                "the witness process at {address} runs release 0.3.0 or an earlier one; upgrade it first"
+            ))),
+            _ => Ok(()),
         };
         futures::future::try_join_all(self.endpoints.iter().map(check_process).collect::<Vec<_>>()).await.map(drop)
     }
