@@ -11,9 +11,7 @@
   must repeat an absent key or an invalid value. The nonce of a register or directory record names its key, which earlier releases
   ignore. etcd applies a put's bytes unchecked, so the response returns what was overwritten or deleted, and the client restores
   that with a conditional write. On S3 the signature covers key, condition and body, and no change was needed.
-- **Limits:** If the response is lost too, the key stays invalid or absent, which counts as a lost key. In the second or a later chunk
-  of the metadata, one bit can turn the put into a delete of a range. gRPC's gzip would add a real checksum, and was not tried,
-  because etcd does not document it. Flips in HTTP/2 frame headers were not tested.
+- **Limits:** [A lost response](bug-etcd-corrupt-request-with-lost-reply.md) needed a further fix. Flips in HTTP/2 frame headers were not tested.
 - **Tests:** `bit_flips::*` flip each bit of the request and the response of four calls on etcd, and one bit of each byte of a
   `PUT` on MinIO. The reproduction `etcd_corrupt_request`.
 - **Cost:** etcd reads a key four times per write instead of once. A batch has 123 calls instead of 125, and reading an absent key takes two round trips.

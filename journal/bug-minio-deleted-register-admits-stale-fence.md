@@ -12,7 +12,7 @@
   where earlier releases ignore it, and a value without one starts a new chain. So the format version is unchanged, and a group is
   protected once both its nodes run this release. Since pass 2 the chain's key is created before its first value, so
   nothing counts once it is deleted, and the metadata head has a chain too. A write still counts twice if its request to the chain
-  is delayed as well, and that key is deleted during this second delay. Its writer gets the same replies as without any deletion.
+  is delayed as well, and that key is deleted during this second delay.
   At first, an edit of the metadata whose reply was overtaken counted as a conflict, and was applied twice in 1 of 8 runs of
   `minio_conforms`. So the key keeps the last 16 hashes (`edit_whose_reply_is_overtaken_is_reported_as_applied`).
 - **Tests:** `register_chains::delayed_write_of_a_deleted_register_counts_for_nobody`,
@@ -25,3 +25,14 @@
   `measure_store` wrote 1,000 registers on MinIO nine times per build, in three alternating runs, with the dev profile on a busy
   machine. That took 1.4 to 3.6 s before (median 2.5 s), and 2.6 to 5.6 s after (median 3.9 s). Up to 8 writes of a storm were not
   confirmed at the first attempt before, and up to 128 after.
+
+## What no client can detect
+
+On such a store, a delayed write that lands on a deleted key restores any earlier value of that key. Take any protocol, and two writers A and B that start from the same value.
+
+| Execution with two winners | Execution with one |
+|---|---|
+| B reads, and its write is delayed. A writes, is confirmed, and stops. Each key that A wrote is deleted, and gets B's delayed write, or a delayed duplicate of the write that preceded A's. | B reads, and its write is delayed. A stops before it writes. |
+
+Every key then holds the same bytes in both, and B must win in the second. Further keys or reads only raise the number of faults that this takes.
+`write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody` shows two winners, and is expected to fail.

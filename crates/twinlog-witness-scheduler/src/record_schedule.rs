@@ -11,6 +11,8 @@ pub struct RecordSchedule {
     pub record_budget: u32,
     /// The most calls per second from the whole cluster for which solo leaders wait.
     pub solo_call_budget: u32,
+    /// The time between two such calls of a node in a small cluster.
+    pub min_call_spacing: Duration,
     /// For how long after a confirmed record a solo leader commits without another one.
     pub contact_grace: Duration,
 }
@@ -21,6 +23,7 @@ impl Default for RecordSchedule {
             min_period: Duration::from_secs(1),
             record_budget: 1000,
             solo_call_budget: 100_000,
+            min_call_spacing: Duration::ZERO,
             contact_grace: Duration::ZERO,
         }
     }
@@ -34,6 +37,6 @@ impl RecordSchedule {
 
     /// Returns the minimum time between two calls of such a node for which its solo leaders wait.
     pub fn get_call_spacing(self, node_count: usize) -> Duration {
-        Duration::from_secs(node_count as u64) / self.solo_call_budget.max(1)
+        self.min_call_spacing.max(Duration::from_secs(node_count as u64) / self.solo_call_budget.max(1))
     }
 }

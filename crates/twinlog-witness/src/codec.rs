@@ -18,6 +18,8 @@ const LAYOUT_VERSION: u8 = 1;
 const GUARDED_LAYOUT_VERSION: u8 = 3;
 const NONCE_BYTES: usize = 16;
 const BINDING_MARK: &[u8] = b"bound";
+/// The time of a correction is quadratic in the size, and valid values are far smaller.
+const MAX_CORRECTED_BYTES: usize = 512;
 
 /// Encodes `contents` with a fresh nonce.
 pub(crate) fn encode_value<T: Serialize>(contents: &T) -> Bytes {
@@ -51,6 +53,25 @@ fn encode_with_layout<T: Serialize>(layout_version: u8, nonce_prefix: &[u8], con
 /// Returns false if `value` is corrupt, or was written for another key than `key`.
 pub(crate) fn is_intact_value(key: &Key, value: &[u8]) -> bool {
     key.is_metadata_chunk() || (has_valid_checksum(value) && !is_bound_to_other_key(key, value))
+}
+
+/// Returns the intact value that one flipped bit has turned into `value`: a bit of its bytes, or of its length if at least
+/// half of its checksum is left.
+pub(crate) fn correct_value(key: &Key, value: &[u8]) -> Option<Bytes> {
+    if !(NONCE_BYTES..=MAX_CORRECTED_BYTES).contains(&value.len()) {
+        return None;
+    }
+    let flipped_values = (0..value.len() * 8).map(|bit_index| {
+        let mut candidate = value.to_vec();
+        candidate[bit_index / 8] ^= 1 << (bit_index % 8);
+        candidate
+    });
+    let completed_values = (NONCE_BYTES..=value.len() - 4).filter_map(|body_length| {
+        let body = &value[..body_length];
+        let candidate = [body, &xxh3_64(body).to_le_bytes()].concat();
+        (candidate.starts_with(value) || value.starts_with(&candidate)).then_some(candidate)
+    });
+    flipped_values.chain(completed_values).find(|candidate| is_intact_value(key, candidate)).map(Bytes::from)
 }
 
 fn is_bound_to_other_key(key: &Key, value: &[u8]) -> bool {

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_PREFIX_BYTES: usize = 128;
+/// Limits the revisions of a node with solo leaders to about 10 MB per hour, because the operator may keep them for hours.
+const KEPT_HISTORY_CALL_SPACING: Duration = Duration::from_millis(75);
 
 /// The kind of external store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -236,7 +238,11 @@ impl WitnessConfig {
         let schedule = match self.backend {
             Backend::Cas => base,
             // Each write leaves a revision until the next compaction.
-            Backend::Etcd => RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200, ..base },
+            Backend::Etcd => {
+                let is_spaced = self.keep_etcd_history && self.probe_budget.is_none();
+                let min_call_spacing = if is_spaced { KEPT_HISTORY_CALL_SPACING } else { Duration::ZERO };
+                RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200, min_call_spacing, ..base }
+            }
             // Each write is a billed request.
             Backend::S3 => RecordSchedule { min_period: Duration::from_secs(5), record_budget: 20, ..base },
         };

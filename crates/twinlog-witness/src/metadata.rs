@@ -233,7 +233,11 @@ impl Witness {
             checksum: xxh3_64(&encoded),
         };
         for (key, chunk) in head.list_chunk_keys().zip(encoded.chunks(CHUNK_BYTES)) {
-            self.execute_with_retries(vec![(key, Operation::Create { value: encoded.slice_ref(chunk) })]).await?;
+            let create = (key.clone(), Operation::Create { value: encoded.slice_ref(chunk) });
+            if !matches!(self.execute_with_retries(vec![create]).await?[..], [Outcome::Written(_)]) {
+                let reason = "a corrupt request has written it, so the metadata is unchanged; try again".into();
+                return Err(WitnessError::InvalidValue { key, reason });
+            }
         }
         let value = match previous {
             Some(previous) if is_valid && !self.get_store().refuses_cas_on_absent_key().await => {

@@ -5,13 +5,13 @@
 //! without a position, which a create or release 0.3.0 or an earlier one has written, starts a new chain. The key of
 //! a chain is created before its first value, so no value counts once that key is deleted. The metadata head has chains too.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use twinlog_consensus::{GroupId, Register, RegisterRequest};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Key, Operation, Outcome, StoreError, StoredValue, Witness,
+    Key, Operation, Outcome, StoreError, StoredValue, Witness, WitnessError,
     codec::{decode_value, encode_bound_value, encode_value},
     metadata::Head,
     witness::convert_call,
@@ -131,9 +131,25 @@ impl Witness {
             return Ok(ChainPosition { sequence: previous.sequence + 1, ..previous });
         }
         let position = ChainPosition { chain_id: xxh3_64(previous_value), sequence: 1 };
-        let value = encode_value(&ChainHead::default());
-        self.execute_with_retries(vec![(position.get_chain_key(key), Operation::Create { value })]).await?;
+        if self.read_value(position.get_chain_key(key)).await?.is_none() {
+            let value = encode_value(&ChainHead::default());
+            self.execute_with_retries(vec![(position.get_chain_key(key), Operation::Create { value })]).await?;
+        }
         Ok(position)
+    }
+
+    /// Creates the chains of the registers of `group_ids` if the store needs them, which saves a rack cut a third of its writes.
+    pub async fn prepare_register_writes(&self, group_ids: &[GroupId]) -> Result<(), WitnessError> {
+        if self.get_store().refuses_cas_on_absent_key().await {
+            return Ok(());
+        }
+        let preparations = group_ids.iter().map(|group_id| self.prepare_register_write(Key::Register(*group_id)));
+        Ok(stream::iter(Vec::from_iter(preparations)).buffer_unordered(MAX_CONCURRENT_CHECKS).try_collect().await?)
+    }
+
+    async fn prepare_register_write(&self, key: Key) -> Result<(), StoreError> {
+        let Some(stored) = self.read_value(key.clone()).await? else { return Ok(()) };
+        self.prepare_successor(&key, &stored.value).await.map(drop)
     }
 
     async fn check_write(&self, operation: &(Key, Operation), outcome: &mut Outcome) {

@@ -175,6 +175,7 @@ impl Witness {
             (Key::Register(*group_id), Operation::Create { value: encode_register(*group_id, register) })
         });
         let outcomes = self.execute_with_retries(operations.collect()).await?;
+        self.prepare_register_writes(&Vec::from_iter(registers.iter().map(|(group_id, _)| *group_id))).await?;
         Ok(outcomes.iter().map(|outcome| matches!(outcome, Outcome::Written(_))).collect())
     }
 

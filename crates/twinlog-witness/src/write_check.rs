@@ -7,9 +7,14 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Key, Operation, Outcome, Store, StoreError, Witness, WitnessError, codec::encode_value};
+
+/// etcd keeps overwritten values for at least this long, for its other clients.
+const MIN_HISTORY_AGE: Duration = Duration::from_secs(60);
+/// The interval at which a compaction is considered, and its timeout.
+const COMPACTION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A store that remembers the results of its latest requests.
 pub(crate) struct ObservedStore {
@@ -95,11 +100,28 @@ impl Witness {
     /// Succeeds if the store accepts writes. It writes a key of the node `node_id`, unless the latest write of
     /// this client was applied and is at most `max_age` old.
     pub async fn check_writes(&self, node_id: u32, max_age: Duration) -> Result<(), StoreError> {
-        let last_write_time = self.get_observed_store().lock_results().write_time;
-        if last_write_time.is_some_and(|time| time.elapsed() < max_age) {
+        if self.has_written_within(max_age) {
             return Ok(());
         }
         self.replace_value(get_write_check_key(node_id), encode_value(&node_id)).await
+    }
+
+    fn has_written_within(&self, max_age: Duration) -> bool {
+        self.get_observed_store().lock_results().write_time.is_some_and(|time| time.elapsed() < max_age)
+    }
+
+    /// Compacts the store's history for ever, while this client adds to it. A node with wrong settings writes nothing, and so
+    /// does not compact another cluster's store.
+    pub async fn compact_history_periodically(self) {
+        loop {
+            sleep(COMPACTION_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            if self.has_written_within(MIN_HISTORY_AGE)
+                && let Ok(Err(error)) =
+                    timeout(COMPACTION_CHECK_INTERVAL, self.get_store().compact_history(MIN_HISTORY_AGE)).await
+            {
+                tracing::warn!(%error, "cannot compact the history of the witness store, which grows until its quota");
+            }
+        }
     }
 
     /// Reads the key of [`Self::check_writes`] of each of `node_ids`. Every write changes its outcome.

@@ -2,13 +2,14 @@
 
 use std::sync::Mutex;
 
+use bytes::Bytes;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_consensus::{GroupId, RegisterReply, RegisterRequest, VersionedRegister};
-use twinlog_witness::{Key, Operation, Outcome};
+use twinlog_witness::{Key, Operation, Outcome, StoredValue};
 
 use super::*;
 use crate::{
@@ -28,6 +29,8 @@ struct ProxyState {
     bit_index: Option<usize>,
     /// The size of that message.
     bit_count: usize,
+    /// Whether the reply to that message is lost.
+    loses_reply: bool,
 }
 
 async fn copy_bytes(
@@ -43,6 +46,12 @@ async fn copy_bytes(
             if let Some(bit_index) = state.bit_index.take() {
                 state.bit_count = message.len() * 8;
                 message[bit_index / 8 % message.len()] ^= 1 << (bit_index % 8);
+            }
+        }
+        if find_message.is_none() && find_grpc_message(&mut buffer[..length]).is_some() {
+            let mut state = state.lock().unwrap();
+            if state.bit_index.is_none() && std::mem::take(&mut state.loses_reply) {
+                return Ok(());
             }
         }
         destination.write_all(&buffer[..length]).await?;
@@ -95,6 +104,18 @@ enum Call {
     LosingCreate,
 }
 
+/// Returns a proxy in front of the store of `config`, its state, a direct client and one that uses the proxy.
+async fn start_proxy(
+    config: &WitnessConfig,
+    finders: [Option<MessageFinder>; 2],
+) -> (AbortOnDropHandle<()>, Arc<Mutex<ProxyState>>, Witness, Witness) {
+    let (listener, state) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<Mutex<_>>::default());
+    let address = config.endpoints[0].trim_start_matches("http://");
+    let endpoints = vec![config.endpoints[0].replace(address, &listener.local_addr().unwrap().to_string())];
+    let proxy = AbortOnDropHandle::new(tokio::spawn(run_proxy(listener, address.into(), finders, state.clone())));
+    (proxy, state, connect(config), connect(&WitnessConfig { endpoints, ..config.clone() }))
+}
+
 /// Repeats `call` with one flipped bit, for the `bit_indexes` that lie within its message. Its reply must be right or
 /// unknown, and both registers must have a value that a correct request could have left.
 async fn check_bit_flips(
@@ -104,11 +125,7 @@ async fn check_bit_flips(
     bit_indexes: impl Iterator<Item = usize>,
 ) {
     let config = WitnessConfig { prefix: format!("{:08x}", rand::random::<u32>()), ..config.clone() };
-    let (listener, state) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Mutex::default()));
-    let target = config.endpoints[0].trim_start_matches("http://");
-    let endpoints = vec![config.endpoints[0].replace(target, &listener.local_addr().unwrap().to_string())];
-    let _proxy = AbortOnDropHandle::new(tokio::spawn(run_proxy(listener, target.into(), finders, state.clone())));
-    let (direct_witness, witness) = (connect(&config), connect(&WitnessConfig { endpoints, ..config.clone() }));
+    let (_proxy, state, direct_witness, witness) = start_proxy(&config, finders).await;
     initialize_register(&witness, GROUP_IDS[0]).await;
     let other_version = initialize_register(&witness, GROUP_IDS[1]).await;
     let mut previous = read_register(&witness, GROUP_IDS[0]).await.unwrap();
@@ -121,7 +138,7 @@ async fn check_bit_flips(
             Call::LosingCas => create_cas(&other_version, term),
             Call::LosingCreate => RegisterRequest::Create { register: create_register(term) },
         };
-        *state.lock().unwrap() = ProxyState { bit_index: Some(bit_index), bit_count: usize::MAX };
+        *state.lock().unwrap() = ProxyState { bit_index: Some(bit_index), bit_count: usize::MAX, loses_reply: false };
         // A corrupt length can leave the server waiting for further bytes.
         let reply = timeout(Duration::from_secs(5), execute_call(&witness, GROUP_IDS[0], request)).await;
         let reply = reply.unwrap_or(RegisterReply::Unknown);
@@ -152,8 +169,8 @@ async fn no_flipped_bit_changes_an_outcome_or_a_register_on_etcd() {
     let cluster = EtcdCluster::start(1, None).await;
     let mut checks = Vec::new();
     for call in [Call::Read, Call::WinningCas, Call::LosingCas, Call::LosingCreate] {
-        checks.push(check_bit_flips(&cluster.config, [Some(find_grpc_message), None], call, 0..4000));
-        checks.push(check_bit_flips(&cluster.config, [None, Some(find_grpc_message)], call, 0..4000));
+        checks.push(check_bit_flips(&cluster.config, [Some(find_grpc_message), None], call, 0..8000));
+        checks.push(check_bit_flips(&cluster.config, [None, Some(find_grpc_message)], call, 0..8000));
     }
     join_all(checks).await;
 }
@@ -176,4 +193,86 @@ async fn value_of_another_group_is_a_missing_register() {
     let copy = (Key::Register(GROUP_IDS[1]), Operation::Create { value: stored.value.clone() });
     assert!(matches!(witness.get_store().execute(vec![copy]).await.unwrap()[..], [Outcome::Written(_)]));
     assert_eq!(read_register(&witness, GROUP_IDS[1]).await, None);
+}
+
+/// Returns a value with a valid checksum. Its bytes are fixed, because they decide what a corrupt length does.
+pub fn create_value(byte: u8, length: usize) -> Bytes {
+    let body = vec![byte; length - 8];
+    [&body[..], &xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes()].concat().into()
+}
+
+async fn execute_on_keys(witness: &Witness, keys: &[Key], operation: Operation) -> Vec<Outcome> {
+    witness.get_store().execute(keys.iter().map(|key| (key.clone(), operation.clone())).collect()).await.unwrap()
+}
+
+/// Flips one bit of each byte of a request that writes `new_value` and reads another key, and loses its reply.
+async fn check_lost_replies(config: &WitnessConfig, new_value: Bytes, first_bit_index: usize) {
+    let config = WitnessConfig {
+        prefix: format!("{0}{first_bit_index}-{0}{first_bit_index}", new_value.len()),
+        ..config.clone()
+    };
+    let (_proxy, state, direct_witness, witness) = start_proxy(&config, [Some(find_grpc_message), None]).await;
+    // One bit of a digit or of the length turns the first key into the third, fourth or fifth.
+    let keys = [401, 77, 400, 501, 4].map(|number| Key::Register(GroupId(number)));
+    let old_value = create_value(1, 40);
+    execute_on_keys(&witness, &keys, Operation::Create { value: old_value.clone() }).await;
+    let old_outcomes = execute_on_keys(&witness, &keys, Operation::Read).await;
+    let Outcome::Found(StoredValue { version: old_version, .. }) = &old_outcomes[0] else { panic!("{old_outcomes:?}") };
+    for bit_index in (first_bit_index..).step_by(8) {
+        *state.lock().unwrap() = ProxyState { bit_index: Some(bit_index), bit_count: usize::MAX, loses_reply: true };
+        let write = Operation::new_conditional_write(Some(old_version.clone()), new_value.clone());
+        let request = vec![(keys[0].clone(), write), (keys[1].clone(), Operation::Read)];
+        // A request on the connection that the proxy has closed does not reach it.
+        while state.lock().unwrap().bit_index.is_some() {
+            let _unknown = timeout(Duration::from_secs(30), witness.get_store().execute(request.clone())).await;
+        }
+        let outcomes = execute_on_keys(&direct_witness, &keys, Operation::Read).await;
+        assert_eq!(outcomes[1..], old_outcomes[1..], "bit_index {bit_index}");
+        let Outcome::Found(stored) = &outcomes[0] else { panic!("bit_index {bit_index}: {outcomes:?}") };
+        if stored.value != old_value {
+            assert_eq!(stored.value, new_value, "bit_index {bit_index}");
+            let reset = Operation::new_conditional_write(Some(stored.version.clone()), old_value.clone());
+            assert_eq!(
+                execute_on_keys(&direct_witness, &keys[..1], reset).await,
+                [Outcome::Written(old_version.clone())]
+            );
+        }
+        if bit_index >= state.lock().unwrap().bit_count {
+            return;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs etcd"]
+async fn flipped_bit_with_a_lost_reply_damages_no_key_on_etcd() {
+    let cluster = EtcdCluster::spawn(1, None, &["--unsafe-no-fsync"]);
+    servers::wait_until_serving(&cluster.config).await;
+    // The second value sorts after every key, as a chunk of the metadata can.
+    let values = [create_value(3, 48), create_value(0xff, 47)];
+    let checks = values
+        .iter()
+        .flat_map(|value| (0..8).map(|bit_index| check_lost_replies(&cluster.config, value.clone(), bit_index)));
+    join_all(checks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs etcd"]
+#[should_panic(expected = "expected failure")]
+async fn flipped_bit_with_a_lost_reply_damages_no_cluster_with_a_similar_prefix() {
+    let cluster = EtcdCluster::start(1, None).await;
+    let create_config = |prefix: &str| WitnessConfig { prefix: prefix.into(), ..cluster.config.clone() };
+    // The first byte of the key that the length of the value follows.
+    let find_prefix: MessageFinder = |bytes| {
+        let index = bytes.windows(14).position(|window| window == b"b/registers/0\x12")?;
+        bytes.get_mut(index..=index)
+    };
+    let (_proxy, state, _, witness) = start_proxy(&create_config("b"), [Some(find_prefix), None]).await;
+    let other_witness = connect(&create_config("c"));
+    let other_version = initialize_register(&other_witness, GroupId(0)).await;
+    let version = initialize_register(&witness, GroupId(0)).await;
+    *state.lock().unwrap() = ProxyState { bit_index: Some(0), bit_count: 0, loses_reply: true };
+    assert_eq!(execute_call(&witness, GroupId(0), create_cas(&version, 1)).await, RegisterReply::Unknown);
+    let other_register = read_register(&other_witness, GroupId(0)).await.unwrap();
+    assert_eq!(other_register.version, other_version, "expected failure: the register is overwritten");
 }

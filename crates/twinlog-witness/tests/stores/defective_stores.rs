@@ -22,6 +22,8 @@ enum Defect {
     /// Each later compare-and-swap is applied and returns the value that the first one replaced, like a lost reply and
     /// then a cached one.
     ReturnsCachedValue,
+    /// A create of a chunk finds other bytes, as after a corrupt request whose reply was lost.
+    CorruptsChunks,
     IgnoresVersions,
     OverwritesOnCreate,
     /// Checks the condition and writes in two steps.
@@ -70,6 +72,10 @@ impl DefectiveStore {
                 let cached_outcome = self.cached_outcome.get_or_init(|| previous.clone());
                 return if *cached_outcome == previous { outcome } else { cached_outcome.clone() };
             }
+            (Defect::CorruptsChunks, operation @ Operation::Create { .. }, _) if key.to_string().contains("chunks") => {
+                self.execute_correctly(&key, Operation::Create { value: "corrupt".into() }).await;
+                return self.execute_correctly(&key, operation).await;
+            }
             (_, operation, _) => return self.execute_correctly(&key, operation).await,
         };
         self.execute_correctly(&key, Operation::Delete).await;
@@ -96,6 +102,11 @@ impl Store for DefectiveStore {
 
     async fn probe(&self) -> Result<(), StoreError> {
         self.inner.probe().await
+    }
+
+    async fn compact_history(&self, _min_age: std::time::Duration) -> Result<(), StoreError> {
+        self.execute_correctly(&Key::Named("compacted".into()), Operation::Create { value: "".into() }).await;
+        Ok(())
     }
 
     async fn refuses_cas_on_absent_key(&self) -> bool {
@@ -168,4 +179,27 @@ async fn stale_writers_gain_nothing_from_an_emptied_store_that_creates_absent_ke
     let reply = execute_call(&witness, group_id, RegisterRequest::Create { register: register.clone() }).await;
     assert!(matches!(reply, RegisterReply::Written(_)), "{reply:?}");
     assert_eq!(read_register(&witness, group_id).await.unwrap().register, register);
+}
+
+#[tokio::test]
+async fn edit_with_a_corrupt_chunk_leaves_the_metadata_unchanged() {
+    let inner = MemoryStore::default();
+    let stored = Witness::new(Arc::new(inner.clone())).create_metadata(Default::default()).await.unwrap().unwrap();
+    let witness = create_witness(&inner, Defect::CorruptsChunks);
+    let metadata = twinlog_proto::v1::ClusterMetadata { version: 1, ..Default::default() };
+    let error = witness.replace_metadata(&stored, metadata).await.unwrap_err();
+    assert!(error.to_string().contains("the metadata is unchanged"), "{error}");
+    assert_eq!(witness.get_metadata().await, Ok(Some(stored)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_compacted_only_while_writes_succeed() {
+    let witness = create_witness(&MemoryStore::default(), Defect::CorruptsChunks);
+    tokio::spawn(witness.clone().compact_history_periodically());
+    for has_written in [false, true] {
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        let outcomes = witness.get_store().execute(vec![(Key::Named("compacted".into()), Operation::Read)]).await;
+        assert_eq!(outcomes.unwrap() != [Outcome::Absent], has_written);
+        witness.check_writes(0, std::time::Duration::ZERO).await.unwrap();
+    }
 }

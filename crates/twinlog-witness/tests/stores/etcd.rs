@@ -198,6 +198,10 @@ async fn store_above_its_quota_fails_the_write_check() {
     let error = witness.check_writes(0, max_age).await.unwrap_err();
     assert!(error.to_string().contains("database space exceeded"), "{error}");
     assert_eq!(connect(&cluster.config).probe().await, Ok(()), "a fenced leader needs no write");
+    for node_ids in [&[0, 1][..], &[0, 1, 2]] {
+        let outcomes = witness.read_write_checks(node_ids).await.unwrap();
+        assert!(matches!(outcomes[..], [Outcome::Found(_), Outcome::Absent, ..]), "{outcomes:?}");
+    }
 }
 
 #[tokio::test]
@@ -254,4 +258,13 @@ async fn refused_password_is_repeated_rarely_and_a_new_one_at_once() {
     assert!((1..=2 + 2 * start_time.elapsed().as_secs()).contains(&login_count), "{login_count} logins");
     std::fs::write(config.password_file.as_ref().unwrap(), "secret").unwrap();
     wait_until("a read succeeds", async || witness.get_metadata_summary().await == Ok(None)).await;
+}
+
+#[test]
+fn kept_history_spaces_the_calls_of_solo_leaders() {
+    for (keep_etcd_history, probe_budget, expected_ms) in [(false, None, 2), (true, None, 75), (true, Some(1000), 10)] {
+        let config =
+            WitnessConfig { backend: Backend::Etcd, keep_etcd_history, probe_budget, ..WitnessConfig::default() };
+        assert_eq!(config.get_record_schedule().get_call_spacing(10).as_millis(), expected_ms);
+    }
 }

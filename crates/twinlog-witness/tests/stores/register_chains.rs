@@ -17,6 +17,8 @@ enum Delay {
     None,
     Request,
     Reply,
+    /// The request, and then that to its chain.
+    BothRequests,
 }
 
 /// Delays each compare-and-swap of a register or of the metadata head until the test has passed `barrier` twice.
@@ -54,7 +56,7 @@ impl Store for CreatingStore {
         };
         let is_chain = key.to_string().starts_with("chains/");
         self.chain_keys.lock().unwrap().extend(is_chain.then(|| key.clone()));
-        self.pause_if(!is_chain && self.delay == Delay::Request).await;
+        self.pause_if((!is_chain && self.delay == Delay::Request) || self.delay == Delay::BothRequests).await;
         let mut outcomes = self.inner.execute(operations.clone()).await?;
         if outcomes == [Outcome::Absent] {
             outcomes = self.inner.execute(vec![(key.clone(), Operation::Create { value: value.clone() })]).await?;
@@ -201,4 +203,28 @@ async fn edit_whose_reply_is_overtaken_is_reported_as_applied() {
         delayed_store.barrier.wait().await;
     };
     assert!(tokio::join!(delayed_witness.replace_metadata(&first, create_metadata(2)), overwrite).0.unwrap().is_some());
+}
+
+#[tokio::test]
+#[should_panic(expected = "expected failure")]
+async fn write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody() {
+    let inner = MemoryStore::default();
+    let stores = [(); 2].map(|()| create_store(&inner, Delay::BothRequests));
+    let version = initialize_register(&Witness::new(create_store(&inner, Delay::None)), GROUP_ID).await;
+    let write = async |(store, term): (&Arc<CreatingStore>, u64)| {
+        execute_call(&Witness::new(store.clone()), GROUP_ID, create_cas(&version, term)).await
+    };
+    let delete_keys = async {
+        for is_chain in [false, true] {
+            join_all(stores.iter().map(|store| store.barrier.wait())).await;
+            stores[0].barrier.wait().await;
+            // The first writer runs in this task, so its request is applied meanwhile.
+            sleep(Duration::from_millis(1)).await;
+            stores[0].delete_key(Key::Register(if is_chain { UNREADABLE_GROUP_ID } else { GROUP_ID }), is_chain).await;
+            stores[1].barrier.wait().await;
+        }
+    };
+    let (replies, ()) = tokio::join!(join_all(stores.iter().zip([7, 8]).map(write)), delete_keys);
+    let written_count = replies.iter().filter(|reply| matches!(reply, RegisterReply::Written(_))).count();
+    assert!(written_count <= 1, "expected failure: both writes count");
 }

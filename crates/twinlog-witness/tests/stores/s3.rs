@@ -421,3 +421,30 @@ async fn wrong_date_of_a_proxy_is_forgotten_once_the_store_refuses_it() {
     assert!(witness.probe().await.unwrap_err().to_string().contains("RequestTimeTooSkewed"));
     assert_eq!(witness.probe().await, Ok(()));
 }
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn versioned_bucket_keeps_one_version_of_a_record_per_interval() {
+    let server = MinioServer::start(None).await;
+    let configuration = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    server.call_bucket("versioning", &["--request", "PUT", "--data", configuration]);
+    let (store, start_time) = (connect(&server.config).get_store().clone(), std::time::Instant::now());
+    for (key, write_count) in
+        [(Key::Register(twinlog_consensus::GroupId(0)), 3), (Key::Named("records/1/2-3".into()), 60)]
+    {
+        let mut version = None;
+        for index in 0..write_count {
+            let write = Operation::new_conditional_write(version, bit_flips::create_value(index, 40));
+            let outcome = store.execute(vec![(key.clone(), write)]).await.unwrap().remove(0);
+            let Outcome::Written(new_version) = outcome else { panic!("write {index} of {key}: {outcome:?}") };
+            version = Some(new_version);
+        }
+    }
+    let max_count = 2 + start_time.elapsed().as_secs() as usize / 4;
+    let count_versions = |name: &str| server.call_bucket("versions", &[]).matches(name).count();
+    wait_until("old versions are deleted", async || count_versions("/records/") <= max_count).await;
+    assert!(count_versions("/records/") >= 2);
+    assert_eq!(count_versions("/registers/"), 3);
+    let outcomes = store.execute(vec![(Key::Named("records/1/2-3".into()), Operation::Read)]).await.unwrap();
+    assert!(matches!(&outcomes[..], [Outcome::Found(stored)] if stored.value[0] == 59), "{outcomes:?}");
+}

@@ -209,4 +209,17 @@ impl MinioServer {
         wait_until_serving(&config).await;
         Self { config, _process: process, _directory: directory }
     }
+
+    /// Sends a request for the bucket's `subresource`, and returns the body of the response.
+    pub fn call_bucket(&self, subresource: &str, arguments: &[&str]) -> String {
+        let output = Command::new("curl")
+            .args(["--silent", "--fail-with-body", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"])
+            .args(["--user", "twinlog:twinlog-test-secret", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+            .args(arguments)
+            .arg(format!("{}/witness?{subresource}=", self.config.endpoints[0]))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
 }

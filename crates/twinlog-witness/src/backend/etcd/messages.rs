@@ -57,10 +57,13 @@ pub struct KeyValue {
 pub struct PutRequest {
     #[prost(string, tag = "1")]
     pub key: String,
-    #[prost(bytes = "bytes", tag = "2")]
-    pub value: Bytes,
+    /// etcd's field is not repeated, so the last one counts.
+    #[prost(bytes = "bytes", repeated, tag = "2")]
+    pub values: Vec<Bytes>,
     #[prost(bool, tag = "4")]
     pub returns_previous_entry: bool,
+    #[prost(bool, tag = "5")]
+    pub keeps_value: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

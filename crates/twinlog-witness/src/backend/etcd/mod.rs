@@ -4,13 +4,14 @@
 
 mod client;
 mod compaction;
+mod guards;
 mod messages;
 mod transaction;
 
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 use twinlog_net::Network;
 
@@ -18,14 +19,26 @@ pub(crate) use self::transaction::MAX_TRANSACTION_OPERATIONS;
 use self::{
     client::EtcdClient,
     compaction::HistoryCompactor,
-    messages::{TRANSACTION_PATH, TransactionResponse},
+    guards::add_guards,
+    messages::{RANGE_PATH, RangeRequest, ResponseOperation, TRANSACTION_PATH, TransactionResponse},
     transaction::{decode_outcome, encode_transaction, find_repair},
 };
 use super::failover::Failover;
-use crate::{Key, Operation, Outcome, Store, StoreError, WitnessConfig, codec::is_intact_value, config::Credentials};
+use crate::{
+    Key, Operation, Outcome, Store, StoreError, WitnessConfig,
+    codec::{correct_value, is_intact_value},
+    config::Credentials,
+    node_record::RECORD_OPERATION_COUNT,
+};
+
+/// Parts of the messages with which etcd refuses a transaction that only reads, although it would answer each read. Above its
+/// quota, etcd 3.4 refuses every transaction. And guards need the permission to write.
+const TRANSACTION_REFUSALS: [&str; 2] = ["database space exceeded", "permission denied"];
 
 pub(crate) struct EtcdStore {
     prefix: String,
+    /// Without TLS, messages have no checksum.
+    needs_guards: bool,
     client: Arc<EtcdClient>,
     operation_link: Failover<Arc<EtcdClient>>,
     /// Probes have their own connection, so that they never queue behind operations (R9).
@@ -40,7 +53,15 @@ impl EtcdStore {
         let compactor = (!keep_etcd_history).then(Mutex::default);
         let client = Arc::new(EtcdClient::new(network, prefix, credentials));
         let create_link = || Failover::new(client.clone(), endpoints.to_vec());
-        Self { prefix: prefix.into(), operation_link: create_link(), probe_link: create_link(), client, compactor }
+        let needs_guards = config.tls.ca.is_none();
+        Self {
+            prefix: prefix.into(),
+            needs_guards,
+            operation_link: create_link(),
+            probe_link: create_link(),
+            client,
+            compactor,
+        }
     }
 
     /// A corrupt message can make a key seem absent or its value invalid, so a second read must repeat such an outcome.
@@ -56,12 +77,19 @@ impl EtcdStore {
             }
         }
         if !reads.is_empty() {
-            for (outcome, second_outcome) in unverified_outcomes.into_iter().zip(self.execute_transaction(&reads).await)
+            let second_outcomes = self.execute_transaction(&reads).await;
+            for ((outcome, second_outcome), (key, _)) in
+                unverified_outcomes.into_iter().zip(second_outcomes).zip(&reads)
             {
                 if matches!(second_outcome, Outcome::Unknown(_)) {
                     *outcome = second_outcome;
                 } else if second_outcome != *outcome {
                     *outcome = Outcome::Unknown(StoreError::Unavailable("a second read has another result".into()));
+                } else if let Outcome::Found(stored) = outcome
+                    && let Some(value) = correct_value(key, &stored.value)
+                {
+                    tracing::warn!(%key, "correcting a value that a corrupt message to etcd has written; TLS prevents those");
+                    stored.value = value;
                 }
             }
         }
@@ -71,8 +99,8 @@ impl EtcdStore {
     async fn execute_transaction(&self, operations: &[(Key, Operation)]) -> Vec<Outcome> {
         let operations: Vec<_> =
             operations.iter().map(|(key, operation)| (key.get_path(&self.prefix), operation.clone())).collect();
-        let responses = match self.send_transaction(&operations).await {
-            Ok(response) if response.responses.len() == operations.len() => response.responses,
+        let responses = match self.send_operations(&operations).await {
+            Ok(responses) if responses.len() == operations.len() => responses,
             result => {
                 return vec![Outcome::Unknown(result.err().unwrap_or_else(StoreError::new_mismatch)); operations.len()];
             }
@@ -91,10 +119,37 @@ impl EtcdStore {
         outcomes
     }
 
-    async fn send_transaction(&self, operations: &[(String, Operation)]) -> Result<TransactionResponse, StoreError> {
+    async fn send_operations(&self, operations: &[(String, Operation)]) -> Result<Vec<ResponseOperation>, StoreError> {
+        let is_read_only = operations.iter().all(|(_, operation)| *operation == Operation::Read);
+        // Guards make etcd write a transaction to its log, which costs more than a few separate reads.
+        if !(is_read_only && self.needs_guards && operations.len() <= RECORD_OPERATION_COUNT) {
+            let is_refusal =
+                |error: &StoreError| TRANSACTION_REFUSALS.iter().any(|text| error.get_reason().contains(text));
+            match self.send_transaction(operations).await {
+                Err(error) if is_read_only && is_refusal(&error) => {}
+                result => return result,
+            }
+        }
+        try_join_all(operations.iter().map(|(path, _)| self.send_read(path))).await
+    }
+
+    async fn send_read(&self, path: &str) -> Result<ResponseOperation, StoreError> {
+        // One bit would turn `limit` into `serializable`.
+        let request = RangeRequest { key: path.into(), limit: 0, revision: 0 };
+        let call = |connection| async move { self.client.send_request(&connection, RANGE_PATH, request).await };
+        Ok(ResponseOperation { range: Some(self.operation_link.run_call(call).await?), ..ResponseOperation::default() })
+    }
+
+    async fn send_transaction(&self, operations: &[(String, Operation)]) -> Result<Vec<ResponseOperation>, StoreError> {
         let request = encode_transaction(operations);
+        let request = if self.needs_guards { add_guards(request, operations) } else { request };
         let call = |connection| async move { self.client.send_request(&connection, TRANSACTION_PATH, request).await };
-        self.operation_link.run_call(call).await
+        let TransactionResponse { responses, .. } = self.operation_link.run_call(call).await?;
+        if !self.needs_guards {
+            return Ok(responses);
+        }
+        let response = responses.into_iter().next().and_then(|response| response.transaction);
+        Ok(response.ok_or_else(StoreError::new_mismatch)?.responses)
     }
 }
 

@@ -11,8 +11,8 @@ use super::messages::{
 };
 use crate::{Operation, Outcome, StoredValue, ValueVersion};
 
-/// etcd allows 128 operations by default, and the nested transactions of a write need three of them.
-pub(crate) const MAX_TRANSACTION_OPERATIONS: usize = 125;
+/// etcd allows 128 operations by default, of which the nested transactions of a write need three, and the guards two.
+pub(crate) const MAX_TRANSACTION_OPERATIONS: usize = 123;
 
 /// Returns a transaction that executes each operation on the key with its path.
 pub(super) fn encode_transaction(operations: &[(String, Operation)]) -> TransactionRequest {
@@ -42,7 +42,9 @@ fn encode_operation(path: &str, operation: &Operation) -> Request {
     };
     // One bit can make a condition true or move the put to the other branch, so two nested conditions guard it.
     let conditions = vec![Compare { key: path.into(), ..condition }];
-    let put = Request::Put(PutRequest { key: path.into(), value: value.clone(), returns_previous_entry: true });
+    // One bit can turn a copy of the value into an unknown field.
+    let values = vec![value.clone(); 2];
+    let put = Request::Put(PutRequest { key: path.into(), values, returns_previous_entry: true, keeps_value: false });
     let guarded_put = Request::Transaction(TransactionRequest {
         conditions: conditions.clone(),
         on_success: vec![put.into(), encode_read(path).into()],

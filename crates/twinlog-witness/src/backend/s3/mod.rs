@@ -9,6 +9,7 @@ mod renewal;
 mod resolver;
 mod secret;
 mod transport;
+mod versions;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,6 +20,7 @@ use md5::{Digest, Md5};
 use object_store::{
     ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut},
+    client::HttpConnector,
     path::Path,
 };
 use tokio::sync::OnceCell;
@@ -32,11 +34,12 @@ use self::{
     resolver::Resolver,
     secret::SecretProvider,
     transport::Transport,
+    versions::VersionPruner,
 };
 use super::describe_error;
 use crate::{
     Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, codec::is_intact_value,
-    config::Credentials,
+    config::Credentials, is_record_path,
 };
 
 /// The most HTTP requests in flight for one call of `execute`.
@@ -67,6 +70,7 @@ impl ContentDigest {
 pub(crate) struct S3Store {
     client: AmazonS3,
     transport: Transport,
+    version_pruner: Arc<VersionPruner>,
     credential_provider: Arc<RenewableProvider>,
     /// `None` if the credentials come from the environment.
     secret_provider: Option<Arc<SecretProvider>>,
@@ -112,6 +116,7 @@ impl S3Store {
         let _already_installed = rustls::crypto::ring::default_provider().install_default();
         let transport =
             Transport::new(region.clone(), HttpSettings { resolver: Resolver::new(host.into(), port), ca_file });
+        let http_client = transport.connect(&options).map_err(|error| describe_error(&error))?;
         let builder = builder
             .with_region(region)
             .with_http_connector(transport.clone())
@@ -127,7 +132,9 @@ impl S3Store {
         let client =
             builder.with_credentials(credential_provider.clone()).build().map_err(|error| describe_error(&error))?;
         transport.set_credentials(client.credentials());
+        let test_path = Key::new_temporary().get_path(&config.prefix).into();
         Ok(Self {
+            version_pruner: Arc::new(VersionPruner::new(client.clone(), http_client, transport.clone(), test_path)),
             client,
             transport,
             credential_provider,
@@ -224,8 +231,15 @@ impl S3Store {
     async fn put_object(&self, path: &Path, value: Bytes, mode: PutMode) -> Result<Outcome, StoreError> {
         let mut options = PutOptions::from(mode);
         options.extensions.insert(ContentDigest::new(&value));
+        let previous_id = self.version_pruner.take_previous_version(path);
         match self.send_request(self.client.put_opts(path, value.into(), options)).await {
-            Ok(response) => Ok(Outcome::Written(convert_e_tag(response.e_tag)?)),
+            Ok(response) => {
+                if let Some(version_id) = response.version.filter(|id| !id.is_empty() && is_record_path(path.as_ref()))
+                {
+                    self.version_pruner.record_write(path, previous_id, version_id);
+                }
+                Ok(Outcome::Written(convert_e_tag(response.e_tag)?))
+            }
             Err(error) if CONFLICT_CODES.iter().any(|code| has_error_code(&error, code)) => Ok(Outcome::Conflict),
             Err(error) => Err(convert_error(&error)),
         }

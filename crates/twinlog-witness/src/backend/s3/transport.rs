@@ -20,7 +20,9 @@ use aws_sigv4::{
 use object_store::{
     ClientOptions, CredentialProvider,
     aws::{AwsCredential, AwsCredentialProvider},
-    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
+    },
 };
 use reqwest::{
     Method, StatusCode,
@@ -76,6 +78,15 @@ impl Transport {
     /// See [`crate::Store::get_time`].
     pub fn get_time(&self) -> Option<SystemTime> {
         self.signer.response_clock.get_time()
+    }
+
+    /// Returns a request without a body.
+    pub async fn create_signed_request(&self, method: Method, url: &str) -> Result<HttpRequest, BoxedError> {
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        (*request.method_mut(), *request.uri_mut()) = (method, url.parse()?);
+        request.headers_mut().insert("x-amz-content-sha256", HeaderValue::from_static("UNSIGNED-PAYLOAD"));
+        self.signer.replace_signature(&mut request, SystemTime::now()).await?;
+        Ok(request)
     }
 
     /// Call it before the first request.
