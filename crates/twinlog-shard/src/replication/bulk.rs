@@ -30,14 +30,13 @@ pub(super) struct Transfer {
     retry_delay: Duration,
 }
 
-impl Streams {
-    /// Returns whether the pause after a failed transfer to `follower` has ended.
-    pub(super) fn is_transfer_due(&self, context: &ShardContext, follower: ReplicaId) -> bool {
-        let is_waiting =
-            |transfer: &Transfer| transfer.follower == follower && context.now.monotonic < transfer.retry_at;
-        !self.last_transfers.iter().any(is_waiting)
+impl Transfer {
+    fn is_much_larger_than(&self, backlog_bytes: u64) -> bool {
+        backlog_bytes < self.bytes / 4 * 3
     }
+}
 
+impl Streams {
     /// Records that `follower` gets entries. Those reduce its backlog, which must not make a further transfer look small.
     pub(super) fn end_transfer_series(&mut self, follower: ReplicaId) {
         if let Some(transfer) = self.find_last_transfer(follower) {
@@ -120,6 +119,18 @@ fn decode_sender(node_id: NodeId, snapshot_context: &[u8]) -> Option<ReplicaId> 
 }
 
 impl Group {
+    /// Returns whether the pause after a failed transfer to `follower` has ended. A compaction of the backlog ends it,
+    /// because under load the snapshot may fit on the follower only directly afterwards.
+    pub(super) fn is_transfer_due(&self, context: &ShardContext, follower: ReplicaId) -> bool {
+        let get_backlog_bytes =
+            |next_index: LogIndex| context.get_log(self.id).get_bytes_after(next_index.get_previous());
+        !self.streams.last_transfers.iter().any(|transfer| {
+            transfer.follower == follower
+                && context.now.monotonic < transfer.retry_at
+                && !transfer.is_much_larger_than(get_backlog_bytes(transfer.next_index))
+        })
+    }
+
     /// Returns whether the entries from `next_index` are trimmed, are cheaper to send as segments, or may not fit.
     pub(super) fn needs_transfer(&self, context: &ShardContext, follower: ReplicaId, next_index: LogIndex) -> bool {
         let log = context.get_log(self.id);
@@ -187,8 +198,9 @@ impl Group {
                 context.counters.bulk_transfers += 1;
                 let bytes = context.get_log(self.id).get_bytes_after(next_index.get_previous());
                 context.catch_up.transfers.record_start(self.id, bytes);
-                let retry_delay =
-                    self.streams.find_last_transfer(follower).map_or(Duration::ZERO, |last| last.retry_delay);
+                // The follower may need the trim in this offer before it has space for the next.
+                let last = self.streams.find_last_transfer(follower).filter(|last| !last.is_much_larger_than(bytes));
+                let retry_delay = last.map_or(Duration::ZERO, |last| last.retry_delay);
                 self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
                 self.streams.last_transfers.push(Transfer {
                     follower,

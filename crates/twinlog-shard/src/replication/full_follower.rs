@@ -40,9 +40,7 @@ impl Group {
             return;
         }
         self.streams.set_phase(follower, Phase::Behind);
-        if self.needs_transfer(context, follower, progress.next_index)
-            && self.streams.is_transfer_due(context, follower)
-        {
+        if self.needs_transfer(context, follower, progress.next_index) && self.is_transfer_due(context, follower) {
             self.queue_transfer(context, follower);
         }
         if progress.is_commit_index_due && progress.next_index >= context.get_log(self.id).get_first_sendable_index() {

@@ -233,7 +233,7 @@ impl Group {
                 self.request_reconcile_at_tick(context)
             }
             Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(context, follower),
-            Phase::Behind if self.streams.is_transfer_due(context, follower) => self.queue_catch_up(context, follower),
+            Phase::Behind if self.is_transfer_due(context, follower) => self.queue_catch_up(context, follower),
             Phase::Behind => self.request_reconcile_at_tick(context),
             Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
         }
