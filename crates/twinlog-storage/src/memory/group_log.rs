@@ -19,6 +19,8 @@ use crate::{DecodeError, DiskStatus, RetentionLimits, StorageError, WriteSequenc
 
 /// The most applied entries that a key lookup may have to index first.
 const MAX_UNINDEXED_ENTRY_COUNT: u64 = 2048;
+/// The most records in those entries. One entry can have a thousand.
+const MAX_UNINDEXED_RECORD_COUNT: u64 = 4 * MAX_UNINDEXED_ENTRY_COUNT;
 
 /// About the size of a payment's command up to its last key.
 const COMMAND_PREFIX_BYTES: usize = 128;
@@ -352,7 +354,10 @@ impl GroupLog {
         }
         let previous = std::mem::replace(&mut self.applied, self.memtable.get_end_at(commit_index));
         let indexed_index = self.keys.get_indexed_index().max(self.get_checkpoint_index());
-        if self.keys.has_lookups || commit_index.0 - indexed_index.0 >= MAX_UNINDEXED_ENTRY_COUNT {
+        if self.keys.has_lookups
+            || commit_index.0 - indexed_index.0 >= MAX_UNINDEXED_ENTRY_COUNT
+            || self.applied.offset - self.memtable.get_end_at(indexed_index).offset >= MAX_UNINDEXED_RECORD_COUNT
+        {
             self.keys.index_entries(&self.memtable, commit_index, key_hasher);
         }
         Ok(self.applied.get_memory_since(previous))
@@ -436,5 +441,35 @@ impl LogView for GroupLog {
 
     fn get_entries_after(&self, index: LogIndex) -> impl Iterator<Item = &Entry> {
         self.memtable.get_entries_after(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_consensus::EntryPayload;
+    use twinlog_state_machine::{CommandEncoder, CommandHeader, RecordRef};
+
+    use super::*;
+    use crate::FormatVersion;
+    use crate::disk::manifest::tests::create_sample_entries;
+    use crate::memory::ReplicaTable;
+
+    #[test]
+    fn few_large_entries_are_indexed_before_the_first_lookup() {
+        let (mut replicas, group_id) = (ReplicaTable::new(KeyHasher::new([0; 16])), GroupId(0));
+        replicas.insert_replica(StoredReplica::new_empty(group_id, WriteSequence(1), Bytes::new())).unwrap();
+        let is_start = |entry: &Entry| matches!(entry.payload, EntryPayload::EpochStart(_));
+        let start = Entry { index: LogIndex(1), ..create_sample_entries().into_iter().find(is_start).unwrap() };
+        replicas.append_entries(group_id, std::slice::from_ref(&start)).unwrap();
+        for number in 0..20 {
+            let records = std::iter::repeat_n(RecordRef { key: b"key", ..RecordRef::default() }, 1024);
+            let header = CommandHeader::new(FormatVersion::NEWEST, 0);
+            let payload =
+                EntryPayload::Command(CommandEncoder::default().encode_append(header, 1024 * number, records));
+            let index = LogIndex(2 + number);
+            replicas.append_entries(group_id, &[Entry { index, epoch: start.epoch, payload }]).unwrap();
+            replicas.apply_entries(group_id, index).unwrap();
+            assert!(index.0 - replicas.get_log(group_id).unwrap().keys.get_indexed_index().0 <= 8);
+        }
     }
 }
