@@ -59,7 +59,7 @@ pub(crate) fn recover_directory(
     let last_file_id = list_numbered(data_file::FILE_EXTENSION).map(|(file_id, _)| file_id).max();
 
     let describe_damage = |error| OpenError::Damaged { file_name: manifest::FILE_NAME.to_owned(), error };
-    let (manifest, manifest_base) = Manifest::read(&*file_system)?;
+    let (manifest, manifest_base) = Manifest::read(&*file_system, &node_file)?;
     let has_manifest = manifest.is_some();
     if !has_manifest && (last_file_id.is_some() || !wal_files.is_empty()) {
         return Err(describe_damage(DecodeError("it is missing")));

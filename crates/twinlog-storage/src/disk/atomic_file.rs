@@ -1,9 +1,10 @@
 //! Small files that are replaced as a whole. Each holds two copies of its value, so that one damaged
-//! sector does not make the data directory unreadable.
+//! sector does not make the data directory unreadable. From format version 4, a *write number* follows the payload,
+//! and tells the newer of two different copies.
 
 use std::io;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 
 use super::pacing::StepMeter;
 use crate::codec::{DecodeError, Decoder, compute_checksum};
@@ -25,18 +26,28 @@ pub(super) enum FileCondition {
     Readable,
 }
 
-/// Replaces the file `name` atomically and durably, and returns its size.
+/// A copy whose checksum matches.
+struct FileCopy {
+    version_number: u32,
+    write_number: u64,
+    payload: Bytes,
+}
+
+/// Replaces the file `name` atomically and durably, and returns its size. `write_number` must exceed the earlier ones.
 pub(super) async fn write_atomic_file(
     file_system: &dyn FileSystem,
     name: &str,
     version: FormatVersion,
+    write_number: u64,
     payload: &[u8],
     meter: &StepMeter,
 ) -> io::Result<u64> {
     let mut copy = MAGIC.to_vec();
     copy.put_u32_le(version.get_number());
-    copy.put_u64_le(payload.len() as u64);
+    let suffix: &[u8] = if version >= FormatVersion::V4 { &write_number.to_le_bytes() } else { &[] };
+    copy.put_u64_le((payload.len() + suffix.len()) as u64);
     copy.put_slice(payload);
+    copy.put_slice(suffix);
     copy.put_u32_le(compute_checksum(&copy));
     copy.resize(copy.len().next_multiple_of(PAGE_BYTES), 0);
 
@@ -65,6 +76,15 @@ pub(super) fn read_atomic_file<T>(
     name: &str,
     decode_payload: impl Fn(FormatVersion, &[u8]) -> Result<T, DecodeError>,
 ) -> Result<Option<T>, OpenError> {
+    Ok(read_numbered_file(file_system, name, decode_payload)?.map(|(value, _)| value))
+}
+
+/// Like [`read_atomic_file`], and also returns the write number, which is 0 before format version 4.
+pub(super) fn read_numbered_file<T>(
+    file_system: &dyn FileSystem,
+    name: &str,
+    decode_payload: impl Fn(FormatVersion, &[u8]) -> Result<T, DecodeError>,
+) -> Result<Option<(T, u64)>, OpenError> {
     let file = match file_system.open_file(name, OpenMode::Read) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
@@ -72,19 +92,29 @@ pub(super) fn read_atomic_file<T>(
     let size = file.get_size()?;
     // The first copy survives a truncation of the second, so its end does not follow from the size.
     let first_length = read_copy_length(&*file)?.map_or(size / 2, |length| length.min(size));
+    let describe_damage = |error| OpenError::Damaged { file_name: name.to_owned(), error };
     let read_copy = |position, copy_length: u64| {
-        let describe_damage = |error| OpenError::Damaged { file_name: name.to_owned(), error };
-        let mut copy = vec![0; copy_length as usize];
-        file.read_at(&mut copy, position).map_err(|error| add_file_name("read", name, error))?;
-        let (version_number, payload) = parse_copy(&copy).map_err(describe_damage)?;
-        let version = FormatVersion::from_stored_number(version_number)
-            .map_err(|error| OpenError::UnsupportedVersion { file_name: name.to_owned(), error })?;
-        decode_payload(version, payload).map(Some).map_err(describe_damage)
+        let mut bytes = vec![0; copy_length as usize];
+        file.read_at(&mut bytes, position).map_err(|error| add_file_name("read", name, error))?;
+        parse_copy(&bytes.into()).map_err(describe_damage)
     };
-    match read_copy(0, first_length) {
+    let decode_copy = |copy: FileCopy| {
+        let version = FormatVersion::from_stored_number(copy.version_number)
+            .map_err(|error| OpenError::UnsupportedVersion { file_name: name.to_owned(), error })?;
+        decode_payload(version, &copy.payload).map(|value| Some((value, copy.write_number))).map_err(describe_damage)
+    };
+    let (mut preferred_copy, mut other_copy) = (read_copy(0, first_length), read_copy(size / 2, size / 2));
+    // After a lost write, a block can hold an intact copy of an earlier file.
+    if let (Ok(first), Ok(second)) = (&preferred_copy, &other_copy)
+        && (first.version_number, first.write_number) < (second.version_number, second.write_number)
+    {
+        tracing::warn!("the first copy in file {name} is older than the second");
+        std::mem::swap(&mut preferred_copy, &mut other_copy);
+    }
+    match preferred_copy.and_then(decode_copy) {
         result @ (Ok(_) | Err(OpenError::UnsupportedVersion { .. })) => result,
-        Err(error) => match read_copy(size / 2, size / 2) {
-            // The first copy may be intact, so the file does not count as lost.
+        Err(error) => match other_copy.and_then(decode_copy) {
+            // The unread copy may be intact, so the file does not count as lost.
             Err(OpenError::Damaged { .. }) if matches!(error, OpenError::Io(_)) => Err(error),
             result => result.inspect(|_| tracing::warn!(%error, "using the second copy in file {name}")),
         },
@@ -122,18 +152,23 @@ fn read_copy_length(file: &dyn File) -> io::Result<Option<u64>> {
     Ok(length.and_then(|length| length.checked_next_multiple_of(PAGE_BYTES as u64)))
 }
 
-fn parse_copy(copy: &[u8]) -> Result<(u32, &[u8]), DecodeError> {
+fn parse_copy(copy: &Bytes) -> Result<FileCopy, DecodeError> {
     let mut decoder = Decoder::new(copy);
     if decoder.read_array()? != MAGIC {
         return Err(DecodeError("the magic number does not match"));
     }
-    let version = decoder.read_u32()?;
+    let version_number = decoder.read_u32()?;
     let length = decoder.read_u64()?;
-    let payload = decoder.read_bytes(length)?;
+    let mut payload = decoder.read_bytes(length)?;
     let expected_checksum = compute_checksum(&copy[..copy.len() - decoder.remaining.len()]);
-    if decoder.read_u32()? == expected_checksum {
-        Ok((version, payload))
-    } else {
-        Err(DecodeError("the checksum does not match"))
+    if decoder.read_u32()? != expected_checksum {
+        return Err(DecodeError("the checksum does not match"));
     }
+    let mut write_number = 0;
+    if version_number >= FormatVersion::V4.get_number()
+        && let Some((value, suffix)) = payload.split_last_chunk()
+    {
+        (payload, write_number) = (value, u64::from_le_bytes(*suffix));
+    }
+    Ok(FileCopy { version_number, write_number, payload: copy.slice_ref(payload) })
 }

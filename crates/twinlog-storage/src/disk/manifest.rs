@@ -18,14 +18,16 @@ use prost::Message;
 use twinlog_consensus::{Entry, Epoch, GroupId, LogSummary};
 
 use self::base::{BaseField, BaseReference, BaseWriter};
-use super::atomic_file::{FileCondition, inspect_file, read_atomic_file, write_atomic_file};
+use super::atomic_file::{FileCondition, inspect_file, read_atomic_file, read_numbered_file, write_atomic_file};
 use super::data_file::{self, Extent};
 use super::layout::Layout;
 use super::pacing::PacedDisk;
 use super::parse_file_number;
 use crate::codec::decode_value;
 use crate::memory::detached_entries::DetachedEntries;
-use crate::{DecodeError, DiskStatus, FileSystem, FormatVersion, OpenError, OpenMode, PAGE_BYTES, WriteSequence};
+use crate::{
+    DecodeError, DiskStatus, FileSystem, FormatVersion, NodeFile, OpenError, OpenMode, PAGE_BYTES, WriteSequence,
+};
 
 pub(crate) const FILE_NAME: &str = "manifest";
 
@@ -137,10 +139,12 @@ pub(super) fn inspect_files(file_system: &dyn FileSystem) -> Result<FileConditio
 
 impl Manifest {
     /// Returns the manifest if there is one, and the writer of its successors.
-    pub fn read(file_system: &dyn FileSystem) -> Result<(Option<Self>, BaseWriter), OpenError> {
+    pub fn read(file_system: &dyn FileSystem, node_file: &NodeFile) -> Result<(Option<Self>, BaseWriter), OpenError> {
         let decode_edit =
             |version, payload: &[u8]| Ok((Self::decode(version, payload)?, decode_base_reference(version, payload)?));
-        match read_atomic_file(file_system, FILE_NAME, decode_edit)? {
+        let (edit, write_number) = read_numbered_file(file_system, FILE_NAME, decode_edit)?.unzip();
+        node_file.record_stored_write_number(write_number.unwrap_or(0));
+        match edit {
             Some((mut manifest, Some(reference))) => {
                 let base = reference.read_base(file_system)?;
                 base.restore_segments(&reference, &mut manifest)
@@ -169,7 +173,9 @@ impl Manifest {
             v2::encode_manifest(self).into()
         };
         payload.extend(disk.node_file.encode_backup());
-        let size = write_atomic_file(&*disk.file_system, FILE_NAME, version, &payload, disk.get_meter()).await?;
+        let write_number = disk.node_file.allocate_write_number();
+        let size =
+            write_atomic_file(&*disk.file_system, FILE_NAME, version, write_number, &payload, disk.get_meter()).await?;
         disk.written_bytes.fetch_add(size, Relaxed);
         if let Some(file) = previous {
             disk.empty_file(file).await?;

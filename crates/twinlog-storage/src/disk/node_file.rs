@@ -4,7 +4,7 @@
 //! refuses a directory that it cannot read before it takes a newer WAL record for a damaged one.
 
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
-use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, write_atomic_file};
+use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_numbered_file, write_atomic_file};
 use super::pacing::{StepMeter, run_unpaced};
 use super::reserve_file;
 use super::{manifest, orphans};
@@ -22,6 +22,8 @@ use crate::file_system::is_disk_full_error;
 use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
 
 pub(super) const FILE_NAME: &str = "node";
+/// A process skips this many write numbers, which its predecessor may have used for writes that failed.
+const SKIPPED_WRITE_COUNT: u64 = 1 << 32;
 
 /// The values that are fixed when a directory is formatted.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ struct SharedState {
     version: AtomicU32,
     /// The number of the version in the stored file.
     durable_version: AtomicU32,
+    /// For the next write of this file or of the manifest.
+    next_write_number: AtomicU64,
 }
 
 impl NodeFile {
@@ -99,7 +103,7 @@ impl NodeFile {
             key_hash_secret: derive_value(3).to_le_bytes(),
         };
         // The cluster's version is not known yet, and at the oldest one the node can still go back to that release.
-        let node_file = Self::new(file_system, FormatVersion::OLDEST, Contents { identity, cluster: None });
+        let node_file = Self::new(file_system, FormatVersion::OLDEST, Contents { identity, cluster: None }, 0);
         node_file.write_file(None)?;
         Ok((node_file, true))
     }
@@ -114,8 +118,9 @@ impl NodeFile {
 
     /// Returns `None` if the directory has no such file.
     pub(crate) fn read(file_system: SharedFileSystem) -> Result<Option<Self>, OpenError> {
-        let stored = read_atomic_file(&*file_system, FILE_NAME, |version, bytes| Ok((version, decode_value(bytes)?)))?;
-        Ok(stored.map(|(version, contents)| Self::new(file_system, version, contents)))
+        let stored =
+            read_numbered_file(&*file_system, FILE_NAME, |version, bytes| Ok((version, decode_value(bytes)?)))?;
+        Ok(stored.map(|((version, contents), write_number)| Self::new(file_system, version, contents, write_number)))
     }
 
     /// Writes the file from the copy in the manifest. Returns false if the manifest has none.
@@ -127,18 +132,19 @@ impl NodeFile {
             let backup = if version >= FormatVersion::V2 { IdentityBackup::decode(bytes).ok() } else { None };
             Ok((version, backup.and_then(|backup| decode_value::<Contents>(&backup.contents).ok())))
         };
-        let (version, contents) = match read_atomic_file(&**file_system, manifest::FILE_NAME, decode_backup)? {
-            Some((FormatVersion::V1, _)) => return Err(OpenError::NotMigrated),
-            Some((version, Some(contents))) => (version, contents),
-            _ => return Ok(false),
-        };
+        let (version, contents, write_number) =
+            match read_numbered_file(&**file_system, manifest::FILE_NAME, decode_backup)? {
+                Some(((FormatVersion::V1, _), _)) => return Err(OpenError::NotMigrated),
+                Some(((version, Some(contents)), write_number)) => (version, contents, write_number),
+                _ => return Ok(false),
+            };
         let stored_node_id = contents.identity.node_id;
         if stored_node_id != options.node_id {
             return Err(OpenError::WrongNode { stored_node_id, node_id: options.node_id });
         }
         tracing::error!("the node file is missing or unreadable, and is restored from the manifest");
         let cluster = contents.cluster.clone();
-        Self::new(file_system.clone(), version, contents).write_file(cluster)?;
+        Self::new(file_system.clone(), version, contents, write_number).write_file(cluster)?;
         Ok(true)
     }
 
@@ -158,14 +164,26 @@ impl NodeFile {
         self.write_file(cluster.clone())
     }
 
-    fn new(file_system: SharedFileSystem, version: FormatVersion, contents: Contents) -> Self {
-        Self(Arc::new(SharedState {
+    fn new(file_system: SharedFileSystem, version: FormatVersion, contents: Contents, write_number: u64) -> Self {
+        let node_file = Self(Arc::new(SharedState {
             file_system,
             identity: contents.identity,
             cluster: Mutex::new(contents.cluster),
             version: version.get_number().into(),
             durable_version: version.get_number().into(),
-        }))
+            next_write_number: 0.into(),
+        }));
+        node_file.record_stored_write_number(write_number);
+        node_file
+    }
+
+    /// Makes later write numbers exceed `write_number`, which an earlier process has stored.
+    pub(super) fn record_stored_write_number(&self, write_number: u64) {
+        self.0.next_write_number.fetch_max(write_number.saturating_add(SKIPPED_WRITE_COUNT), SeqCst);
+    }
+
+    pub(super) fn allocate_write_number(&self) -> u64 {
+        self.0.next_write_number.fetch_add(1, SeqCst)
     }
 
     pub(crate) fn get_identity(&self) -> Identity {
@@ -229,7 +247,8 @@ impl NodeFile {
         let version = self.get_format_version();
         let payload = encode_value(&Contents { identity: self.0.identity, cluster });
         let (file_system, meter) = (&*self.0.file_system, StepMeter::default());
-        let write = || run_unpaced(write_atomic_file(file_system, FILE_NAME, version, &payload, &meter));
+        let write_number = self.allocate_write_number();
+        let write = || run_unpaced(write_atomic_file(file_system, FILE_NAME, version, write_number, &payload, &meter));
         match write() {
             Err(error) if is_disk_full_error(&error) => {
                 // The metadata may hold the retention that frees the disk. The file has two copies of the payload.

@@ -8,8 +8,8 @@ use twinlog_state_machine::{
     CommandEncoder, Fingerprint, LoggedChange, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
 };
 use twinlog_storage::{
-    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, RealFileSystem, SimulatedFileSystem, StorageConfig,
-    compute_checksum,
+    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, PAGE_BYTES, RealFileSystem, SimulatedFileSystem,
+    StorageConfig, compute_checksum,
 };
 
 use crate::model::{ModelLog, create_header, create_result};
@@ -252,6 +252,35 @@ fn manifest_survives_damage_to_one_of_its_copies() {
     disk.flip_bit("manifest", disk.save_image().0["manifest"].len() / 2 + 30);
     let node = TestNode::open(&disk);
     assert!(node.recovery.replicas.is_empty() && node.storage.has_orphaned_files());
+}
+
+#[test]
+fn stale_copy_in_the_manifest_or_the_node_file_is_ignored() {
+    for (copy_index, restarts) in [(0, false), (0, true), (1, false), (1, true)] {
+        let disk = SimulatedFileSystem::default();
+        let mut node = TestNode::open(&disk);
+        let [mut log, ..] = write_sample_data(&mut node);
+        node.recovery.node_file.save_metadata(7, "old".into()).unwrap();
+        let old_image = disk.save_image();
+        if restarts {
+            node = TestNode::open(&disk);
+        }
+        node.recovery.node_file.save_metadata(7, "new".into()).unwrap();
+        node.put_keys(GROUP, &mut log, 0..100);
+        node.run_checkpoint();
+        let mut image = disk.save_image();
+        for name in ["manifest", "node"] {
+            let (old_copy, contents) = (&old_image.0[name][..PAGE_BYTES], image.0.get_mut(name).unwrap());
+            assert_eq!(contents.len(), 2 * PAGE_BYTES);
+            contents[copy_index * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(old_copy);
+        }
+        disk.restore_image(image);
+        let mut node = TestNode::open(&disk);
+        assert_ne!(node.recovery.disk_status, DiskStatus::RolledBack);
+        assert_eq!(node.recovery.node_file.get_metadata().unwrap(), "new");
+        node.storage.commit(GROUP, log.get_last_index()).unwrap();
+        node.verify_group(GROUP, &log);
+    }
 }
 
 #[test]

@@ -190,7 +190,8 @@ impl BaseWriter {
             let is_second_file = previous.as_ref().is_some_and(|previous| !previous.is_second_file);
             let file_name = base.insert(Arc::new(Base::new(manifest, is_second_file, &payload))).get_file_name();
             let size =
-                write_atomic_file(&*disk.file_system, file_name, FormatVersion::V3, &payload, disk.get_meter()).await?;
+                write_atomic_file(&*disk.file_system, file_name, FormatVersion::V3, 0, &payload, disk.get_meter())
+                    .await?;
             disk.written_bytes.fetch_add(size, std::sync::atomic::Ordering::Relaxed);
         }
         let is_unpublished = base.is_some() || previous.is_some();
