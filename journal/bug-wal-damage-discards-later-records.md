@@ -14,5 +14,5 @@
   that nothing else made the replica old. So the operator still forces a recovery, which then keeps every record.
 - **Tests:** `tests/storage/detached_entries.rs`, the model's `restore-entries` scenarios, and the reproduction of this name.
 - **Cost:** Two transfer messages. Until the replica is refilled or restored, each manifest repeats its detached entries.
-- **What remains:** If no other replica has the damaged entry, the later ones can only be exported. Nothing is kept if the damage
-  has destroyed the first entry of the log.
+- **What remains:** If no other replica has the damaged entry, the later ones can only be exported.
+  `bug-wal-damage-undoes-truncation.md` has the further cases that pass 3 fixed.

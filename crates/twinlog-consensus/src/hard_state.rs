@@ -32,6 +32,15 @@ impl HardState {
         Self { term: log.get_last_position().epoch.term, ..Self::new(generation, Verification::RolledBack) }
     }
 
+    /// Makes this the state of an old replica of `generation`, if it is of an earlier one. A replica with entries of
+    /// `generation` has then lost its later hard states, and is not superseded (R10.1).
+    pub fn restore_generation(&mut self, generation: Generation) {
+        if generation > self.generation {
+            let (term, newest_register) = (self.term, self.newest_register);
+            *self = Self { term, newest_register, ..Self::new(generation, Verification::RolledBack) };
+        }
+    }
+
     pub(crate) fn new(generation: Generation, verification: Verification) -> Self {
         Self {
             generation,

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId, Verification};
+use twinlog_storage::RestorationStep;
 
 use self::orphans::OrphanTracker;
 use crate::Shard;
@@ -187,8 +188,13 @@ impl Group {
             return context.storage.release_detached_entries(self.id, Some(status.generation));
         }
         while self.replica.can_restore_entries()
-            && let Some(entries) = context.storage.take_restorable_entries(self.id, sources)
-            && self.step_replica(context, |replica, step_context| replica.restore_entries(step_context, entries.into()))
+            && let Some(generation) = context.storage.get_detached_generation(self.id)
+            && generation == status.generation
+            && let Some(step) = context.storage.take_restoration_step(self.id, sources)
+            && self.step_replica(context, |replica, step_context| match step {
+                RestorationStep::Append(entries) => replica.restore_entries(step_context, generation, entries.into()),
+                RestorationStep::RemoveLastEntry => replica.restore_truncation(step_context),
+            })
         {
             let last_index = self.replica.get_log().get_last_index().0;
             tracing::info!(group = self.id.0, last_index, "restored entries after damage in the WAL");

@@ -103,12 +103,15 @@ impl Shard {
 
     fn restore_replica(&mut self, recovered: RecoveredReplica) {
         let group_id = recovered.group_id;
-        let hard_state = match decode_hard_state(&recovered.hard_state, &recovered.summary) {
+        let mut hard_state = match decode_hard_state(&recovered.hard_state, &recovered.summary) {
             Ok(hard_state) => hard_state,
             Err(cause) => {
                 return self.context.fail_node(format!("group {group_id}: the hard state is unreadable: {cause}"));
             }
         };
+        let log_generation = recovered.summary.get_last_epoch_start().map(|start| start.generation);
+        let detached_generation = self.context.storage.get_detached_generation(group_id);
+        hard_state.restore_generation(log_generation.max(detached_generation).unwrap_or_default());
         let state = RecoveredState {
             hard_state,
             log: recovered.summary,

@@ -12,7 +12,7 @@ use crate::disk::node_file::NodeFile;
 use crate::disk::{Disk, data_file, parse_file_number};
 use crate::file_system::{add_file_name, is_file_error};
 use crate::memory::ReplicaTable;
-use crate::memory::detached_entries::{DetachedEntries, FragmentCollector};
+use crate::memory::detached_entries::{DetachedEntries, FragmentCollector, get_last_generation};
 use crate::memory::key_cache::KeyCache;
 use crate::wal::format::{FRAME_HEADER_BYTES, NO_GROUP, WalRecord};
 use crate::wal::reader::{WalItem, WalReader, WalTail};
@@ -128,7 +128,8 @@ pub(crate) fn recover_directory(
     let last_defective_file_number =
         (may_lack_writes || has_damaged_end).then(|| last_number.max(first_number + u64::from(reader.has_end_frame())));
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
-    let Replay { mut replicas, damaged_group_ids, collectors, has_damage, has_gap } = replay;
+    replay.damaged_group_ids.clone().into_iter().for_each(|group_id| replay.finish_fragments(group_id));
+    let Replay { mut replicas, damaged_group_ids, detached_entries, has_damage, has_gap, .. } = replay;
     if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
         // The error may be transient, and a replica that has become old stays so.
         if may_hide_last_frames || has_damage {
@@ -140,12 +141,8 @@ pub(crate) fn recover_directory(
         tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");
         let _ = replicas.raise_disk_status(group_id, DiskStatus::RolledBack);
     }
-    for (group_id, collector) in collectors.into_iter().filter(|_| node_file.get_format_version() >= FormatVersion::V4)
-    {
-        let start = replicas.get_log(group_id).ok().and_then(|log| log.get_summary().get_last_epoch_start());
-        let Some(generation) = start.map(|start| start.generation) else { continue };
-        let create_empty = || Arc::new(DetachedEntries { generation, fragments: Vec::new() });
-        collector.finish(Arc::make_mut(replicas.detached.entry(group_id).or_insert_with(create_empty)));
+    if node_file.get_format_version() >= FormatVersion::V4 {
+        detached_entries.into_iter().for_each(|(group_id, entries)| replicas.add_detached_entries(group_id, entries));
     }
 
     // A file that is referred to but missing keeps its ID, so that no new file is mistaken for it.
@@ -226,6 +223,8 @@ pub(crate) struct Replay {
     damaged_group_ids: BTreeSet<GroupId>,
     /// The entries that such a group has appended since.
     collectors: BTreeMap<GroupId, FragmentCollector>,
+    /// The results of the finished collectors, in the order of the WAL.
+    detached_entries: Vec<(GroupId, DetachedEntries)>,
     has_damage: bool,
     has_gap: bool,
 }
@@ -236,6 +235,7 @@ impl Replay {
             replicas: ReplicaTable::new(key_hasher),
             damaged_group_ids: BTreeSet::new(),
             collectors: BTreeMap::new(),
+            detached_entries: Vec::new(),
             has_damage: false,
             has_gap: false,
         }
@@ -284,6 +284,14 @@ impl Replay {
         }
     }
 
+    fn finish_fragments(&mut self, group_id: GroupId) {
+        if let Some(collector) = self.collectors.remove(&group_id)
+            && let Ok(log) = self.replicas.get_log(group_id)
+        {
+            self.detached_entries.extend(collector.finish(log.get_summary()).map(|entries| (group_id, entries)));
+        }
+    }
+
     fn apply_record(
         &mut self,
         sequence: WriteSequence,
@@ -292,17 +300,29 @@ impl Replay {
     ) -> Result<(), Box<dyn std::error::Error>> {
         let is_damaged = self.damaged_group_ids.contains(&group_id);
         match record {
+            // The later records can belong to another generation.
+            WalRecord::Resume { .. } | WalRecord::Replace(_) => self.finish_fragments(group_id),
+            // The group also counts as damaged if the manifest has this removal already.
+            WalRecord::Remove | WalRecord::Quarantine => {
+                self.collectors.remove(&group_id);
+                self.detached_entries.retain(|(other_id, _)| *other_id != group_id);
+            }
+            _ => {}
+        }
+        match record {
             WalRecord::LogEnd(position) if is_damaged => {
                 self.collectors.entry(group_id).or_default().record_log_end(position)
             }
             WalRecord::Empty | WalRecord::NodeState(_) | WalRecord::LogEnd(_) => {}
-            WalRecord::Append { entries, .. } if is_damaged => {
-                self.collectors.entry(group_id).or_default().append_entries(entries)
+            WalRecord::Append { previous_generation, entries, .. } if is_damaged => {
+                let log_generation = get_last_generation(self.replicas.get_log(group_id)?.get_summary());
+                let collector = self.collectors.entry(group_id).or_default();
+                collector.append_entries(previous_generation.unwrap_or(log_generation), entries)
             }
             WalRecord::Truncate { last_kept_index } if is_damaged => {
                 self.collectors.entry(group_id).or_default().truncate_log(last_kept_index)
             }
-            WalRecord::Append { applied_index, entries } => {
+            WalRecord::Append { applied_index, entries, .. } => {
                 self.replicas.append_entries(group_id, &entries)?;
                 self.replicas.apply_entries(group_id, applied_index)?;
             }

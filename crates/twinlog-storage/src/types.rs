@@ -213,3 +213,11 @@ pub struct Metric {
     pub kind: MetricKind,
     pub value: u64,
 }
+
+/// A change that restores a log after damage in the WAL.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RestorationStep {
+    Append(Vec<Entry>),
+    /// A truncation that the damage has destroyed had removed this entry, which is not applied.
+    RemoveLastEntry,
+}

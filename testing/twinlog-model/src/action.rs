@@ -54,6 +54,8 @@ pub enum Action {
         node: NodeIndex,
         source: NodeIndex,
     },
+    /// Removes the last entry of an old replica, which a better log contradicts (R10).
+    RestoreTruncation(NodeIndex),
     SendSnapshot {
         leader: NodeIndex,
         follower: NodeIndex,
@@ -181,7 +183,7 @@ impl Action {
             Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
             Self::InvalidateDisk(..) => Budget::InvalidateDisk,
             Self::Compact(_) => Budget::Compact,
-            Self::RestoreEntry { .. } => Budget::RestoreEntry,
+            Self::RestoreEntry { .. } | Self::RestoreTruncation(_) => Budget::RestoreEntry,
             Self::RefuseSnapshot { .. } => Budget::RefusedSnapshot,
             Self::SendSnapshot { .. } => Budget::Snapshot,
             Self::TimeOutCall(_) => Budget::CallTimeout,

@@ -69,6 +69,17 @@ impl World {
                 self.find_restorable_entry(index, source).map(|_| Action::RestoreEntry { node: index, source }),
             );
         }
+        let last = replica.get_log().get_last_position();
+        let has_diverged = || {
+            self.nodes.iter().map(|source| source.get_cached_disk()).any(|disk| {
+                disk.summary.get_last_epoch_start().is_some_and(|start| start.generation == status.generation)
+                    && disk.summary.get_last_position() > last
+                    && !disk.contains(last)
+            })
+        };
+        if replica.can_restore_entries() && last.index > replica.get_commit_index() && has_diverged() {
+            actions.push(Action::RestoreTruncation(index));
+        }
         let Some(mode) = status.commit_mode else { return };
         actions.push(Action::Read(index));
         actions.extend((mode == CommitMode::Solo).then_some(Action::RecheckFence(index)));
@@ -96,13 +107,12 @@ impl World {
         }
     }
 
-    /// Returns the entry of `source` that follows the log of node `index`, if both logs have one generation.
+    /// Returns the entry of `source` that follows the log of node `index`, if the former ends in its generation.
     pub(crate) fn find_restorable_entry(&self, index: NodeIndex, source: NodeIndex) -> Option<&Entry> {
         let [disk, source_disk] = [index, source].map(|index| self.nodes[index].get_cached_disk());
         let previous = disk.summary.get_last_position();
         let is_continued = source_disk.contains(previous)
-            && disk.summary.get_last_epoch_start()?.generation
-                == source_disk.summary.get_last_epoch_start()?.generation;
+            && disk.hard_state.as_ref()?.generation == source_disk.summary.get_last_epoch_start()?.generation;
         source_disk.get_entry(previous.index.get_next()).filter(|_| is_continued)
     }
 

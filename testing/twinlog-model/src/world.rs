@@ -172,9 +172,12 @@ impl World {
             Action::RestoreEntry { node, source } => {
                 let entries = self.find_restorable_entry(node, source).cloned().into_iter().collect();
                 self.call_replica(node, |replica, context| {
-                    replica.restore_entries(context, entries);
+                    replica.restore_entries(context, replica.get_generation(), entries);
                 })
             }
+            Action::RestoreTruncation(node) => self.call_replica(node, |replica, context| {
+                replica.restore_truncation(context);
+            }),
             Action::Compact(node) => self.compact_log(node),
             Action::Restart { node, kind, kept_write_count } => self.restart_node(node, kind, kept_write_count),
             Action::Retire(node) => {

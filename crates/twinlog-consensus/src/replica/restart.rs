@@ -2,8 +2,8 @@
 
 use super::Replica;
 use crate::{
-    Ballot, Context, DiskCheckResult, Entries, Entry, EntryPayload, Epoch, HardState, LogIndex, LogPosition,
-    LogSummary, MessageBody, Output, ProcessId, Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
+    Ballot, Context, DiskCheckResult, Entries, Entry, Epoch, Generation, HardState, LogIndex, LogPosition, LogSummary,
+    MessageBody, Output, ProcessId, Register, ReplicaConfig, ReplicaId, ReplicationSet, Verification,
 };
 
 /// Invalidates the verification targets in flight (R10.4). It is large, so that the sum is no other process's boot ID
@@ -71,16 +71,28 @@ impl Replica {
             && !self.disk.is_installing_snapshot()
     }
 
-    /// Appends `entries`, which follow the last entry of this log in some log of its generation, as uncommitted (R10).
+    /// Appends `entries`, which follow the last entry of this log in some log of `generation`, as uncommitted (R10).
     /// The replica stays old, so they count only if a forced recovery keeps it. Returns false if it refuses them.
-    pub fn restore_entries(&mut self, context: &mut Context, entries: Entries) -> bool {
-        let is_of_other_generation = |entry: &Entry| matches!(&entry.payload, EntryPayload::EpochStart(start) if start.generation != self.hard_state.generation);
+    pub fn restore_entries(&mut self, context: &mut Context, generation: Generation, entries: Entries) -> bool {
         let Ok(last) = Entry::check_sequence(self.log.get_last_position(), &entries) else { return false };
-        let is_accepted = self.can_restore_entries() && !entries.iter().any(is_of_other_generation);
+        let is_accepted = self.can_restore_entries() && generation == self.hard_state.generation;
         if is_accepted {
             self.process_input(context, |replica, context| {
                 replica.adopt_term(context, last.epoch.term);
                 replica.write_entries(context, entries);
+            });
+        }
+        is_accepted
+    }
+
+    /// Removes the last entry, which a lost truncation had removed, unless it is committed or the replica cannot
+    /// restore entries (R10). Returns whether it did.
+    pub fn restore_truncation(&mut self, context: &mut Context) -> bool {
+        let last_index = self.log.get_last_index();
+        let is_accepted = self.can_restore_entries() && last_index > self.commit_index;
+        if is_accepted {
+            self.process_input(context, |replica, context| {
+                replica.write_truncation(context, last_index.get_previous())
             });
         }
         is_accepted

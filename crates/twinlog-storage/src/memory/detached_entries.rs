@@ -2,26 +2,89 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use twinlog_consensus::{Entry, EntryPayload, Epoch, Generation, LogIndex, LogPosition};
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{Entry, EntryPayload, Epoch, Generation, LogIndex, LogPosition, LogSummary};
+
+pub(crate) const FIRST_GENERATION: Generation = Generation(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DetachedEntries {
-    /// That of the log before the damage. A position names one entry only within a generation.
+    /// The latest one that the log had reached. A position names one entry only within the logs of a generation.
     pub generation: Generation,
-    /// Each is a part of a log, without a gap. Lost records between two of them may have truncated that log.
-    /// The first entry can be a placeholder, of which only the position is known.
-    pub fragments: Vec<Vec<Entry>>,
+    /// Lost records between two of them may have truncated the log.
+    pub fragments: Vec<Fragment>,
+}
+
+/// A part of a log, without a gap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Fragment {
+    /// That of the entry before the first one that has a payload.
+    pub previous_generation: Generation,
+    /// The first can be a placeholder, of which only the position is known.
+    pub entries: Vec<Entry>,
+}
+
+/// Names one entry among the logs of all generations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    /// That in which the entry's epoch started.
+    pub generation: Generation,
+    pub position: LogPosition,
+}
+
+impl EntryId {
+    pub fn is_in_log(self, log: &LogSummary) -> bool {
+        log.contains(self.position) && get_generation_at(log, self.position.index) == self.generation
+    }
+}
+
+/// Returns the generation in which the epoch of the entry at `index` started.
+pub(crate) fn get_generation_at(log: &LogSummary, index: LogIndex) -> Generation {
+    log.get_runs().iter().rfind(|run| run.first_index <= index).map_or(FIRST_GENERATION, |run| run.start.generation)
+}
+
+pub(crate) fn get_last_generation(log: &LogSummary) -> Generation {
+    get_generation_at(log, log.get_last_index())
 }
 
 fn is_placeholder(entry: &Entry) -> bool {
     matches!(&entry.payload, EntryPayload::Command(command) if command.is_empty())
 }
 
+fn get_started_generation(entry: &Entry) -> Option<Generation> {
+    match &entry.payload {
+        EntryPayload::EpochStart(start) => Some(start.generation),
+        EntryPayload::Command(_) => None,
+    }
+}
+
+impl Fragment {
+    pub fn get_last_position(&self) -> LogPosition {
+        self.entries.last().map(Entry::get_position).unwrap_or_default()
+    }
+
+    /// Returns the earliest entry that shows that this fragment continues a log that contains it.
+    pub fn get_link(&self) -> Option<EntryId> {
+        let first = self.entries.first()?;
+        let mut position = first.get_position();
+        let started_generation = get_started_generation(first);
+        if started_generation.is_none() && !is_placeholder(first) {
+            // A command has the epoch of its predecessor.
+            position.index = position.index.get_previous();
+        }
+        Some(EntryId { generation: started_generation.unwrap_or(self.previous_generation), position })
+    }
+
+    fn get_last_generation(&self) -> Generation {
+        self.entries.iter().rev().find_map(get_started_generation).unwrap_or(self.previous_generation)
+    }
+}
+
 impl DetachedEntries {
     /// Returns entries that are known to follow the one at `previous`, from the fragment that reaches furthest.
     pub fn find_successors(&self, previous: LogPosition) -> &[Entry] {
-        let candidates = self.fragments.iter().filter_map(|fragment| {
-            let (earlier, later) = fragment.split_at(fragment.partition_point(|entry| entry.index <= previous.index));
+        let candidates = self.fragments.iter().filter_map(|Fragment { entries, .. }| {
+            let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.index <= previous.index));
             let epoch = later
                 .first()
                 .filter(|entry| entry.index.get_previous() == previous.index && !is_placeholder(entry))?
@@ -31,14 +94,22 @@ impl DetachedEntries {
                 && matches!(epoch.subterm.0.checked_sub(previous.epoch.subterm.0), Some(0 | 1));
             earlier.last().map_or(is_from_same_leader, |entry| entry.epoch == previous.epoch).then_some(later)
         });
-        candidates.max_by_key(|entries| entries.last().map(|entry| (entry.epoch, entry.index))).unwrap_or_default()
+        candidates.max_by_key(|entries| entries.last().map(Entry::get_position)).unwrap_or_default()
+    }
+
+    /// Returns the links of the fragments that end after `position` in the order of logs, in ascending order.
+    pub fn list_links_after(&self, position: LogPosition) -> Vec<EntryId> {
+        let fragments = self.fragments.iter().filter(|fragment| fragment.get_last_position() > position);
+        let mut links: Vec<_> = fragments.filter_map(Fragment::get_link).collect();
+        links.sort_unstable_by_key(|link| link.position);
+        links
     }
 
     /// Returns consecutive entries of `epoch` among `indexes`, if any fragment has one.
     pub fn find_entries(&self, indexes: RangeInclusive<LogIndex>, epoch: Epoch) -> &[Entry] {
         let is_match = |entry: &Entry| indexes.contains(&entry.index) && entry.epoch == epoch && !is_placeholder(entry);
         let mut candidates = self.fragments.iter().filter_map(|fragment| {
-            let entries = &fragment[fragment.iter().position(is_match)?..];
+            let entries = &fragment.entries[fragment.entries.iter().position(is_match)?..];
             Some(&entries[..entries.partition_point(is_match)])
         });
         candidates.next().unwrap_or_default()
@@ -49,7 +120,7 @@ impl DetachedEntries {
         let entries: BTreeMap<_, _> = self
             .fragments
             .iter()
-            .flatten()
+            .flat_map(|fragment| &fragment.entries)
             .filter(|entry| !is_placeholder(entry))
             .map(|entry| (entry.index, entry))
             .collect();
@@ -60,39 +131,44 @@ impl DetachedEntries {
 /// Collects the fragments of one group during a replay.
 #[derive(Default)]
 pub(crate) struct FragmentCollector {
-    fragments: Vec<Vec<Entry>>,
-    current: Vec<Entry>,
+    fragments: Vec<Fragment>,
+    current: Fragment,
 }
 
 impl FragmentCollector {
-    pub fn append_entries(&mut self, entries: Vec<Entry>) {
-        self.current.extend(entries);
+    /// Adds `entries`, which follow an entry of `previous_generation`.
+    pub fn append_entries(&mut self, previous_generation: Generation, entries: Vec<Entry>) {
+        if self.current.entries.iter().all(is_placeholder) {
+            self.current.previous_generation = previous_generation;
+        }
+        self.current.entries.extend(entries);
     }
 
     /// Records that the next entries follow `position`.
     pub fn record_log_end(&mut self, LogPosition { index, epoch }: LogPosition) {
-        if self.current.is_empty() {
-            self.current.push(Entry { index, epoch, payload: EntryPayload::Command(Default::default()) });
+        if self.current.entries.is_empty() {
+            self.current.entries.push(Entry { index, epoch, payload: EntryPayload::Command(Default::default()) });
         }
     }
 
     pub fn truncate_log(&mut self, last_kept_index: LogIndex) {
-        for fragment in self.fragments.iter_mut().chain([&mut self.current]) {
-            fragment.truncate(fragment.partition_point(|entry| entry.index <= last_kept_index));
+        for Fragment { entries, .. } in self.fragments.iter_mut().chain([&mut self.current]) {
+            entries.truncate(entries.partition_point(|entry| entry.index <= last_kept_index));
         }
     }
 
     /// Records that writes of the group may be lost here.
     pub fn end_fragment(&mut self) {
-        if !self.current.is_empty() {
+        if !self.current.entries.is_empty() {
             self.fragments.push(std::mem::take(&mut self.current));
         }
     }
 
-    /// Adds the fragments to `detached`, which has them already if a manifest was written after an earlier replay.
-    pub fn finish(mut self, detached: &mut DetachedEntries) {
+    /// Returns the fragments that followed `log`, if there are any.
+    pub fn finish(mut self, log: &LogSummary) -> Option<DetachedEntries> {
         self.end_fragment();
-        self.fragments.retain(|fragment| !fragment.is_empty() && !detached.fragments.contains(fragment));
-        detached.fragments.append(&mut self.fragments);
+        self.fragments.retain(|fragment| !fragment.entries.iter().all(is_placeholder));
+        let generation = self.fragments.iter().map(Fragment::get_last_generation).max()?.max(get_last_generation(log));
+        Some(DetachedEntries { generation, fragments: self.fragments })
     }
 }

@@ -155,6 +155,29 @@ impl ReplicaTable {
         self.remove_replica(group_id)
     }
 
+    /// Adds to the group's detached entries, which have `detached` already if a manifest followed an earlier replay.
+    pub fn add_detached_entries(&mut self, group_id: GroupId, mut detached: DetachedEntries) {
+        if let Some(earlier) = self.detached.remove(&group_id) {
+            if earlier.generation == detached.generation {
+                detached.fragments.retain(|fragment| !earlier.fragments.contains(fragment));
+                detached.fragments.splice(..0, earlier.fragments.iter().cloned());
+            } else {
+                self.quarantine_detached_entries(group_id, earlier.merge_fragments());
+            }
+        }
+        self.detached.insert(group_id, Arc::new(detached));
+    }
+
+    /// Keeps entries that no log will regain for export, as a quarantined replica.
+    pub fn quarantine_detached_entries(&mut self, group_id: GroupId, entries: Vec<Entry>) {
+        if entries.is_empty() {
+            return;
+        }
+        tracing::warn!(%group_id, "archiving the intact entries that followed the damage in the WAL");
+        let sequence = WriteSequence(0);
+        self.quarantined.push(Arc::new(QuarantinedReplica { sequence, group_id, layout: Arc::default(), entries }));
+    }
+
     /// Also resets the disk status, which the new hard state reflects.
     pub fn set_hard_state(&mut self, group_id: GroupId, hard_state: Bytes) -> Result<(), StorageError> {
         self.change_log(group_id, |log, _| {

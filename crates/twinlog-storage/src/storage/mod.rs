@@ -32,6 +32,7 @@ use crate::disk::{Disk, is_device_error, node_file::Identity};
 use crate::disk::{layout::Layout, manifest::StoredReplica};
 use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
+use crate::memory::detached_entries::{FIRST_GENERATION, get_generation_at};
 use crate::wal::format::{NO_GROUP, WalRecord};
 use crate::{Event, FormatVersion, GroupLog, Job, JobClass, JobResult, Pressure, StorageError, WriteSequence};
 
@@ -166,15 +167,19 @@ impl Storage {
     /// first offset, and copies the payloads, so they pin no buffer of the caller.
     pub fn append_entries(&mut self, group_id: GroupId, entries: &[Entry]) -> Result<WriteSequence, StorageError> {
         let applied_index = self.replicas.append_entries(group_id, entries)?;
-        if let Some(Entry { index, payload: EntryPayload::EpochStart(_), .. }) = entries.first()
-            && self.format_version >= FormatVersion::V4
-            && let Some(position) = self.replicas.get_log(group_id)?.get_summary().get_position(index.get_previous())
-        {
-            // If the previous record is damaged, nothing else shows which entry these follow.
+        let (mut previous_position, mut previous_generation) = (None, None);
+        // If the previous records are damaged, nothing else shows which entry these follow.
+        if let Some(first) = entries.first().filter(|_| self.format_version >= FormatVersion::V4) {
+            let (summary, index) = (self.replicas.get_log(group_id)?.get_summary(), first.index.get_previous());
+            previous_position =
+                summary.get_position(index).filter(|_| matches!(first.payload, EntryPayload::EpochStart(_)));
+            previous_generation = Some(get_generation_at(summary, index)).filter(|value| *value > FIRST_GENERATION);
+        }
+        if let Some(position) = previous_position {
             self.write_record(group_id, &WalRecord::LogEnd(position));
         }
         self.counters.appended_entries += entries.len() as u64;
-        Ok(self.write_record(group_id, &WalRecord::Append { applied_index, entries }))
+        Ok(self.write_record(group_id, &WalRecord::Append { applied_index, previous_generation, entries }))
     }
 
     /// Removes the entries after `last_kept_index`, which must not be below the applied index.

@@ -6,7 +6,7 @@
 mod tests;
 
 use bytes::{BufMut, Bytes};
-use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogPosition};
+use twinlog_consensus::{BootId, Entry, Generation, GroupId, LogIndex, LogPosition};
 
 use crate::codec::{
     DecodeError, Decoder, compute_checksum, decode_entries, decode_value, put_entry, put_value, put_varint,
@@ -30,6 +30,7 @@ const KIND_ARCHIVE: u8 = 6;
 const KIND_RESUME: u8 = 7;
 const KIND_REPLACE_V2: u8 = 8;
 const KIND_LOG_END: u8 = 9;
+const KIND_APPEND_WITH_GENERATION: u8 = 10;
 const KIND_NODE_STATE: u8 = 16;
 
 /// The group ID of the records that belong to no group.
@@ -42,6 +43,8 @@ pub(crate) enum WalRecord<E> {
     Empty,
     Append {
         applied_index: LogIndex,
+        /// From format version 4: the generation of the entry before `entries`, unless that is the first generation.
+        previous_generation: Option<Generation>,
         entries: E,
     },
     Truncate {
@@ -70,8 +73,9 @@ impl WalRecord<&[Entry]> {
         output.put_slice(&[0; RECORD_HEADER_BYTES]);
         match self {
             Self::Empty => output.put_u8(KIND_EMPTY),
-            Self::Append { applied_index, entries } => {
-                output.put_u8(KIND_APPEND);
+            Self::Append { applied_index, previous_generation, entries } => {
+                output.put_u8(if previous_generation.is_some() { KIND_APPEND_WITH_GENERATION } else { KIND_APPEND });
+                previous_generation.iter().for_each(|generation| put_varint(output, generation.0));
                 put_varint(output, applied_index.0);
                 entries.iter().for_each(|entry| put_entry(output, entry));
             }
@@ -98,7 +102,10 @@ impl WalRecord<Vec<Entry>> {
         let mut decoder = Decoder::new(body);
         Ok(match decoder.read_u8()? {
             KIND_EMPTY => Self::Empty,
-            KIND_APPEND => Self::Append {
+            kind @ (KIND_APPEND | KIND_APPEND_WITH_GENERATION) => Self::Append {
+                previous_generation: (kind != KIND_APPEND)
+                    .then(|| decoder.read_varint().map(Generation))
+                    .transpose()?,
                 applied_index: LogIndex(decoder.read_varint()?),
                 entries: decode_entries(&body.slice_ref(decoder.remaining)).collect::<Result<_, _>>()?,
             },

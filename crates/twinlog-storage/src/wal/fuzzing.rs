@@ -82,11 +82,11 @@ mod tests {
         ];
         let records: [WalRecord<&[Entry]>; SAMPLE_RECORD_COUNT] = [
             WalRecord::Replace(StoredReplica::new_empty(group_id, WriteSequence(1), Bytes::new())),
-            WalRecord::Append { applied_index: LogIndex(1), entries: &entries },
+            WalRecord::Append { applied_index: LogIndex(1), previous_generation: None, entries: &entries },
             WalRecord::Truncate { last_kept_index: LogIndex(1) },
             WalRecord::HardState(Bytes::from_static(b"state")),
             WalRecord::Resume { position: entries[0].get_position(), disk_status: DiskStatus::Unverified },
-            WalRecord::Append { applied_index: LogIndex(2), entries: &entries[1..] },
+            WalRecord::Append { applied_index: LogIndex(2), previous_generation: None, entries: &entries[1..] },
             WalRecord::Empty,
             WalRecord::Quarantine,
             WalRecord::Remove,

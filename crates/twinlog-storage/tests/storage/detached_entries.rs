@@ -2,8 +2,8 @@
 
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
-use twinlog_consensus::{Entry, Generation, LogIndex, NodeId};
-use twinlog_storage::{OfflineReader, StorageConfig};
+use twinlog_consensus::{Entry, EntryPayload, Generation, LogIndex, NodeId};
+use twinlog_storage::{OfflineReader, RestorationStep, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
@@ -17,6 +17,27 @@ fn push_records(log: &mut ModelLog, record_count: u64) {
     for number in 0..record_count {
         log.push_records(&[(format_key(number), Some(format_value(GROUP, log.get_next_offset())))], None);
     }
+}
+
+/// Starts `term` as the first of `generation`, as a forced recovery does.
+fn push_generation_start(log: &mut ModelLog, generation: u64, term: u64) {
+    log.push_epoch_start(term);
+    let EntryPayload::EpochStart(start) = &mut log.entries.last_mut().unwrap().payload else { unreachable!() };
+    start.generation = Generation(generation);
+}
+
+/// Appends the rest of `log` to the node in one WAL record, without applying it.
+fn write_one_record(pair: &mut NodePair, node: usize, log: &ModelLog) {
+    let node = &mut pair.nodes[node];
+    node.storage.append_entries(GROUP, &log.entries[node.get_last_index(GROUP).0 as usize..]).unwrap();
+    node.run_jobs();
+}
+
+#[track_caller]
+fn assert_log_is_restored(pair: &mut NodePair, node: usize, log: &ModelLog) {
+    restore_logs(pair);
+    assert_eq!(pair.nodes[node].get_last_index(GROUP), log.get_last_index());
+    pair.nodes[node].verify_group(GROUP, log);
 }
 
 /// Appends the rest of `log` to the node, corrupts the WAL records at `offsets`, and restarts the node twice.
@@ -38,8 +59,12 @@ fn write_damaged_log(pair: &mut NodePair, node: usize, log: &ModelLog, offsets: 
 fn restore_logs(pair: &mut NodePair) {
     for node in [0, 1].repeat(100) {
         let storage = &mut pair.nodes[node].storage;
-        if let Some(entries) = storage.take_restorable_entries(GROUP, &[NodeId(1 - node as u32)]) {
-            storage.append_entries(GROUP, &entries).unwrap();
+        if let Some(step) = storage.take_restoration_step(GROUP, &[NodeId(1 - node as u32)]) {
+            let last_index = storage.get_log(GROUP).unwrap().get_last_index();
+            match step {
+                RestorationStep::Append(entries) => storage.append_entries(GROUP, &entries).unwrap(),
+                RestorationStep::RemoveLastEntry => storage.truncate_log(GROUP, last_index.get_previous()).unwrap(),
+            };
         }
         pair.run_node(node);
     }
@@ -98,9 +123,7 @@ fn peer_that_lacks_the_next_term_closes_the_gap_before_it() {
     log.push_epoch_start(3);
     push_records(&mut log, 10);
     write_damaged_log(&mut pair, 0, &log, &[9]);
-    restore_logs(&mut pair);
-    assert_eq!(pair.nodes[0].get_last_index(GROUP), log.get_last_index());
-    pair.nodes[0].verify_group(GROUP, &log);
+    assert_log_is_restored(&mut pair, 0, &log);
 }
 
 #[test]
@@ -124,4 +147,75 @@ fn entries_of_a_diverged_log_close_no_gap_and_a_forced_recovery_archives_the_res
     pair.nodes[0].storage.release_detached_entries(GROUP, Some(Generation(99)));
     pair.nodes[0].run_for(Duration::from_secs(5));
     assert_eq!(read_archived_entries(&pair, 0), log.entries[gap_end_index.0 as usize..]);
+}
+
+#[test]
+fn log_whose_first_entry_is_destroyed_is_restored() {
+    let mut pair = NodePair::new(5, create_config());
+    let mut log = pair.log.clone();
+    write_one_record(&mut pair, 1, &log);
+    push_records(&mut log, 10);
+    write_damaged_log(&mut pair, 1, &log, &[2]);
+    assert_log_is_restored(&mut pair, 1, &log);
+}
+
+#[test]
+fn gap_before_or_around_a_forced_recovery_is_closed() {
+    // The record of offset 10 also holds the start of generation 2.
+    for (damaged_offset, peer_entry_count) in [(5, 9), (5, 15), (10, 15)] {
+        let mut pair = NodePair::new(0, create_config());
+        let mut log = pair.log.clone();
+        push_records(&mut log, 10);
+        log.entries[1..].iter().for_each(|entry| pair.nodes[0].commit_entry(GROUP, entry.clone()));
+        push_generation_start(&mut log, 2, 2);
+        push_records(&mut log, 1);
+        write_one_record(&mut pair, 0, &log);
+        push_records(&mut log, 10);
+        write_damaged_log(&mut pair, 0, &log, &[damaged_offset]);
+        write_damaged_log(&mut pair, 1, &ModelLog { entries: log.entries[..peer_entry_count].to_vec() }, &[]);
+        assert_log_is_restored(&mut pair, 0, &log);
+    }
+}
+
+#[test]
+fn retired_log_with_the_same_positions_closes_no_gap() {
+    let mut pair = NodePair::new(3, create_config());
+    let [mut log, mut retired_log] = [pair.log.clone(), pair.log.clone()];
+    for (log, generation) in [(&mut log, 2), (&mut retired_log, 1)] {
+        push_generation_start(log, generation, 2);
+        push_records(log, 1);
+    }
+    write_one_record(&mut pair, 0, &log);
+    push_records(&mut log, 5);
+    write_damaged_log(&mut pair, 0, &log, &[3]);
+    write_damaged_log(&mut pair, 1, &retired_log, &[]);
+    restore_logs(&mut pair);
+    assert_eq!(pair.nodes[0].get_last_index(GROUP), pair.log.get_last_index());
+}
+
+#[test]
+fn truncation_that_the_damage_has_destroyed_is_repeated() {
+    for lost_record_count in [0, 1, 8] {
+        let mut pair = NodePair::new(3, create_config());
+        let [mut log, mut uncommitted_log] = [pair.log.clone(), pair.log.clone()];
+        (0..4).for_each(|number| drop(uncommitted_log.push_records(&[(format_key(number), None)], None)));
+        write_one_record(&mut pair, 0, &uncommitted_log);
+        // The other writes of this frame are lost with the header of its first record.
+        pair.nodes[0].storage.save_hard_state(GROUP, "new term".into()).unwrap();
+        pair.nodes[0].storage.truncate_log(GROUP, log.get_last_index()).unwrap();
+        log.push_epoch_start(2);
+        if lost_record_count > 0 {
+            push_records(&mut log, lost_record_count);
+            write_one_record(&mut pair, 0, &log);
+            write_damaged_log(&mut pair, 1, &log, &[]);
+        }
+        pair.nodes[0].run_jobs();
+        push_records(&mut log, 1);
+        write_one_record(&mut pair, 0, &log);
+        let (name, position) = find_bytes(&pair.disks[0], "wal", b"new term");
+        pair.disks[0].flip_bit(&name, position - 3);
+        write_damaged_log(&mut pair, 0, &log, &[]);
+        assert_eq!(pair.nodes[0].get_last_index(GROUP), uncommitted_log.get_last_index());
+        assert_log_is_restored(&mut pair, 0, &log);
+    }
 }

@@ -9,7 +9,7 @@ use twinlog_consensus::{Entry, Epoch, Generation, GroupId, Subterm, Term};
 use super::layout_v2::LayoutV2;
 use super::{Checkpoint, Manifest, QuarantinedReplica, StagedData, StoredReplica, WalStart};
 use crate::codec::{decode_entries, decode_value, encode_value, put_entry};
-use crate::memory::detached_entries::DetachedEntries;
+use crate::memory::detached_entries::{DetachedEntries, Fragment};
 use crate::{DecodeError, WriteSequence};
 
 const MALFORMED: DecodeError = DecodeError("a protobuf message is malformed");
@@ -60,14 +60,26 @@ struct DetachedEntriesV4 {
     group_id: u32,
     #[prost(uint64, tag = "2")]
     generation: u64,
+    #[prost(message, repeated, tag = "3")]
+    fragments: Vec<FragmentV4>,
+}
+
+#[derive(Message)]
+struct FragmentV4 {
+    #[prost(uint64, tag = "1")]
+    previous_generation: u64,
     /// In the encoding of segments.
-    #[prost(bytes = "bytes", repeated, tag = "3")]
-    fragments: Vec<Bytes>,
+    #[prost(bytes = "bytes", tag = "2")]
+    entries: Bytes,
 }
 
 impl From<(&GroupId, &Arc<DetachedEntries>)> for DetachedEntriesV4 {
     fn from((group_id, detached): (&GroupId, &Arc<DetachedEntries>)) -> Self {
-        let fragments = detached.fragments.iter().map(|entries| encode_entries(entries)).collect();
+        let encode_fragment = |fragment: &Fragment| FragmentV4 {
+            previous_generation: fragment.previous_generation.0,
+            entries: encode_entries(&fragment.entries),
+        };
+        let fragments = detached.fragments.iter().map(encode_fragment).collect();
         Self { group_id: group_id.0, generation: detached.generation.0, fragments }
     }
 }
@@ -76,8 +88,11 @@ impl TryFrom<DetachedEntriesV4> for (GroupId, Arc<DetachedEntries>) {
     type Error = DecodeError;
 
     fn try_from(stored: DetachedEntriesV4) -> Result<Self, DecodeError> {
-        let fragments = stored.fragments.iter().map(|bytes| decode_entries(bytes).collect());
-        let fragments = fragments.collect::<Result<_, _>>()?;
+        let decode_fragment = |fragment: &FragmentV4| {
+            let entries = decode_entries(&fragment.entries).collect::<Result<_, _>>()?;
+            Ok(Fragment { previous_generation: Generation(fragment.previous_generation), entries })
+        };
+        let fragments = stored.fragments.iter().map(decode_fragment).collect::<Result<_, _>>()?;
         let detached = DetachedEntries { generation: Generation(stored.generation), fragments };
         Ok((GroupId(stored.group_id), Arc::new(detached)))
     }

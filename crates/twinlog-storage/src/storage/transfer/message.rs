@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Epoch, Generation, GroupId, LogIndex, LogPosition, LogSummary};
 
 use crate::codec::{compute_checksum, put_value};
+use crate::memory::detached_entries::EntryId;
 use crate::{DecodeError, FormatVersion};
 
 /// What compaction has done to the start of the sender's log.
@@ -48,12 +49,13 @@ pub(super) struct ChunkRequest {
     pub last_epoch: Option<Epoch>,
 }
 
-/// Asks for the entries after `previous` up to `last_index`, which need not be committed.
+/// Asks for the entries after `previous` up to the index of `link`. They need not be committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct GapRequest {
     pub generation: Generation,
     pub previous: LogPosition,
-    pub last_index: LogIndex,
+    /// The entry that the requester's own entries continue.
+    pub link: EntryId,
 }
 
 /// Describes all entries that the sender has from the requested index to `last_index`.
@@ -109,7 +111,8 @@ pub(super) enum Message {
     LossReport(LossReport),
     /// From version 4. There is no answer if the receiver has none of the entries.
     RequestGap(GapRequest),
-    /// From version 4: the first of the requested entries follow.
+    /// From version 4: the first of the requested entries follow. If none does, the sender has `link`, and `previous`
+    /// does not precede it.
     GapEntries {
         request: GapRequest,
         checksum: u32,

@@ -8,20 +8,18 @@ use bytes::Bytes;
 use twinlog_consensus::{Entry, Generation, GroupId, LogPosition, NodeId};
 
 use super::message::{ChunkHeader, ChunkRequest, GapRequest, Message};
-use super::sender::get_generation;
 use crate::codec::{compute_checksum, decode_entries, get_payload_bytes, put_entry};
-use crate::disk::manifest::QuarantinedReplica;
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
-use crate::memory::detached_entries::DetachedEntries;
-use crate::{DecodeError, Event, JobClass, Storage, WriteSequence};
+use crate::memory::detached_entries::{DetachedEntries, Fragment, get_last_generation};
+use crate::{DecodeError, Event, JobClass, RestorationStep, Storage};
 
 /// A request beyond this number is ignored, and repeated at the requester's next tick.
 const MAX_RUNNING_READ_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Reattachment {
-    /// The latest answer for each group, and the position that its entries follow.
-    received_entries: BTreeMap<GroupId, (LogPosition, Vec<Entry>)>,
+    /// The latest answer for each group, and the end of the log that it applies to.
+    received_steps: BTreeMap<GroupId, (LogPosition, RestorationStep)>,
     running_read_count: usize,
 }
 
@@ -31,30 +29,50 @@ impl Storage {
         self.replicas.detached.contains_key(&group_id)
     }
 
-    /// Returns the next entries that continue the group's log toward the end of its detached entries. If this node has
+    /// Returns the generation that the group's log had reached with its detached entries, if it has any.
+    pub fn get_detached_generation(&self, group_id: GroupId) -> Option<Generation> {
+        self.replicas.detached.get(&group_id).map(|detached| detached.generation)
+    }
+
+    /// Returns the next change that leads the group's log toward the end of its detached entries. If this node knows
     /// none, it asks `sources`, and an answer causes [`Event::RepairNeeded`].
-    pub fn take_restorable_entries(&mut self, group_id: GroupId, sources: &[NodeId]) -> Option<Vec<Entry>> {
-        let received = self.transfers.reattachment.received_entries.remove(&group_id);
+    pub fn take_restoration_step(&mut self, group_id: GroupId, sources: &[NodeId]) -> Option<RestorationStep> {
+        let received = self.transfers.reattachment.received_steps.remove(&group_id);
         self.drop_attached_fragments(group_id)?;
         let (log, detached) = (self.get_log(group_id)?, self.replicas.detached.get(&group_id)?);
         let (generation, previous) = (detached.generation, log.get_summary().get_last_position());
         let own_entries = self.collect_chunk(detached.find_successors(previous).iter());
-        let received_entries = received.filter(|(position, _)| *position == previous).map(|(_, entries)| entries);
-        let entries = [own_entries].into_iter().chain(received_entries).find(|entries| !entries.is_empty());
-        if entries.is_none() {
-            // With the first entry of a fragment in the log, the others are known to follow it.
-            let first_indexes = detached.fragments.iter().filter_map(|fragment| Some(fragment.first()?.index));
-            let last_index = first_indexes.filter(|index| *index > previous.index).min()?;
-            let message = Message::RequestGap(GapRequest { generation, previous, last_index });
-            sources.iter().for_each(|peer| self.send_message(group_id, *peer, &message));
+        if !own_entries.is_empty() {
+            return Some(RestorationStep::Append(own_entries));
         }
-        entries
+        let mut links = detached.list_links_after(previous);
+        // A fragment that continues an earlier entry of the log shows that the damage has destroyed a truncation.
+        let has_diverged = links.iter().any(|link| link.is_in_log(log.get_summary()));
+        let received_step = received.filter(|(position, _)| *position == previous).map(|(_, step)| step);
+        let mut steps = has_diverged.then_some(RestorationStep::RemoveLastEntry).into_iter().chain(received_step);
+        let step = steps.find(|step| self.can_apply_step(group_id, step));
+        if step.is_none() {
+            // Most sources have the first link, unless a lost truncation had removed it. None has removed the last.
+            if links.len() > 2 {
+                links.drain(1..links.len() - 1);
+            }
+            for link in links {
+                let message = Message::RequestGap(GapRequest { generation, previous, link });
+                sources.iter().for_each(|peer| self.send_message(group_id, *peer, &message));
+            }
+        }
+        step
+    }
+
+    fn can_apply_step(&self, group_id: GroupId, step: &RestorationStep) -> bool {
+        *step != RestorationStep::RemoveLastEntry
+            || self.get_log(group_id).is_some_and(|log| log.get_applied_index() < log.get_last_index())
     }
 
     /// Ends the wait of the group's detached entries. A leader of `leader_generation` has each committed one if that is
     /// their generation, except in lost ranges. The others are kept for export, as a quarantined replica.
     pub fn release_detached_entries(&mut self, group_id: GroupId, leader_generation: Option<Generation>) {
-        self.transfers.reattachment.received_entries.remove(&group_id);
+        self.transfers.reattachment.received_steps.remove(&group_id);
         let Some(detached) = self.replicas.detached.remove(&group_id) else { return };
         let mut entries = Vec::new();
         let losses = self.get_log(group_id).map(|log| &log.stored.layout.losses).filter(|losses| !losses.is_empty());
@@ -64,24 +82,17 @@ impl Storage {
             entries = detached.merge_fragments();
             entries.retain(|entry| losses.affects(entry.index..=entry.index, false));
         }
-        if !entries.is_empty() {
-            tracing::warn!(%group_id, "archiving the intact entries that followed the damage in the WAL");
-            let sequence = WriteSequence(0);
-            let replica = QuarantinedReplica { sequence, group_id, layout: Arc::default(), entries };
-            self.replicas.quarantined.push(Arc::new(replica));
-        }
+        self.replicas.quarantine_detached_entries(group_id, entries);
         self.replicas.garbage.push(Box::new(detached));
         // The manifest of a checkpoint does not wait for the rate limit of its large predecessor.
         self.request_checkpoint();
     }
 
-    /// Drops the fragments that are in the log again. Returns `None` unless the log has their generation.
+    /// Drops the fragments that are in the log again. Returns `None` if the log has a later generation.
     fn drop_attached_fragments(&mut self, group_id: GroupId) -> Option<()> {
-        let (log, detached) = (self.get_log(group_id)?, self.replicas.detached.get(&group_id)?);
-        let generation = get_generation(log).filter(|generation| *generation == detached.generation)?;
-        let is_detached = |fragment: &&Vec<Entry>| {
-            fragment.last().is_some_and(|last| !log.get_summary().contains(last.get_position()))
-        };
+        let (log, detached) = (self.get_log(group_id)?.get_summary(), self.replicas.detached.get(&group_id)?);
+        let generation = Some(detached.generation).filter(|generation| get_last_generation(log) <= *generation)?;
+        let is_detached = |fragment: &&Fragment| !log.contains(fragment.get_last_position());
         let fragments: Vec<_> = detached.fragments.iter().filter(is_detached).collect();
         if fragments.is_empty() {
             self.release_detached_entries(group_id, Some(generation));
@@ -116,29 +127,47 @@ impl Storage {
             && self.get_log(group_id).is_some_and(|log| log.get_summary().get_last_position() == request.previous)
         {
             let entries = decode_entries(bytes).collect::<Result<_, _>>()?;
-            self.transfers.reattachment.received_entries.insert(group_id, (request.previous, entries));
-            self.events.push_back(Event::RepairNeeded { group_id });
+            let step =
+                if bytes.is_empty() { RestorationStep::RemoveLastEntry } else { RestorationStep::Append(entries) };
+            if self.can_apply_step(group_id, &step)
+                && self.transfers.reattachment.received_steps.insert(group_id, (request.previous, step)).is_none()
+            {
+                self.events.push_back(Event::RepairNeeded { group_id });
+            }
         }
         Ok(())
     }
 
     /// Answers from the segments, the memtable or the detached entries, or not at all.
     pub(super) fn handle_gap_request(&mut self, group_id: GroupId, peer: NodeId, request: GapRequest) {
-        let GapRequest { generation, previous, last_index } = request;
-        let log = self.get_log(group_id).filter(|log| get_generation(log) == Some(generation));
-        let Some(log) = log.filter(|_| self.transfers.reattachment.running_read_count < MAX_RUNNING_READ_COUNT) else {
-            return;
-        };
+        let GapRequest { generation, previous, link } = request;
+        let can_read = self.transfers.reattachment.running_read_count < MAX_RUNNING_READ_COUNT;
+        let Some(log) = self.get_log(group_id).filter(|_| can_read) else { return };
+        let (summary, last_index) = (log.get_summary(), link.position.index);
+        let detached = self.replicas.detached.get(&group_id).filter(|own| own.generation == generation);
+        let own_generation =
+            get_last_generation(summary).max(self.get_detached_generation(group_id).unwrap_or_default());
+        // Up to `link`, a log of any generation is the one that the requester had.
+        let has_link = link.is_in_log(summary);
+        let is_sendable = previous.index >= log.get_first_sendable_index().get_previous();
+        if has_link && is_sendable && !summary.contains(previous) {
+            return self.send_message(
+                group_id,
+                peer,
+                &Message::GapEntries { request, checksum: compute_checksum(&[]) },
+            );
+        }
         let is_requested = |entry: &&Entry| entry.index <= last_index;
-        let is_in_log = log.get_summary().contains(previous)
-            && (log.get_first_sendable_index().get_previous()..log.get_last_index()).contains(&previous.index);
+        let is_in_log = (has_link || own_generation == generation)
+            && is_sendable
+            && summary.contains(previous)
+            && previous.index < last_index.min(log.get_last_index());
         let (mut layout, mut entries) = (None, Vec::new());
         if is_in_log && previous.index < log.get_checkpoint_index() {
             layout = Some(log.stored.layout.clone());
         } else if is_in_log {
             entries = self.collect_chunk(log.memtable.get_entries_after(previous.index).take_while(is_requested));
-        } else if let Some(detached) = self.replicas.detached.get(&group_id).filter(|own| own.generation == generation)
-        {
+        } else if let Some(detached) = detached {
             entries = self.collect_chunk(detached.find_successors(previous).iter().take_while(is_requested));
         }
         let read = move |disk: &Disk| {

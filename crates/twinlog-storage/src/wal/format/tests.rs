@@ -13,7 +13,7 @@ fn records_have_their_golden_bytes() {
     let entries = create_sample_entries();
     let records: [WalRecord<&[Entry]>; _] = [
         WalRecord::Empty,
-        WalRecord::Append { applied_index: LogIndex(300), entries: &entries },
+        WalRecord::Append { applied_index: LogIndex(300), previous_generation: None, entries: &entries },
         WalRecord::Truncate { last_kept_index: LogIndex(301) },
         WalRecord::HardState("hard state".into()),
         WalRecord::Replace(create_sample_replica()),
@@ -78,4 +78,15 @@ fn log_end_has_its_golden_bytes() {
     WalRecord::LogEnd(create_sample_entries()[1].get_position()).encode(GroupId(302), &mut bytes);
     seal_records(&mut bytes);
     assert_golden_bytes(FormatVersion::V4, "wal-log-end", &bytes);
+}
+
+#[test]
+fn append_with_generation_has_its_golden_bytes() {
+    let (mut bytes, entries) = (Vec::new(), &create_sample_entries()[..]);
+    let record = WalRecord::Append { applied_index: LogIndex(300), previous_generation: Some(Generation(2)), entries };
+    record.encode(GroupId(302), &mut bytes);
+    seal_records(&mut bytes);
+    assert_golden_bytes(FormatVersion::V4, "wal-append-with-generation", &bytes);
+    let decoded: Vec<_> = decode_records(&bytes.into()).map(|(_, record)| record.unwrap()).collect();
+    assert_eq!(format!("{decoded:?}"), format!("{:?}", [record]));
 }

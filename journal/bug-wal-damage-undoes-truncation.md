@@ -1,0 +1,20 @@
+# After WAL damage, a forced recovery lost records that a disk still had
+
+- **Found by:** a model tester of pass 2, in 7 of 39 runs that damaged both WALs at random, and a model tester of pass 3 (the truncation).
+- **Symptom:** The intact entries behind the damage stayed detached, although the peer had the missing ones or none was missing.
+  `cluster recover` then only archived them, and could apply an entry that the group had truncated.
+- **Cause:** The restoration assumed that the damage had destroyed only appends, in the middle of one generation's log.
+  1. Detached entries took the generation of the log before them. An empty log has none, so they were dropped.
+  2. If the damage covered a forced recovery, that generation was the previous one. The peer refused the request, and the
+     replica, whose later hard states were lost too, stopped as superseded.
+  3. A replica refused the epoch starts of earlier generations, with which every refilled log begins.
+  4. A truncation in or behind the damage was not applied, so the log ended in entries that nothing continues.
+- **Fix:** After a forced recovery, each WAL append names the generation of its predecessor. Detached entries have the latest
+  generation among them, and a restart raises the hard state to it. A request names the *link*, the entry that a fragment
+  continues, with its generation. Any log that has the link answers, or says that the requester's last entry does not precede it.
+  The requester then removes that entry, as it does when its own log has the link. No applied entry is removed.
+- **Option not taken:** A checkpoint after each change of generation needs no format, but leaves a window.
+- **Tests:** `log_whose_first_entry_is_destroyed_is_restored`, `gap_before_or_around_a_forced_recovery_is_closed` and
+  `truncation_that_the_damage_has_destroyed_is_repeated`, the reproductions `wal_damage_undoes_truncation` and
+  `wal_damage_covers_forced_recovery`, and the model's `restore-entries` scenarios.
+- **Cost:** At format version 4, a WAL kind, which adds 1 to 6 bytes to each append of a recovered group, and a field in the manifest and in a message.
