@@ -132,20 +132,20 @@ impl Client {
 
     /// Returns the offsets that a group holds: from the lowest one that is not trimmed to its next offset.
     pub async fn get_offset_range(&self, group: u32) -> Result<Range<u64>, Error> {
-        // Any get reveals the end of the log, and a read there is valid whatever has been trimmed.
-        let get = match self.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await {
-            // After a lost range with unknown keys, every absent key counts as lost. A scan costs more, but needs no key.
-            Err(error) if error.code() == ErrorCode::DataDamaged => {
-                let request = ScanRequest { group, max_records: 1, allow_lost_keys: true, ..Default::default() };
-                return self.scan(request).await.map(|page| page.start_offset..page.end_offset);
-            }
-            result => result?,
+        // Any get reveals the end of the log, and a read there reveals its start.
+        let read_at_end = async || {
+            let get = self.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await?;
+            let (from_offset, generation) = (get.end_offset, get.header.unwrap_or_default().generation);
+            self.read(ReadRequest { group, from_offset, max_records: 1, generation, ..Default::default() }).await
         };
-        let generation = get.header.unwrap_or_default().generation;
-        let request =
-            ReadRequest { group, from_offset: get.end_offset, max_records: 1, generation, ..Default::default() };
-        let read = self.read(request).await?;
-        Ok(read.start_offset..read.end_offset)
+        match read_at_end().await {
+            // Every absent key may count as lost, or a trim may overtake the read. A scan costs more, and has neither fault.
+            Err(error) if matches!(error.code(), ErrorCode::DataDamaged | ErrorCode::OffsetOutOfRange) => {
+                let request = ScanRequest { group, max_records: 1, allow_lost_keys: true, ..Default::default() };
+                self.scan(request).await.map(|page| page.start_offset..page.end_offset)
+            }
+            result => result.map(|read| read.start_offset..read.end_offset),
+        }
     }
 
     /// Follows the committed records of a group from an offset, across failovers.

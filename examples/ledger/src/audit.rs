@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use twinlog_client::{GetRequest, Record, ScanRequest};
 
 use crate::{ACCOUNT_PREFIX, DEBIT_COUNT_PREFIX, Ledger, PENDING_PREFIX, PendingTransfer, PendingValue};
@@ -39,12 +39,14 @@ impl Ledger {
     /// Reads every balance and every pending transfer.
     pub async fn run_audit(&self) -> anyhow::Result<Audit> {
         let mut audit = Audit::default();
-        for (account, record) in self.scan_groups(ACCOUNT_PREFIX).await?.into_iter().flat_map(|keys| keys.records) {
+        let accounts: Vec<_> = self.scan_groups(ACCOUNT_PREFIX).try_collect().await?;
+        for (account, record) in accounts.into_iter().flat_map(|keys| keys.records) {
             let balance = record.parse_balance().with_context(|| format!("account {account} holds no balance"))?;
             audit.balances.insert(account, balance);
         }
-        for keys in self.scan_groups(PENDING_PREFIX).await? {
-            for pending in self.fetch_pending_transfers(&keys).await? {
+        for keys in self.scan_groups(PENDING_PREFIX).try_collect::<Vec<_>>().await? {
+            for name in keys.records.keys() {
+                let Some(pending) = self.fetch_pending_transfer(&keys, name).await? else { continue };
                 let group = Some(self.find_account_group(&pending.transfer.to)?);
                 let request = GetRequest { group, ..GetRequest::new([pending.format_credit_key()]) };
                 if self.client.get(request).await?.results[0].record.is_none() {
@@ -59,15 +61,17 @@ impl Ledger {
     /// completed now, it completes the others and fails.
     pub async fn recover_transfers(&self) -> anyhow::Result<usize> {
         let (mut completed_count, mut failures) = (0, Vec::new());
-        for keys in self.scan_groups(PENDING_PREFIX).await? {
-            for pending in self.fetch_pending_transfers(&keys).await? {
+        for result in self.scan_groups(PENDING_PREFIX).collect::<Vec<_>>().await {
+            let Ok(keys) = result.map_err(|error| failures.push(format!("any of {error:#}"))) else { continue };
+            for name in keys.records.keys() {
                 let result = async {
+                    let Some(pending) = self.fetch_pending_transfer(&keys, name).await? else { return Ok(0) };
                     ensure!(pending.offset < keys.two_copy_offset, "its debit has one copy");
-                    self.complete_transfer(&pending).await
+                    self.complete_transfer(&pending).await.map(|()| 1)
                 };
                 match result.await {
-                    Ok(()) => completed_count += 1,
-                    Err(error) => failures.push(format!("{:?}: {error:#}", pending.transfer)),
+                    Ok(count) => completed_count += count,
+                    Err(error) => failures.push(format!("{name}: {error:#}")),
                 }
             }
         }
@@ -75,38 +79,33 @@ impl Ledger {
         Ok(completed_count)
     }
 
-    /// Returns the transfers of `keys` that are still pending, with their counters.
-    async fn fetch_pending_transfers(&self, keys: &GroupKeys) -> anyhow::Result<Vec<PendingTransfer>> {
-        let mut transfers = Vec::new();
-        for (name, record) in &keys.records {
-            let (transfer, is_counted) =
-                match serde_json::from_slice(&record.value).with_context(|| format!("{name} is no transfer"))? {
-                    PendingValue::Counted { transfer } => (transfer, true),
-                    PendingValue::Uncounted(transfer) => (transfer, false),
-                };
-            let group = self.find_account_group(&transfer.from)?;
-            let request =
-                GetRequest::new([PENDING_PREFIX, DEBIT_COUNT_PREFIX].map(|prefix| transfer.format_key(prefix)));
-            let reply = self.client.get(GetRequest { group: Some(group), ..request }).await?;
-            let generation = reply.header.unwrap_or_default().generation;
-            ensure!(
-                generation == keys.generation,
-                "group {group} had a forced recovery after its scan: run the command again"
-            );
-            if reply.results[0].record.as_ref().is_some_and(|current| current.offset == record.offset) {
-                let debit_number =
-                    reply.results[1].record.as_ref().and_then(Record::parse_balance).filter(|_| is_counted);
-                ensure!(debit_number.is_some() == is_counted, "the pending transfer {name} has no counter");
-                transfers.push(PendingTransfer { transfer, offset: record.offset, generation, debit_number });
-            }
+    /// Returns the transfer `name` of `keys` with its counter, if it is still pending.
+    async fn fetch_pending_transfer(&self, keys: &GroupKeys, name: &str) -> anyhow::Result<Option<PendingTransfer>> {
+        let record = &keys.records[name];
+        let (transfer, is_counted) =
+            match serde_json::from_slice(&record.value).with_context(|| format!("{name} is no transfer"))? {
+                PendingValue::Counted { transfer } => (transfer, true),
+                PendingValue::Uncounted(transfer) => (transfer, false),
+            };
+        let group = self.find_account_group(&transfer.from)?;
+        let request = GetRequest::new([PENDING_PREFIX, DEBIT_COUNT_PREFIX].map(|prefix| transfer.format_key(prefix)));
+        let reply = self.client.get(GetRequest { group: Some(group), ..request }).await?;
+        let generation = reply.header.unwrap_or_default().generation;
+        ensure!(
+            generation == keys.generation,
+            "group {group} had a forced recovery after its scan: run the command again"
+        );
+        if reply.results[0].record.as_ref().is_none_or(|current| current.offset != record.offset) {
+            return Ok(None);
         }
-        Ok(transfers)
+        let debit_number = reply.results[1].record.as_ref().and_then(Record::parse_balance).filter(|_| is_counted);
+        ensure!(debit_number.is_some() == is_counted, "the pending transfer {name} has no counter");
+        Ok(Some(PendingTransfer { transfer, offset: record.offset, generation, debit_number }))
     }
 
-    async fn scan_groups(&self, prefix: &'static str) -> anyhow::Result<Vec<GroupKeys>> {
+    fn scan_groups(&self, prefix: &'static str) -> impl Stream<Item = anyhow::Result<GroupKeys>> {
         let group_count = self.client.get_metadata().groups.len() as u32;
-        let scans = stream::iter(0..group_count).map(|group| self.scan_group(group, prefix));
-        scans.buffer_unordered(CONCURRENCY).try_collect().await
+        stream::iter(0..group_count).map(move |group| self.scan_group(group, prefix)).buffer_unordered(CONCURRENCY)
     }
 
     async fn scan_group(&self, group: u32, prefix: &'static str) -> anyhow::Result<GroupKeys> {

@@ -119,7 +119,15 @@ impl AppliedState {
     /// Returns the IDs of the command that expires `producer_ids`: those, and their end markers.
     pub fn list_expiry_ids(&self, producer_ids: &[ProducerId]) -> Vec<ProducerId> {
         let derive_marker = |id: &ProducerId| Some(id.derive_end_marker(self.get_producer(*id)?.get_last_sequence()));
-        producer_ids.iter().copied().chain(producer_ids.iter().filter_map(derive_marker)).collect()
+        // By this marker an import tells a refused last request from an applied one.
+        let derive_refusal_marker = |id: &ProducerId| {
+            let producer = self.get_producer(*id)?;
+            let sequence = producer.get_last_sequence();
+            let is_refused = producer.get_result(sequence)?.first_offset.is_none();
+            (is_refused && !sequence > sequence).then(|| id.derive_end_marker(!sequence))
+        };
+        let markers = producer_ids.iter().flat_map(|id| [derive_marker(id), derive_refusal_marker(id)]).flatten();
+        producer_ids.iter().copied().chain(markers).collect()
     }
 
     /// Returns the offset that the next record takes.

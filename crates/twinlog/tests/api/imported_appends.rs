@@ -201,3 +201,36 @@ async fn largest_append_with_a_balance_change_is_imported_whole() {
     shell.get_text(&format!("{IMPORT_FILE} 1"));
     assert_whole_transfers(&client, 1, 3).await;
 }
+
+#[tokio::test]
+async fn scan_that_lacks_a_key_is_refused() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    client.append(create_append(["a", "b", "c"].map(|key| NewRecord::put(key, "1")))).await.unwrap();
+    let scan = shell.get_text("scan --group 0 --json");
+    write_records_file(&shell, &(scan.clone() + scan.split_once('\n').unwrap().1));
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "line 7 has key_count 3, but follows only 2 records");
+    assert_eq!(shell.get_json(&format!("{IMPORT_FILE} 1 --allow-partial-appends"))["record_count"], 5);
+}
+
+#[tokio::test]
+async fn combined_appends_are_within_the_limit_of_older_nodes() {
+    use twinlog_client::limits::MAX_APPEND_BYTES;
+    let shell = Shell::start().await;
+    let format_line = |value: String, is_last| format!("{{\"value\":\"{value}\",\"last_in_append\":{is_last}}}\n");
+    let large_append = [false, true].map(|is_last| format_line("x".repeat(MAX_APPEND_BYTES / 2), is_last)).concat();
+    write_records_file(&shell, &(format_line("100".to_owned(), true) + &large_append));
+    shell.get_text(&format!("{IMPORT_FILE} 0"));
+    assert!(read_log(&shell.cluster.connect_client().await, 0).await[0].last_in_append);
+}
+
+#[tokio::test]
+#[ignore = "expected failure: an export of 0.3.0 with a gap in its first append equals an intact export of a trimmed log"]
+async fn export_of_release_0_3_that_lacks_a_line_of_its_first_append_is_refused() {
+    let shell = Shell::start().await;
+    let mut lines = export_transfers(&shell, &shell.cluster.connect_client().await).await;
+    lines.remove(1);
+    let text = lines.concat().replace(",\"first_in_append\":true", "").replace(",\"first_in_append\":false", "");
+    write_records_file(&shell, &text);
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
+}

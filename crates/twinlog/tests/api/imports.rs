@@ -367,6 +367,9 @@ async fn trims_to_the_end_of_the_log_fail_no_run() {
     }
     for _ in 0..40 {
         assert!(shell.get_bytes(APPEND_PIPE, format_lines(0..1).as_bytes()).starts_with(b"group 0, 1 records"));
+        for command in ["tail --count 1", "read --count 1", "export"] {
+            shell.get_text(&format!("{command} --group 0 --timeout 2m"));
+        }
     }
     assert!(trimmers.try_join_next().is_none());
 }
@@ -384,4 +387,42 @@ async fn run_that_release_0_3_has_kept_in_the_temporary_directory_is_continued()
     let output = shell.create_command(APPEND_FILE).env("TMPDIR", root).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_log_values(&shell.cluster.connect_client().await, 0..3000).await;
+}
+
+#[tokio::test]
+async fn lines_of_an_earlier_run_need_min_copies() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    shell.cluster.inject("kill --target node:1").await;
+    interrupt_file_run(&shell);
+    write_records_file(&shell, &format_lines(0..2048));
+    shell.assert_fails(&format!("{APPEND_FILE} --min-copies 2"), "with 1 copy");
+    shell.cluster.heal_faults().await.unwrap();
+    let has_two_copies = async || client.read(create_read(0)).await.unwrap().two_copy_offset == 2048;
+    wait_until("the second copy", CONDITION_TIMEOUT, has_two_copies).await.unwrap();
+    shell.get_text(&format!("{APPEND_FILE} --min-copies 2"));
+    assert_log_values(&client, 0..2048).await;
+}
+
+#[tokio::test]
+async fn equal_append_of_another_writer_is_not_taken_for_a_refused_batch() {
+    let shell = start_with_short_producer_timeout().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    // With another producer in the progress file, the appended batch is another writer's, and the reply below is lost.
+    let mut entries = fs::read_dir(shell.cluster.get_directory().join("state/twinlog/imports")).unwrap();
+    let path = entries.find_map(|entry| Some(entry.unwrap().path()).filter(|path| path.is_file())).unwrap();
+    let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    progress["pending"]["producer_id"] = "refused".into();
+    fs::write(path, progress.to_string()).unwrap();
+    let refused_append = AppendRequest {
+        producer_id: "refused".to_owned(),
+        sequence: 1,
+        conditions: vec![Condition::require_next_offset(0)],
+        ..create_put("", "0")
+    };
+    assert!(client.append(refused_append).await.is_err());
+    wait_for_producer_expiry(&client).await;
+    shell.get_bytes(&format!("{APPEND_PIPE} --resume"), format_lines(0..20).as_bytes());
+    assert_log_values(&client, (0..10).chain(0..20)).await;
 }

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde_json::json;
-use twinlog_client::limits::MAX_VALUE_BYTES;
-use twinlog_client::{AppendReply, AppendRequest, Condition, Header, NewRecord};
+use twinlog_client::limits::{MAX_UNCONFIRMED_RESULTS, MAX_VALUE_BYTES};
+use twinlog_client::{AppendReply, AppendRequest, Client, Condition, Error, ErrorCode, Header, NewRecord};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::import::{InputOptions, InputReader, Resumption};
@@ -182,9 +182,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     request.records.push(arguments.create_record(key)?);
     arguments.common.run_with_client(async |client| {
-        let reply = client.append(request).await?;
+        let reply = append_within_result_limit(&client, request).await?;
         print_reply(&reply, is_json).with_context(|| format!("the record is appended at offset {}", reply.first_offset))
     })
+}
+
+/// Confirms old sequences of `--producer-id` only as far as the group requires, because their results end with that.
+async fn append_within_result_limit(client: &Client, mut request: AppendRequest) -> Result<AppendReply, Error> {
+    let mut unconfirmed_count = request.sequence.min(MAX_UNCONFIRMED_RESULTS as u64);
+    loop {
+        match client.append(request.clone()).await {
+            Err(error)
+                if error.code() == ErrorCode::TooManyUnconfirmed && error.is_not_applied() && unconfirmed_count > 1 =>
+            {
+                unconfirmed_count /= 2;
+                request.confirmed_sequence = request.sequence - unconfirmed_count;
+            }
+            result => return result,
+        }
+    }
 }
 
 fn open_input(path: &Path) -> anyhow::Result<File> {

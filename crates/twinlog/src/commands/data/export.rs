@@ -1,5 +1,6 @@
 //! `twinlog export`.
 
+use std::cell::Cell;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -8,12 +9,14 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use twinlog_client::{Client, Record, ReplyHeader, ScanRequest};
 
-use super::CommonArguments;
 use super::output_file::OutputFile;
 use super::range_reader::{RangeArguments, RangeReader};
 use super::record_format::write_export_line;
 use super::scan_reader::ScanReader;
+use super::{CommonArguments, retry_after_trims};
 use crate::output::{convert_incomplete_output_error, open_buffered_stdout, print_json, print_line, sync_stdout};
+
+const MAX_DELAYED_BYTES: usize = 1 << 20;
 
 /// Write a group, or a range of its offsets, as JSON Lines
 ///
@@ -53,8 +56,49 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// Returns the number of records and their generation. The progress bar is drawn only if standard error is a terminal.
+/// Holds back the start of an export, so that it can start again if a trim overtakes it.
+struct DelayedWriter<'a, W> {
+    output: &'a mut W,
+    buffer: Vec<u8>,
+    has_written: &'a Cell<bool>,
+}
+
+impl<W: Write> Write for DelayedWriter<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.buffer.len() >= MAX_DELAYED_BYTES {
+            self.flush()?;
+        }
+        if self.has_written.get() { self.output.write(bytes) } else { self.buffer.write(bytes) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.has_written.set(true);
+        self.output.write_all(&std::mem::take(&mut self.buffer))?;
+        self.output.flush()
+    }
+}
+
+/// Returns the number of records and their generation.
 async fn write_export(
+    client: Client,
+    range: RangeArguments,
+    output: &mut impl Write,
+    convert_error: impl Fn(io::Error) -> anyhow::Error,
+) -> anyhow::Result<(u64, u64)> {
+    let has_written = Cell::new(range.from.is_some());
+    let mut writer = DelayedWriter { output, buffer: Vec::new(), has_written: &has_written };
+    let attempt = async || {
+        writer.buffer.clear();
+        write_records(client.clone(), range, &mut writer, &convert_error).await
+    };
+    let result = retry_after_trims(&client, || !has_written.get(), attempt).await;
+    // The records before a failure are valid too.
+    let flush_result = writer.flush().map_err(convert_error);
+    result.and_then(|summary| flush_result.map(|()| summary))
+}
+
+/// Makes one attempt of [`write_export`]. The progress bar is drawn only if standard error is a terminal.
+async fn write_records(
     client: Client,
     mut range: RangeArguments,
     writer: &mut impl Write,
@@ -96,7 +140,6 @@ async fn write_export(
         )?;
     }
     progress.finish_and_clear();
-    writer.flush().map_err(convert_error)?;
     Ok((record_count, reader.get_generation()))
 }
 

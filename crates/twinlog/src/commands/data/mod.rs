@@ -16,10 +16,10 @@ pub mod tail;
 pub mod trim;
 
 use std::ffi::OsString;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use twinlog_client::Client;
+use twinlog_client::{Client, Error, ErrorCode};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 
@@ -47,4 +47,25 @@ impl CommonArguments {
 /// Returns the bytes of an argument, which need not be UTF-8.
 fn convert_to_bytes(argument: &OsString) -> Bytes {
     Bytes::copy_from_slice(argument.as_encoded_bytes())
+}
+
+/// Returns whether `error` is that of a call whose offset is outside the log.
+fn is_out_of_range(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|error| error.code() == ErrorCode::OffsetOutOfRange)
+}
+
+/// Repeats `attempt` for up to the client's timeout while trims overtake the first offset, if that is not fixed.
+async fn retry_after_trims<T>(
+    client: &Client,
+    can_restart: impl Fn() -> bool,
+    mut attempt: impl AsyncFnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let start_time = Instant::now();
+    loop {
+        match attempt().await {
+            Err(error)
+                if is_out_of_range(&error) && can_restart() && start_time.elapsed() < client.get_config().timeout => {}
+            result => return result,
+        }
+    }
 }

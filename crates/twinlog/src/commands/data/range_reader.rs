@@ -10,6 +10,7 @@ use twinlog_client::{Client, Error, ReadReply, ReadRequest};
 
 use super::page_size::{MIN_PAGE_BYTES, adapt_page_bytes};
 use super::record_format::{warn_of_partial_end, warn_of_partial_start};
+use super::retry_after_trims;
 use crate::arguments::UsageError;
 
 /// Selects a range of one group's records.
@@ -53,13 +54,24 @@ pub struct RangeReader {
     /// The offsets that have not been returned. The first page limits the end to that of the log.
     remaining: Range<u64>,
     is_first_page: bool,
+    first_page: Option<ReadReply>,
     is_incomplete: bool,
     max_bytes: u32,
     next_page: Option<JoinHandle<(Result<ReadReply, Error>, Duration)>>,
 }
 
 impl RangeReader {
+    /// Fetches the first page.
     pub async fn start(client: Client, arguments: &RangeArguments) -> anyhow::Result<Self> {
+        let fetch_first_page = async || {
+            let mut reader = Self::request_first_page(client.clone(), arguments).await?;
+            reader.first_page = reader.read_page().await?;
+            Ok(reader)
+        };
+        retry_after_trims(&client, || arguments.from.is_none(), fetch_first_page).await
+    }
+
+    async fn request_first_page(client: Client, arguments: &RangeArguments) -> anyhow::Result<Self> {
         let start = match arguments.from {
             Some(offset) => offset,
             None => client.get_offset_range(arguments.group).await?.start,
@@ -74,6 +86,7 @@ impl RangeReader {
             generation,
             remaining,
             is_first_page: true,
+            first_page: None,
             is_incomplete: false,
             max_bytes: MIN_PAGE_BYTES,
             next_page: None,
@@ -99,6 +112,9 @@ impl RangeReader {
 
     /// Returns the next page. There is always a first one, which may have no records.
     pub async fn read_page(&mut self) -> anyhow::Result<Option<ReadReply>> {
+        if self.first_page.is_some() {
+            return Ok(self.first_page.take());
+        }
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let (result, duration) = request.await?;
         let mut page = result?;

@@ -35,7 +35,7 @@ struct JsonLine {
     trim_offset: Option<serde_json::Number>,
     end_offset: IgnoredAny,
     two_copy_offset: IgnoredAny,
-    key_count: Option<IgnoredAny>,
+    key_count: Option<serde_json::Number>,
 }
 
 /// A boolean. pandas writes it as 0.0 or 1.0 if its column has a `null`.
@@ -93,14 +93,31 @@ pub struct ScanSummary {
     pub key_count: u64,
 }
 
-/// Parses one line of an export or a scan. Returns `None` for a [`ScanSummary`].
-pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
+/// One line of an export or a scan.
+#[derive(Debug)]
+pub enum InputLine {
+    Record(RecordLine),
+    ScanEnd { key_count: u64 },
+}
+
+impl InputLine {
+    pub fn into_record(self) -> Option<RecordLine> {
+        match self {
+            Self::Record(line) => Some(line),
+            Self::ScanEnd { .. } => None,
+        }
+    }
+}
+
+pub fn parse_json_line(text: &[u8]) -> anyhow::Result<InputLine> {
     ensure!(text.starts_with(b"{"), "expected a JSON object in UTF-8");
     let line: JsonLine = serde_json::from_slice(text).map_err(describe_json_error)?;
     let tombstone = line.tombstone.is_some_and(|flag| flag.0);
     if line.value.is_none() && line.value_base64.is_none() && !tombstone {
-        ensure!(line.key_count.is_some(), "it has none of value, value_base64 and tombstone");
-        return Ok(None);
+        let key_count = decode_integer("key_count", line.key_count)?;
+        return Ok(InputLine::ScanEnd {
+            key_count: key_count.context("it has none of value, value_base64 and tombstone")?,
+        });
     }
     let headers = line.headers.into_iter().flatten().map(|header| {
         Ok(Header { key: header.key, value: decode_field("a header's value", header.value, header.value_base64)? })
@@ -113,7 +130,7 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<Option<RecordLine>> {
         headers: headers.collect::<anyhow::Result<_>>()?,
         add: None,
     };
-    Ok(Some(RecordLine {
+    Ok(InputLine::Record(RecordLine {
         record,
         group: decode_integer("group", line.group)?,
         offset: decode_integer("offset", line.offset)?,
@@ -308,7 +325,7 @@ mod tests {
             let mut line = Vec::new();
             write_json_line(&mut line, &ReplyHeader::default(), &record).unwrap();
             assert_eq!(line.iter().filter(|&&byte| byte == b'\n').count(), 1);
-            assert_eq!(parse_json_line(&line).unwrap().unwrap().record, expected);
+            assert_eq!(parse_json_line(&line).unwrap().into_record().unwrap().record, expected);
         }
     }
 

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use prost::Message;
 use tempfile::SpooledTempFile;
-use twinlog_client::{Client, Error, ErrorCode, Record, ReplyHeader, ScanReply, ScanRequest};
+use twinlog_client::{Client, Record, ReplyHeader, ScanReply, ScanRequest};
 
 use super::record_format::{ScanSummary, write_json_line, write_text_line};
 use super::scan_reader::ScanReader;
-use super::{CommonArguments, convert_to_bytes};
+use super::{CommonArguments, convert_to_bytes, is_out_of_range};
 use crate::output::{convert_incomplete_output_error, open_buffered_stdout, sync_stdout};
 
 const CONCURRENT_GROUP_COUNT: usize = 8;
@@ -65,13 +65,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn scan_with_retries(client: &Client, selection: &ScanRequest) -> anyhow::Result<GroupSnapshot> {
-    let is_trimmed = |error: &anyhow::Error| {
-        error.downcast_ref::<Error>().is_some_and(|error| error.code() == ErrorCode::OffsetOutOfRange)
-    };
     let mut attempt_count = 1;
     loop {
         match GroupSnapshot::collect_pages(ScanReader::start(client.clone(), selection.clone())).await {
-            Err(error) if is_trimmed(&error) && attempt_count < MAX_ATTEMPT_COUNT => attempt_count += 1,
+            Err(error) if is_out_of_range(&error) && attempt_count < MAX_ATTEMPT_COUNT => attempt_count += 1,
             result => return result,
         }
     }

@@ -5,8 +5,8 @@ use std::io::Write;
 use twinlog_client::SubscribeRequest;
 use twinlog_net::{LogOptions, initialize_logging};
 
-use super::CommonArguments;
 use super::record_format::{warn_of_partial_end, warn_of_partial_start, write_json_line, write_text_line};
+use super::{CommonArguments, retry_after_trims};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
 /// Print the records of a group as they are committed, across failovers
@@ -36,20 +36,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     initialize_logging(&LogOptions::default())?;
     let Arguments { group, generation, .. } = arguments;
     arguments.common.run_with_client(async |client| {
-        let from_offset = match arguments.from {
-            Some(offset) => offset,
-            None => {
-                let range = client.get_offset_range(group).await?;
-                range.end.saturating_sub(arguments.last).max(range.start)
-            }
+        let start_subscription = async || {
+            let from_offset = match arguments.from {
+                Some(offset) => offset,
+                None => {
+                    let range = client.get_offset_range(group).await?;
+                    range.end.saturating_sub(arguments.last).max(range.start)
+                }
+            };
+            let request =
+                SubscribeRequest { group, from_offset, generation: generation.unwrap_or(0), no_forward: false };
+            let mut subscription = client.subscribe(request);
+            let first_page = match arguments.count {
+                Some(0) => None,
+                _ => subscription.receive_records().await.transpose()?,
+            };
+            Ok((subscription, from_offset, first_page))
         };
-        let request = SubscribeRequest { group, from_offset, generation: generation.unwrap_or(0), no_forward: false };
-        let mut subscription = client.subscribe(request);
+        let (mut subscription, from_offset, mut next_page) =
+            retry_after_trims(&client, || arguments.from.is_none(), start_subscription).await?;
         let mut stdout = open_buffered_stdout();
         let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
-        while remaining_count > 0
-            && let Some(page) = subscription.receive_records().await.transpose()?
-        {
+        while let Some(page) = next_page.take() {
             let header = page.header.unwrap_or_default();
             let records = &page.records[..page.records.len().min(remaining_count)];
             if page.starts_inside_append {
@@ -66,6 +74,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 && !last.last_in_append
             {
                 warn_of_partial_end(last.offset);
+            }
+            if remaining_count > 0 {
+                next_page = subscription.receive_records().await.transpose()?;
             }
         }
         Ok(())

@@ -6,7 +6,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use twinlog_client::{AppendRequest, Client, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, Record};
+use twinlog_client::{
+    AppendRequest, Client, Condition, Error, ErrorCode, GetRequest, NewRecord, Record, ScanReply, ScanRequest,
+};
 
 use super::input::Batch;
 use super::progress::{PendingBatch, Progress, ProgressFile};
@@ -95,7 +97,7 @@ impl BatchAppender {
     async fn send_batch(&mut self, batch: &Batch, pending: PendingBatch, attempt: Attempt) -> anyhow::Result<bool> {
         let request = AppendRequest {
             records: batch.records.clone(),
-            producer_id: pending.producer_id,
+            producer_id: pending.producer_id.clone(),
             sequence: pending.sequence,
             confirmed_sequence: pending.sequence - 1,
             producer_start_index: pending.start_index,
@@ -117,7 +119,9 @@ impl BatchAppender {
         if error.code() == ErrorCode::ProducerExpired || error.producer_start_index > 0 {
             (self.producer_id, self.last_sequence) = (create_producer_id(), 0);
             self.producer_start_index = self.producer_start_index.max(error.producer_start_index);
-            if is_refused || (error.code() == ErrorCode::ProducerExpired && error.is_not_applied()) {
+            let is_expired = error.code() == ErrorCode::ProducerExpired;
+            if is_refused || (is_expired && (error.is_not_applied() || self.has_expired_after_refusal(pending).await?))
+            {
                 self.progress.pending = None;
                 return Ok(false);
             }
@@ -130,6 +134,26 @@ impl BatchAppender {
         }
     }
 
+    /// Returns whether the expiry of the producer shows that the result of `pending` was a refusal. Its end marker then
+    /// also exists for the complement of that sequence.
+    async fn has_expired_after_refusal(&self, pending: PendingBatch) -> Result<bool, Error> {
+        let request = AppendRequest {
+            group: self.template.group,
+            conditions: vec![Condition::require_next_offset(u64::MAX)],
+            producer_id: pending.producer_id,
+            sequence: u64::MAX,
+            confirmed_sequence: !pending.sequence,
+            producer_start_index: pending.start_index,
+            generation: self.progress.generation,
+            ..AppendRequest::new([NewRecord::put("", "")])
+        };
+        match self.client.append(request).await {
+            Err(error) if error.code() == ErrorCode::ProducerExpired => Ok(error.is_not_applied()),
+            Err(error) if error.code() != ErrorCode::DataDamaged => Err(error),
+            _ => Ok(false),
+        }
+    }
+
     /// Returns whether the log holds `batch`. An expired producer appends nothing more, so that answer is final.
     async fn search_log(&mut self, batch: &Batch) -> anyhow::Result<bool> {
         let range = RangeArguments {
@@ -139,8 +163,9 @@ impl BatchAppender {
             count: None,
             generation: Some(self.progress.generation),
         };
-        let reader = RangeReader::start(self.client.clone(), &range).await?;
-        let location = find_records(reader, &batch.records)
+        let search =
+            async { find_records(RangeReader::start(self.client.clone(), &range).await?, &batch.records).await };
+        let location = search
             .await
             .context("outcome unknown: the producer ID has expired, and the log cannot be searched for these lines")?;
         match location {
@@ -176,6 +201,18 @@ impl BatchAppender {
             generation == expected_generation,
             "group {group} is in generation {generation}, not {expected_generation}: {FORCED_RECOVERY_ADVICE}"
         );
+        Ok(())
+    }
+
+    /// Fails if the lines of earlier runs lack a required second copy. A batch of this run would have proved that copy.
+    pub async fn check_earlier_copies(&self) -> anyhow::Result<()> {
+        if self.template.min_copies == 2 && self.appended.copies.is_none() && self.progress.appended.line_count > 0 {
+            let two_copy_offset = scan_first_key(&self.client, self.get_group()).await?.two_copy_offset;
+            anyhow::ensure!(
+                two_copy_offset >= self.progress.min_next_offset,
+                "they are appended with 1 copy, but --min-copies is 2"
+            );
+        }
         Ok(())
     }
 
@@ -218,13 +255,17 @@ pub async fn get_log_end(client: &Client, group: u32) -> Result<LogEnd, Error> {
     let (header, offset) = match client.get(GetRequest { group: Some(group), ..GetRequest::new(["\0"]) }).await {
         Ok(reply) => (reply.header, reply.end_offset),
         Err(error) if error.code() == ErrorCode::DataDamaged => {
-            let from_offset = client.get_offset_range(group).await?.end;
-            let reply = client.read(ReadRequest { group, from_offset, max_records: 1, ..Default::default() }).await?;
+            let reply = scan_first_key(client, group).await?;
             (reply.header, reply.end_offset)
         }
         Err(error) => return Err(error),
     };
     Ok(LogEnd { generation: header.unwrap_or_default().generation, offset })
+}
+
+/// Returns a page that has the offsets of the log. Neither a trim nor a lost key fails it.
+async fn scan_first_key(client: &Client, group: u32) -> Result<ScanReply, Error> {
+    client.scan(ScanRequest { group, max_records: 1, allow_lost_keys: true, ..Default::default() }).await
 }
 
 fn create_producer_id() -> String {

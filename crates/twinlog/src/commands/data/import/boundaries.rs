@@ -26,6 +26,7 @@ pub struct Boundaries {
 /// tombstone, a record without a key, or one key twice.
 #[derive(Default)]
 pub struct BoundaryDetector {
+    record_count: u64,
     is_inside_append: bool,
     /// Set once a line that is not from an export has `last_in_append`. Until then, each such line is an append.
     has_manual_markers: bool,
@@ -40,12 +41,17 @@ pub struct BoundaryDetector {
 }
 
 impl BoundaryDetector {
+    pub fn get_record_count(&self) -> u64 {
+        self.record_count
+    }
+
     pub fn is_after_unmarked_line(&self) -> bool {
         self.is_after_unmarked_line
     }
 
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
+        self.record_count += 1;
         let was_after_unmarked_line = self.is_after_unmarked_line;
         // The trimmed keys hold all that is left of the start of an append that a trim has split.
         let follows_trimmed_keys = line.offset.is_some() && line.offset == self.previous_trim_offset;
@@ -56,8 +62,12 @@ impl BoundaryDetector {
                 !(self.is_inside_append && self.is_log_range),
                 "the record after offset {previous_offset} is missing, which is inside an append"
             );
-            *self =
-                Self { previous_offset: line.offset, has_manual_markers: self.has_manual_markers, ..Self::default() };
+            *self = Self {
+                record_count: self.record_count,
+                previous_offset: line.offset,
+                has_manual_markers: self.has_manual_markers,
+                ..Self::default()
+            };
         }
         self.previous_trim_offset = line.trim_offset;
         ensure!(

@@ -13,10 +13,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::boundaries::{Boundaries, BoundaryDetector};
 use super::lines::{InputPosition, LineReader};
-use crate::commands::data::record_format::{RecordLine, parse_json_line};
+use crate::commands::data::record_format::{InputLine, RecordLine, parse_json_line};
 
 /// A batch of this size takes no further append.
 const TARGET_BATCH_BYTES: usize = MAX_APPEND_BYTES / 4;
+/// Appends are combined only up to this size, because nodes before release 0.4.0 also count the values that are balances.
+const MAX_COMBINED_BYTES: usize = MAX_APPEND_BYTES / 2;
 const PARTIAL_APPEND_ADVICE: &str = "correct the input, or pass --allow-partial-appends to ignore last_in_append";
 
 /// Which lines an input may have.
@@ -101,7 +103,7 @@ impl InputReader {
     pub fn hash_next_line(&mut self) -> anyhow::Result<Option<FirstLine>> {
         while let Some(text) = self.lines.peek_line()? {
             if !text.is_empty() {
-                let (text_hash, line) = (xxh3_64(text), parse_json_line(text).ok().flatten());
+                let (text_hash, line) = (xxh3_64(text), parse_json_line(text).ok().and_then(InputLine::into_record));
                 let is_exported = line.as_ref().is_some_and(RecordLine::is_exported);
                 let record_hash = line.map(|line| xxh3_64_with_seed(&line.record.value, xxh3_64(&line.record.key)));
                 return Ok(Some(FirstLine { text_hash, record_hash: record_hash.unwrap_or(text_hash), is_exported }));
@@ -121,7 +123,8 @@ impl InputReader {
         while !batch.is_full() {
             if let Some(mut append) = self.closed_appends.pop_front() {
                 let byte_count = batch.byte_count + append.byte_count;
-                if !is_within_append_limits(batch.records.len() + append.records.len(), byte_count) {
+                let record_count = batch.records.len() + append.records.len();
+                if !batch.records.is_empty() && (record_count > MAX_APPEND_RECORDS || byte_count > MAX_COMBINED_BYTES) {
                     self.closed_appends.push_front(append);
                     break;
                 }
@@ -174,10 +177,14 @@ impl InputReader {
     /// Returns whether the lines up to `end` equal those of the earlier run. That run has validated them.
     fn reread_lines(&mut self, end: InputPosition, mut visit_record: impl FnMut(NewRecord)) -> anyhow::Result<bool> {
         while self.lines.get_line_count() < end.line_count && self.lines.peek_line()?.is_some() {
-            if let Ok(Some(line)) = parse_json_line(self.lines.consume_line()) {
-                let _accepted_earlier = self.detector.classify_line(&line);
-                self.is_at_start = false;
-                visit_record(line.record);
+            match parse_json_line(self.lines.consume_line()) {
+                Ok(InputLine::Record(line)) => {
+                    let _accepted_earlier = self.detector.classify_line(&line);
+                    self.is_at_start = false;
+                    visit_record(line.record);
+                }
+                Ok(InputLine::ScanEnd { .. }) => self.detector = BoundaryDetector::default(),
+                Err(_) => {}
             }
         }
         Ok(self.lines.get_position() == end)
@@ -191,11 +198,18 @@ impl InputReader {
             return Ok(());
         }
         let line = parse_line(text, self.options).with_context(|| format!("line {line_number} is invalid"))?;
-        let Some(line) = line else {
-            // The closing line of a scan confirms that no record is missing.
-            self.detector = BoundaryDetector::default();
-            self.close_append();
-            return Ok(());
+        let line = match line {
+            InputLine::Record(line) => line,
+            InputLine::ScanEnd { key_count } => {
+                let record_count = mem::take(&mut self.detector).get_record_count();
+                ensure!(
+                    record_count >= key_count || self.options.allow_partial_appends,
+                    "line {line_number} has key_count {key_count}, but follows only {record_count} records: correct the \
+                     input, or pass --allow-partial-appends"
+                );
+                self.close_append();
+                return Ok(());
+            }
         };
         let boundaries = if self.options.allow_partial_appends {
             Boundaries { starts_append: true, ends_append: true, continues_unmarked_lines: false }
@@ -241,8 +255,9 @@ impl InputReader {
 }
 
 /// Checks the limits here, where the line number is known. The refusal of an append would only name its batch.
-fn parse_line(text: &[u8], options: InputOptions) -> anyhow::Result<Option<RecordLine>> {
-    let Some(line) = parse_json_line(text)? else { return Ok(None) };
+fn parse_line(text: &[u8], options: InputOptions) -> anyhow::Result<InputLine> {
+    let input_line = parse_json_line(text)?;
+    let InputLine::Record(line) = &input_line else { return Ok(input_line) };
     if let Some((group, required_group)) = line.group.zip(options.required_group) {
         ensure!(
             group == u64::from(required_group),
@@ -258,5 +273,5 @@ fn parse_line(text: &[u8], options: InputOptions) -> anyhow::Result<Option<Recor
     for (name, size, limit) in sizes {
         ensure!(size <= limit, "the {name} size in bytes is {size}, which exceeds the limit of {limit}");
     }
-    Ok(Some(line))
+    Ok(input_line)
 }

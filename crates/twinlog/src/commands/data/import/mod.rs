@@ -218,6 +218,7 @@ async fn append_batches(
         };
         let Some(batch) = result? else {
             appender.check_generation().await?;
+            appender.check_earlier_copies().await?;
             ensure!(!is_signalled.load(Ordering::SeqCst), "interrupted by a signal");
             return Ok(());
         };
