@@ -1,7 +1,7 @@
 """After an upgrade from format version 1, another amount under a used sequence is reported as applied, with no trim.
 
 Steps:
-1. Start 2 nodes of release 0.1.0 with 1 group. Append 2,000 other records, or 1,000 with --control.
+1. Start 2 nodes of release 0.1.0 with 1 group. Append 20,000 other records, or 1,000 with --control.
 2. A producer adds 100 with sequence 1.
 3. Stop every process, run `migrate`, start the current release, and run `finalize-upgrade`.
 4. The producer adds 999 with sequence 1.
@@ -24,7 +24,7 @@ def add_with_sequence_1(cluster, delta):
 
 with FaultCluster(binary=find_binary("TWINLOG_0_1")) as cluster:
     cluster.start_led_by_node_0()
-    for _ in range(1 if IS_CONTROL else 2):
+    for _ in range(1 if IS_CONTROL else 20):
         other_request = log_pb2.AppendRequest(group=0, records=[{"key": b"bob", "value": b"1"}] * 1000)
         append_with_retries([create_stub(cluster.endpoints[0])], other_request)
     add_with_sequence_1(cluster, 100)
@@ -45,5 +45,6 @@ with FaultCluster(binary=find_binary("TWINLOG_0_1")) as cluster:
         outcome = f"success, balance {reply.balances[0]}, deduplicated {reply.deduplicated}"
     except grpc.RpcError as error:
         outcome = describe_error(error)
+        assert "IDEMPOTENCY_MISMATCH" in outcome, outcome
 
 report_result("an error", outcome, not outcome.startswith("success"))

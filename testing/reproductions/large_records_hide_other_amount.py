@@ -48,5 +48,6 @@ with FaultCluster(binary=find_binary("TWINLOG_0_1")) as cluster:
         outcome = f"success, balance {reply.balances[0]}, deduplicated {reply.deduplicated}"
     except grpc.RpcError as error:
         outcome = describe_error(error)
+        assert "IDEMPOTENCY_MISMATCH" in outcome, outcome
 
 report_result("an error", outcome, not outcome.startswith("success"))

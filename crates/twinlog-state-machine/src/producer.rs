@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinlog_consensus::{LogIndex, prefetch_front};
 
-use crate::{AgeLimit, ProducerTag, RequestResult};
+use crate::{AgeLimit, ProducerTag, Refusal, RequestResult};
 
 /// The memory of a producer without its results: its slot in the group's table, and spare capacity.
 const PRODUCER_OVERHEAD_BYTES: usize = 96;
@@ -85,6 +85,15 @@ impl Producer {
             // The timestamp of a result of version 1 may be from a wrong clock.
             None => result.index <= limit.index,
         })
+    }
+
+    /// Returns whether an append was applied after an `INSUFFICIENT_COPIES` that the producer has not confirmed. That
+    /// refusal can lack `logged`, so after an expiry a client may send its request again, behind that append.
+    pub(crate) fn has_append_after_copy_refusal(&self) -> bool {
+        let refusal = Refusal::InsufficientCopies.encode();
+        let mut results = self.results.iter().map(|(_, result)| result);
+        results.any(|result| result.first_offset.is_none() && result.outcome[..] == refusal[..])
+            && results.any(|result| result.first_offset.is_some())
     }
 
     /// Returns the approximate memory of the producer and its results.

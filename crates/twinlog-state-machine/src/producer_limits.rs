@@ -83,9 +83,22 @@ impl ProducerLimits {
         // A lack of memory expires the producers above an equal share first. Otherwise the least recent go.
         let large_bytes = if target_bytes < group_bytes { self.max_group_bytes / producer_count } else { usize::MAX };
         let mut candidates: Vec<_> = state.get_producers().filter(|(id, _)| Some(*id) != requester).collect();
-        candidates.sort_unstable_by_key(|(producer_id, producer)| {
+        let get_expiry_order = |(producer_id, producer): &(ProducerId, &Producer)| {
             (Reverse(producer.get_memory_bytes().saturating_sub(large_bytes)), producer.get_last_index(), *producer_id)
-        });
+        };
+        candidates.sort_unstable_by_key(get_expiry_order);
+        let mut protected: Vec<_> = candidates
+            .extract_if(.., |(_, producer)| {
+                producer.get_memory_bytes() <= large_bytes && producer.has_append_after_copy_refusal()
+            })
+            .collect();
+        // The most recent of these keep up to half of the slots, and expire last if memory is short.
+        let excess_count = protected.len().saturating_sub(self.max_producer_count.div_ceil(2));
+        candidates.extend(protected.drain(..excess_count));
+        candidates.sort_unstable_by_key(get_expiry_order);
+        if target_bytes < group_bytes {
+            candidates.extend(protected);
+        }
         let mut selected_ids = Vec::new();
         for (producer_id, producer) in candidates {
             if producer_count <= target_count && group_bytes <= target_bytes {

@@ -97,6 +97,30 @@ fn lack_of_copies_is_final_only_if_the_peer_can_have_no_other_attempt() {
 }
 
 #[test]
+fn new_producers_do_not_displace_one_with_an_append_after_an_unconfirmed_lack_of_copies() {
+    let create_request = |producer_id: &str, sequence, min_copies| api::AppendRequest {
+        min_copies,
+        producer_id: producer_id.into(),
+        sequence,
+        idempotency_key: "".into(),
+        ..create_payment("a", 5)
+    };
+    let mut pair = ShardPair::start(1);
+    pair.fail_over_to(FOLLOWER);
+    // More than half of `max_producers_per_group` are refused, so the oldest of them expire.
+    for index in 0..2000 {
+        pair.start_call(FOLLOWER, create_request(&index.to_string(), 1, if index < 600 { 2 } else { 1 }));
+        let call_id = pair.start_call(FOLLOWER, create_request(&index.to_string(), 2, 1));
+        assert_eq!(pair.get_append_reply(call_id).copies, 1);
+    }
+    for (producer_id, is_expired) in [("0", true), ("100", false), ("599", false), ("600", true)] {
+        let call_id = pair.start_call(FOLLOWER, create_request(producer_id, 1, 2));
+        let expected = if is_expired { api::ErrorCode::ProducerExpired } else { api::ErrorCode::InsufficientCopies };
+        assert_eq!(pair.get_error(call_id).code(), expected, "producer {producer_id}");
+    }
+}
+
+#[test]
 fn decline_of_a_write_that_needs_two_copies_waits_for_them() {
     let mut pair = ShardPair::start(1);
     pair.is_link_cut = true;
