@@ -21,6 +21,8 @@ from twinlog.v1 import log_pb2, log_pb2_grpc
 
 # The timeouts of successive attempts. The first is short, because a node without power sends no error.
 ATTEMPT_TIMEOUTS_S = (0.25, 0.5, 1.0, 2.0)
+# By default, a channel fails the calls to a node that has returned for up to 120 s.
+CHANNEL_OPTIONS = [("grpc.max_reconnect_backoff_ms", 1000)]
 MAX_BACKOFF_S = 0.5
 MAX_AMOUNT = 2**63 - 1
 TRANSIENT_CODES = {
@@ -75,7 +77,7 @@ class GroupClient:
 
     def get_stub(self, address: str) -> log_pb2_grpc.LogStub:
         if address not in self.stubs:
-            self.stubs[address] = log_pb2_grpc.LogStub(grpc.insecure_channel(address))
+            self.stubs[address] = log_pb2_grpc.LogStub(grpc.insecure_channel(address, CHANNEL_OPTIONS))
         return self.stubs[address]
 
     def call_with_retries(self, send_attempt: Callable[[log_pb2_grpc.LogStub, float], Reply]) -> Reply:
@@ -93,10 +95,10 @@ class GroupClient:
                 error = decode_error(failure)
             if error.code not in TRANSIENT_CODES or time.monotonic() > deadline:
                 break
-            if error.leader_address == address:
+            # The hints of hinted nodes can form a cycle.
+            if error.leader_address == address or address != self.endpoints[endpoint_index]:
                 error.leader_address = ""
-            has_endpoint_or_hint_failed = not error.leader_address or address != self.endpoints[endpoint_index]
-            if has_endpoint_or_hint_failed and endpoint_index == self.endpoint_index:
+            if not error.leader_address and endpoint_index == self.endpoint_index:
                 self.endpoint_index = (endpoint_index + 1) % len(self.endpoints)
             time.sleep(random.uniform(0, min(0.01 * attempt_index**2, MAX_BACKOFF_S)))
         raise CallError(error)

@@ -53,6 +53,26 @@ class ConnectionReset(grpc.RpcError):
         return "connection reset"
 
 
+class RetryTest(unittest.TestCase):
+    def test_cycle_of_hints_does_not_hide_the_next_endpoint(self) -> None:
+        hints = {"a": "b", "b": "c", "c": "b"}
+        addresses = []
+
+        def send_attempt(address: object, _timeout_s: float) -> None:
+            addresses.append(address)
+            if address in hints:
+                raise grpc.RpcError(hints[str(address)])
+
+        def decode_hint(failure: grpc.RpcError) -> log_pb2.Error:
+            return log_pb2.Error(code=log_pb2.ERROR_CODE_UNAVAILABLE, leader_address=failure.args[0])
+
+        client = GroupClient(["a", "d"], group=0, timeout_s=10)
+        client.endpoint_index = 0
+        with mock.patch.object(client, "get_stub", str), mock.patch("payments.decode_error", decode_hint):
+            client.call_with_retries(send_attempt)
+        self.assertEqual(addresses, ["a", "b", "d"])
+
+
 class PaymentTest(unittest.TestCase):
     def setUp(self) -> None:
         self.client = create_client()

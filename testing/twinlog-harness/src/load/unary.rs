@@ -80,11 +80,11 @@ impl UnaryClient {
                 Err(error) => error,
             };
             has_unknown_attempt |= request.is_write() && !error.is_not_applied();
-            if error.leader_address == *address {
+            if error.leader_address == *address || address != own_address {
                 error.leader_address.clear();
             }
             let is_final = is_final_error(&error);
-            if !is_final && (error.leader_address.is_empty() || address != own_address) {
+            if !is_final && error.leader_address.is_empty() {
                 self.rotation.fetch_max(rotation + 1, Ordering::Relaxed);
             }
             let max_backoff = BACKOFF_UNIT.saturating_mul(attempt_index.saturating_pow(2)).min(MAX_BACKOFF);
