@@ -13,7 +13,7 @@ use std::{
 use slab::Slab;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::timeout_at,
+    time::timeout,
 };
 use twinlog_proto::v1::{Call, CallReply, Error, ErrorCode, call_reply};
 use twinlog_shard::{ClientId, UnbuiltReadReply};
@@ -31,6 +31,8 @@ const BYTES_PER_UNIT: usize = 2048;
 pub(crate) const CALL_BATCH_UNITS: usize = 64;
 /// Far above the time that a burst waits, and below the delay after which a client asks the other replica.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// For one single call at a time, so that a stall of the event loop refuses no client that sends one call at a time.
+const MAX_FIRST_CALL_DELAY: Duration = Duration::from_secs(1);
 /// The receiver of the replies to all calls outside streams. The ID of a stream is its index in `Receivers::streams`.
 const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(u64::MAX);
 
@@ -52,6 +54,7 @@ enum Replies {
 pub(crate) struct ShardQueue {
     events: EventSender,
     capacity: Arc<Semaphore>,
+    first_single_call: Semaphore,
     receivers: Arc<Mutex<Receivers>>,
     replies: mpsc::UnboundedSender<(ClientId, Replies)>,
 }
@@ -67,7 +70,8 @@ impl ShardQueue {
         let (replies, reply_receiver) = mpsc::unbounded_channel();
         let receivers = Arc::<Mutex<Receivers>>::default();
         spawner.spawn_task(deliver_replies(reply_receiver, receivers.clone(), events.clone()));
-        Self { events, capacity: Arc::new(Semaphore::new(CAPACITY_UNITS)), receivers, replies }
+        let capacity = Arc::new(Semaphore::new(CAPACITY_UNITS));
+        Self { events, capacity, first_single_call: Semaphore::new(1), receivers, replies }
     }
 
     /// Waits until the event loop's queue has capacity for `unit_count`, or is empty. Refuses calls that have waited
@@ -84,8 +88,9 @@ impl ShardQueue {
 
     /// Like [`Self::acquire_permit`], for a call that waits by itself and not behind the others of a stream.
     pub async fn acquire_single_permit(&self, unit_count: usize) -> Result<AdmissionPermit, Error> {
-        let now = Instant::now();
-        let permit = timeout_at((now + MAX_QUEUE_DELAY).into(), self.acquire_permit(unit_count, now)).await;
+        let first_call = self.first_single_call.try_acquire();
+        let max_delay = if first_call.is_ok() { MAX_FIRST_CALL_DELAY } else { MAX_QUEUE_DELAY };
+        let permit = timeout(max_delay, self.acquire_permit(unit_count, Instant::now())).await;
         permit.unwrap_or_else(|_| Err(create_overload_error()))
     }
 
@@ -183,4 +188,26 @@ fn lock_receivers(receivers: &Mutex<Receivers>) -> MutexGuard<'_, Receivers> {
 fn create_overload_error() -> Error {
     let message = format!("the call waited for more than {MAX_QUEUE_DELAY:?} for the node's CPU");
     Error::not_applied(ErrorCode::Overloaded, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client_threads::ClientThreads;
+
+    #[tokio::test]
+    async fn stall_of_the_event_loop_refuses_all_single_calls_but_the_first() {
+        let threads = ClientThreads::start(1, Duration::ZERO).unwrap();
+        let (events, _receiver) = EventSender::create_channel();
+        let queue = ShardQueue::start(events, &threads.get_spawner());
+        let full_permit = queue.acquire_single_permit(CAPACITY_UNITS).await.unwrap();
+        let (first_result, second_result) = tokio::join!(queue.acquire_single_permit(1), async {
+            let result = queue.acquire_single_permit(1).await;
+            tokio::task::yield_now().await;
+            drop(full_permit);
+            result
+        });
+        assert!(first_result.is_ok());
+        assert_eq!(second_result.unwrap_err().code(), ErrorCode::Overloaded);
+    }
 }
