@@ -1,11 +1,18 @@
 //! Validates each call, finds its group, and charges it to the node's memory limit.
 
+use std::time::Duration;
+
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request};
 
 use super::{Call, Caller};
+use crate::context::ShardContext;
+use crate::group::Group;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::{ClientId, Shard};
+
+/// A group counts as stalled while a call has waited this long for a leader, a commit or a proof.
+const STALL_DURATION: Duration = Duration::from_secs(1);
 
 impl Shard {
     pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
@@ -33,10 +40,53 @@ impl Shard {
             let message = format!("the unanswered calls of the node have reached the limit of {limit} bytes");
             return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
         }
+        group.check_stalled_call_limit(context)?;
         caller.charged_bytes = request.estimate_memory_bytes();
         caller.is_redirectable = !request.get_no_forward();
         context.calls.pending_bytes += caller.charged_bytes;
         group.accept_call(context, Call { caller, request });
         Ok(())
+    }
+}
+
+impl Group {
+    /// Leaves memory for calls to the groups that are not stalled. While the store is silent, the limit is below the
+    /// default buffer of one `Batch` stream, which those groups share.
+    fn check_stalled_call_limit(&self, context: &mut ShardContext) -> Result<(), api::Error> {
+        let (now, quarter_bytes) = (context.now.monotonic, context.config.max_pending_call_bytes / 4);
+        if context.calls.pending_bytes < quarter_bytes || !self.is_stalled(context) {
+            return Ok(());
+        }
+        if context.calls.pending_bytes < 3 * quarter_bytes
+            && context.registers.is_store_answering(now, STALL_DURATION)
+            && !context.record_waits.is_confirmation_overdue(now)
+        {
+            return Ok(());
+        }
+        context.counters.overloaded_calls += 1;
+        let cause = "has too many calls that wait for a peer or the witness store, among them those of";
+        Err(self.create_leader_error(context, ErrorCode::Overloaded, cause))
+    }
+
+    fn is_stalled(&self, context: &ShardContext) -> bool {
+        let calls = &self.calls;
+        let oldest_callers = [
+            calls.parked.front().map(|call| call.caller),
+            calls.awaiting_store.front().map(|call| call.caller),
+            calls.unconfirmed_reads.front().map(|read| read.call.caller),
+            calls.awaiting_commit.front().map(|reply| reply.caller),
+            calls.awaiting_proof.first().map(|reply| reply.caller),
+        ];
+        oldest_callers.iter().flatten().any(|caller| caller.arrived_at + STALL_DURATION <= context.now.monotonic)
+    }
+
+    /// Refuses the newest calls that were admitted before the stall showed. The oldest keeps the group stalled.
+    pub(super) fn shed_stalled_calls(&mut self, context: &mut ShardContext) {
+        while self.calls.parked.len() + self.calls.awaiting_store.len() > 1
+            && let Err(error) = self.check_stalled_call_limit(context)
+            && let Some(call) = self.calls.parked.pop_back().or_else(|| self.calls.awaiting_store.pop_back())
+        {
+            context.refuse_call(call.caller, error);
+        }
     }
 }

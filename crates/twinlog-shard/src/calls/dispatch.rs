@@ -63,7 +63,7 @@ impl Group {
             Request::Append(_) | Request::Trim(_)
                 if !self.calls.awaiting_store.is_empty() || !self.check_record_progress(context) =>
             {
-                self.hold_call_for_store(context, Call { caller, request })
+                self.calls.awaiting_store.push_back(Call { caller, request })
             }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
@@ -91,18 +91,6 @@ impl Group {
         if self.calls.has_new_proof {
             self.release_proven_replies(context);
         }
-    }
-
-    /// Leaves half of the memory for calls to the paired groups of the node.
-    fn hold_call_for_store(&mut self, context: &mut ShardContext, call: Call) {
-        if context.calls.pending_bytes - call.caller.charged_bytes < context.config.max_pending_call_bytes / 2
-            || !context.record_waits.is_confirmation_overdue(context.now.monotonic)
-        {
-            return self.calls.awaiting_store.push_back(call);
-        }
-        let cause = "has too many calls that wait for the witness store, among them those of";
-        context.counters.overloaded_calls += 1;
-        context.refuse_call(call.caller, self.create_leader_error(context, ErrorCode::Overloaded, cause));
     }
 
     fn park_calls_awaiting_store(&mut self) {
@@ -173,6 +161,7 @@ impl Group {
         }
         // No other replica can commit a solo leader's entry, so an early end would only make its outcome unknown.
         self.expire_pending_replies(context, Expiry { is_cut_off: expiry.is_cut_off && !self.is_solo(), ..expiry });
+        self.shed_stalled_calls(context);
         // A frame without the acknowledgement may have ended the wait that the last request started.
         if (!self.calls.awaiting_commit.is_empty() || !self.calls.unconfirmed_reads.is_empty())
             && self.replica.get_commit_mode() == Some(CommitMode::Paired)

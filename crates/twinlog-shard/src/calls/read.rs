@@ -21,7 +21,7 @@ const MIN_LONG_POLL_DURATION: Duration = Duration::from_secs(1);
 /// A get or a read that waits for its proof of leadership.
 pub(super) struct UnconfirmedRead {
     read_round: ReadRound,
-    call: Call,
+    pub call: Call,
 }
 
 /// A confirmed read at the end of the log that waits for a record. If none comes, its empty reply describes the time

@@ -25,7 +25,7 @@ pub(super) enum ReplyBasis {
 
 /// A reply that is decided and not yet released.
 pub(super) struct PendingReply {
-    caller: Caller,
+    pub caller: Caller,
     reply: Reply,
     /// The last entry that the decision saw.
     required_index: LogIndex,
