@@ -40,7 +40,11 @@ impl Credentials {
         let (new_certificates, receiver) = mpsc::channel();
         let credentials =
             Arc::new(Self { context: RwLock::new(Arc::new(context)), new_certificates, has_listener: false.into() });
-        let (weak_credentials, options) = (Arc::downgrade(&credentials), options.clone());
+        let (weak_credentials, mut options) = (Arc::downgrade(&credentials), options.clone());
+        // An application can change its working directory.
+        for path in [&mut options.ca, &mut options.cert, &mut options.key].into_iter().flatten() {
+            *path = std::path::absolute(&path).map_err(create_tls_error)?;
+        }
         // A thread, because a read can block, and a client may be created outside a runtime.
         let builder = thread::Builder::new().name("certificates".into());
         builder

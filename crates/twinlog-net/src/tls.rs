@@ -19,6 +19,7 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_parser::asn1_rs::Tag;
 
 use crate::{
     NetError, Role,
@@ -267,10 +268,22 @@ fn load_authorities(path: &Path) -> Result<TrustedAuthorities, NetError> {
     TrustedAuthorities::new(load_certificates(path)?).map_err(|error| create_file_error(path, error))
 }
 
-/// Returns the last common name of the subject of `certificate`, which is the most specific one, if it is text.
+/// Returns the last common name of the subject of `certificate`, which is the most specific one.
 pub(crate) fn get_certificate_name(certificate: &CertificateDer<'_>) -> io::Result<Option<Arc<str>>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate).map_err(io::Error::other)?;
-    Ok(certificate.subject().iter_common_name().last().and_then(|name| name.as_str().ok()).map(Arc::from))
+    let Some(name) = certificate.subject().iter_common_name().last() else { return Ok(None) };
+    let decode_characters = |width| {
+        let get_code_point = |bytes: &[u8]| bytes.iter().fold(0, |value, byte| value << 8 | u32::from(*byte));
+        name.as_slice().chunks(width).map(get_code_point).map(char::from_u32).collect::<Option<String>>()
+    };
+    let text = match name.attr_value().tag() {
+        // OpenSSL writes this type as Latin-1.
+        Tag::T61String => decode_characters(1),
+        Tag::BmpString => decode_characters(2),
+        Tag::UniversalString => decode_characters(4),
+        _ => str::from_utf8(name.as_slice()).ok().map(String::from),
+    };
+    text.map(|text| Some(text.into())).ok_or_else(|| io::Error::other("the certificate's common name is not text"))
 }
 
 /// Returns the one role that `certificate` names.

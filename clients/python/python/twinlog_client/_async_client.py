@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import weakref
 from collections.abc import AsyncIterator, Sequence
 from typing import Self, TypeVar, Unpack
@@ -20,6 +21,8 @@ from ._native import (
 from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
 
 Reply = TypeVar("Reply")
+
+_OTHER_LOOP_POLL_INTERVAL_S = 0.01
 
 _completion_queues: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[CompletionQueue]]
 _completion_queues = weakref.WeakKeyDictionary()
@@ -106,11 +109,17 @@ class _AsyncSubscription(AsyncIterator[ReadReply]):
 
     async def __anext__(self) -> ReadReply:
         async with self._lock:
+            loop = asyncio.get_running_loop()
             if self._next_reply is None:
-                loop = asyncio.get_running_loop()
+                self._queue = _get_completion_queue(loop)
                 self._next_reply = loop.create_future()
-                self._subscription.request_reply(_get_completion_queue(loop), self._next_reply)
+                self._subscription.request_reply(self._queue, self._next_reply)
             try:
+                # After a cancelled wait in another event loop, that loop may never complete the future.
+                while self._next_reply.get_loop() is not loop and not self._next_reply.done():
+                    await asyncio.sleep(_OTHER_LOOP_POLL_INTERVAL_S)
+                    with contextlib.suppress(RuntimeError):  # A closed loop refuses the future's callbacks.
+                        self._queue.complete_futures()
                 reply = await asyncio.shield(self._next_reply)
             except TwinlogError:
                 self._next_reply = None
