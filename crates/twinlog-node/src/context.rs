@@ -28,6 +28,8 @@ pub(crate) struct NodeContext {
     pub witness: Witness,
     pub forwarder: Forwarder,
     pub budgets: ClientBudgets,
+    /// For the bytes that HTTP/2 holds for streams that wait for `budgets`.
+    pub unread_budgets: ClientBudgets,
     pub spawner: ClientSpawner,
     pub shard_queue: ShardQueue,
     pub page_permits: PagePermits,

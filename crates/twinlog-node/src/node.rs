@@ -220,6 +220,7 @@ fn create_context(
         metadata,
         witness,
         budgets: ClientBudgets::new(&config.limits, config.storage.create_storage_config().memory_budget_bytes),
+        unread_budgets: ClientBudgets::new(&config.limits, config.storage.create_storage_config().memory_budget_bytes),
         metrics: NodeMetrics::default(),
         page_permits: Default::default(),
         stopping: Default::default(),

@@ -132,7 +132,7 @@ impl BatchSession<'_> {
         let (fragment_received, mut report_time) = (reader.watch_fragments(), Instant::now());
         let context = self.caller.get_context();
         let mut call_batches =
-            pin!(Some(read_call_batches(reader, &context.shard_queue, self.caller.get_pause_permits())));
+            pin!(Some(read_call_batches(reader, &context.shard_queue, self.caller.get_pause_limits())));
         let mut draining = pin!(context.draining.child_token().cancelled_owned());
         let (mut end_status, mut is_closed) = (None, false);
         loop {

@@ -7,10 +7,12 @@ use std::{collections::VecDeque, time::Instant};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::BoxStream};
-use tokio::sync::Semaphore;
 use twinlog_proto::v1::Error;
 
-use super::{decoding::split_batch, framing::MessageReader};
+use super::{
+    decoding::split_batch,
+    framing::{MessageReader, PauseLimits},
+};
 use crate::{
     budget::Charge,
     shard_queue::{AdmissionPermit, CALL_BATCH_UNITS, ShardQueue, estimate_work_units},
@@ -45,10 +47,10 @@ struct CallBatchReader<'a> {
 pub(super) fn read_call_batches<'a>(
     reader: MessageReader,
     shard_queue: &'a ShardQueue,
-    pause_permits: &'a Semaphore,
+    pause_limits: &'a PauseLimits,
 ) -> impl Stream<Item = Result<CallBatch, Error>> {
     let messages = futures::stream::try_unfold(reader, move |mut reader| async move {
-        let message = reader.read_charged_message(pause_permits).await?;
+        let message = reader.read_charged_message(pause_limits).await?;
         Ok(message.map(|(bytes, _charge)| (QueuedMessage { bytes, arrival_time: Instant::now(), _charge }, reader)))
     });
     let call_batch_reader =

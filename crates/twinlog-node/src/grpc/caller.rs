@@ -6,7 +6,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use twinlog_net::{ConnectionInfo, MAX_STREAMS_PER_CONNECTION, Permission};
 use twinlog_proto::v1::{Error, ErrorCode};
 
-use super::writer::{MessageWriter, StreamClosed};
+use super::{
+    framing::PauseLimits,
+    writer::{MessageWriter, StreamClosed},
+};
 use crate::{
     budget::{Budget, Charge, Priority},
     context::NodeContext,
@@ -32,7 +35,7 @@ pub(super) struct ClientConnection {
     info: ConnectionInfo,
     address_budget: Arc<Budget>,
     long_call_permits: Semaphore,
-    pause_permits: Semaphore,
+    pause_limits: PauseLimits,
     health_permits: Arc<Semaphore>,
 }
 
@@ -45,12 +48,13 @@ pub(super) enum StreamReservation {
 impl ClientConnection {
     pub fn new(context: Arc<NodeContext>, info: ConnectionInfo) -> Self {
         let address_budget = context.budgets.get_address_budget(info.remote_address.ip());
+        let unread_budget = context.unread_budgets.get_address_budget(info.remote_address.ip());
         Self {
             context,
             info,
             address_budget,
             long_call_permits: Semaphore::new(MAX_LONG_CALLS_PER_CONNECTION),
-            pause_permits: Semaphore::new(MAX_PAUSED_STREAMS_PER_CONNECTION),
+            pause_limits: PauseLimits { permits: Semaphore::new(MAX_PAUSED_STREAMS_PER_CONNECTION), unread_budget },
             health_permits: Semaphore::new(UNCHARGED_HEALTH_STREAMS_PER_CONNECTION).into(),
         }
     }
@@ -113,9 +117,8 @@ impl Caller {
         &self.budget
     }
 
-    /// Returns the permits of the connection's streams that wait long for their budget.
-    pub fn get_pause_permits(&self) -> &Semaphore {
-        &self.connection.pause_permits
+    pub fn get_pause_limits(&self) -> &PauseLimits {
+        &self.connection.pause_limits
     }
 
     /// Admits the stream as one that stays open: a subscription, a `Batch` stream or a read that waits.

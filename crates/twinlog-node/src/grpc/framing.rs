@@ -34,11 +34,21 @@ const MESSAGE_OVERHEAD_BYTES: usize = 64;
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A reader that waits longer for its budget needs a permit.
 const MAX_PAUSE_WITHOUT_PERMIT: Duration = Duration::from_secs(1);
+/// A waiting stream may hold this much uncharged, so that large messages do not end the streams of small ones.
+const UNCHARGED_UNREAD_BYTES: usize = 16 << 10;
 /// A call ends this long before its `grpc-timeout`, so that the client learns the outcome before its own deadline.
 /// The shard expires calls every 50 ms.
 const DEADLINE_MARGIN_MS: u64 = 70;
 /// The time in which a client must send the request of a unary call or a subscription, or a started message.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u64);
+
+/// Bounds the streams of a connection that wait for their budget.
+pub(super) struct PauseLimits {
+    /// For streams that wait long.
+    pub permits: Semaphore,
+    /// For the bytes that HTTP/2 holds meanwhile.
+    pub unread_budget: Arc<Budget>,
+}
 
 /// The chunks of an HTTP/2 body.
 pub(super) trait ChunkSource {
@@ -63,6 +73,30 @@ pub(super) struct MessageReader<B = RecvStream> {
 }
 
 impl MessageReader {
+    /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no capacity for
+    /// the message, this waits, and HTTP/2 flow control stops the client. A wait beyond `limits` fails.
+    /// Not cancellation safe.
+    pub async fn read_charged_message(&mut self, limits: &PauseLimits) -> Result<Option<(Bytes, Charge)>, Error> {
+        let Some(message_bytes) = self.read_prefix().await? else { return Ok(None) };
+        let (mut pause_time, mut permit) = (None, None);
+        let charge = loop {
+            let shortage = match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
+                Ok(charge) => break charge,
+                Err(shortage) => shortage,
+            };
+            if permit.is_none() && pause_time.get_or_insert_with(Instant::now).elapsed() > MAX_PAUSE_WITHOUT_PERMIT {
+                permit = Some(limits.permits.try_acquire().map_err(|_| shortage)?);
+            }
+            let unread_bytes = self.body.flow_control().used_capacity();
+            let _unread_charge = (unread_bytes > UNCHARGED_UNREAD_BYTES)
+                .then(|| limits.unread_budget.try_charge(unread_bytes))
+                .transpose()?;
+            sleep(BUDGET_POLL_INTERVAL).await;
+        };
+        drop(permit);
+        limit_request_time(self.read_bytes(message_bytes)).await.map(|message| Some((message, charge)))
+    }
+
     /// Returns the status that follows the last message of a response.
     pub async fn read_status(&mut self) -> Option<Status> {
         Status::from_header_map(&self.body.trailers().await.ok()??)
@@ -77,26 +111,6 @@ impl<B: ChunkSource> MessageReader<B> {
     /// Returns a notification of each chunk that leaves its message incomplete.
     pub fn watch_fragments(&mut self) -> Arc<Notify> {
         self.fragment_received.get_or_insert_default().clone()
-    }
-
-    /// Returns the next message with its charge, or `None` at the end of the body. While the budget has no capacity for
-    /// the message, this waits, and HTTP/2 flow control stops the client. A long wait fails without one of
-    /// `pause_permits`. Not cancellation safe.
-    pub async fn read_charged_message(&mut self, pause_permits: &Semaphore) -> Result<Option<(Bytes, Charge)>, Error> {
-        let Some(message_bytes) = self.read_prefix().await? else { return Ok(None) };
-        let (mut pause_time, mut permit) = (None, None);
-        let charge = loop {
-            let shortage = match self.budget.try_charge(MESSAGE_OVERHEAD_BYTES + message_bytes) {
-                Ok(charge) => break charge,
-                Err(shortage) => shortage,
-            };
-            if permit.is_none() && pause_time.get_or_insert_with(Instant::now).elapsed() > MAX_PAUSE_WITHOUT_PERMIT {
-                permit = Some(pause_permits.try_acquire().map_err(|_| shortage)?);
-            }
-            sleep(BUDGET_POLL_INTERVAL).await;
-        };
-        drop(permit);
-        limit_request_time(self.read_bytes(message_bytes)).await.map(|message| Some((message, charge)))
     }
 
     /// Returns the next message of a node's response, or `None` at its end. Not cancellation safe.

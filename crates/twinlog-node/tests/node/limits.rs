@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, StreamBody};
 use tonic::{body::Body, codegen::Service, transport::Channel};
 use twinlog_net::{FaultInjector, Network, fault::FaultFile};
 use twinlog_node::ClientLimits;
@@ -89,6 +89,35 @@ async fn incomplete_requests_are_bounded() {
         responses.spawn(channel.call(request));
     }
     wait_until_buffered(&cluster, 32 * MEBIBYTE..u64::MAX).await;
+    assert_other_client_is_served(&cluster).await;
+}
+
+#[tokio::test]
+async fn unread_bytes_of_many_connections_are_bounded() {
+    let cluster = TestCluster::start(2, false).await;
+    // Each message lacks its last byte. About 15 fill the budget, and 64 more may wait with 1 MiB each.
+    let prefix = [&[0][..], &(MAX_MESSAGE_BYTES as u32).to_be_bytes()].concat();
+    let message = Bytes::from([prefix, vec![0; MAX_MESSAGE_BYTES - 1]].concat());
+    let mut statuses = tokio::task::JoinSet::new();
+    let start = tokio_util::sync::CancellationToken::new();
+    for _ in 0..100 {
+        let mut channel = create_second_address_channel(&cluster);
+        let message = message.clone();
+        let frames = stream::once(start.clone().cancelled_owned());
+        let frames = frames.map(move |()| Ok::<_, Infallible>(Frame::data(message.clone()))).chain(stream::pending());
+        let request = http::Request::post("/twinlog.v1.Log/Batch").body(Body::new(StreamBody::new(frames))).unwrap();
+        std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
+        let mut response = channel.call(request).await.unwrap().into_body();
+        statuses.spawn(async move {
+            let frame = response.frame().await.unwrap().unwrap();
+            tonic::Status::from_header_map(frame.trailers_ref().unwrap()).unwrap()
+        });
+    }
+    start.cancel();
+    for _ in 0..20 {
+        let status = statuses.join_next().await.unwrap().unwrap();
+        assert_eq!(status.code(), tonic::Code::ResourceExhausted, "{status}");
+    }
     assert_other_client_is_served(&cluster).await;
 }
 
