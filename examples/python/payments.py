@@ -9,6 +9,7 @@ import itertools
 import os
 import random
 import sys
+import threading
 import time
 import uuid
 from collections.abc import Callable
@@ -21,6 +22,8 @@ from twinlog.v1 import log_pb2, log_pb2_grpc
 
 # The timeouts of successive attempts. The first is short, because a node without power sends no error.
 ATTEMPT_TIMEOUTS_S = (0.25, 0.5, 1.0, 2.0)
+# A node sends a reply each second, also without records.
+SUBSCRIPTION_SILENCE_TIMEOUT_S = 3.0
 # By default, a channel fails the calls to a node that has returned for up to 120 s.
 CHANNEL_OPTIONS = [("grpc.max_reconnect_backoff_ms", 1000)]
 MAX_BACKOFF_S = 0.5
@@ -155,12 +158,16 @@ def receive_records(client: GroupClient, from_offset: int, record_count: int) ->
 
     def subscribe(stub: log_pb2_grpc.LogStub, _attempt_timeout_s: float) -> None:
         replies = stub.Subscribe(request, timeout=client.timeout_s)
-        for reply in replies:
+        while len(records) < record_count:
+            timer = threading.Timer(SUBSCRIPTION_SILENCE_TIMEOUT_S, replies.cancel)
+            timer.start()
+            try:
+                reply = next(replies)
+            finally:
+                timer.cancel()
             records.extend(reply.records)
             request.from_offset += len(reply.records)
             request.generation = reply.header.generation
-            if len(records) >= record_count:
-                break
         replies.cancel()
 
     client.call_with_retries(subscribe)

@@ -2,7 +2,7 @@
 
 use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::{
     net::{TcpSocket, TcpStream},
     time::timeout,
@@ -75,6 +75,16 @@ impl Network {
     /// short timeout and no retry calls this before [`Self::connect`], which then waits for no name server.
     pub async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
         self.resolver.resolve_address(address).await
+    }
+
+    /// Each DNS lookup takes a thread.
+    pub const MAX_CONCURRENT_LOOKUPS: usize = 8;
+
+    /// Resolves those of `addresses` that have no result yet, so that no failover waits for DNS.
+    pub async fn resolve_new_addresses(&self, mut addresses: Vec<String>) {
+        addresses.retain(|address| !self.resolver.has_result(address));
+        let resolve_address = |address: String| async move { drop(self.resolve_address(&address).await) };
+        stream::iter(addresses).for_each_concurrent(Self::MAX_CONCURRENT_LOOKUPS, resolve_address).await;
     }
 
     /// Connects to `address` (`HOST:PORT`). The caller sets the timeout: across a cut, this never completes.

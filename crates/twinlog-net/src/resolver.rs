@@ -62,6 +62,11 @@ impl Resolver {
         }
     }
 
+    pub fn has_result(&self, address: &str) -> bool {
+        let states = self.states.lock().unwrap_or_else(PoisonError::into_inner);
+        states.get(address).is_some_and(|state| state.borrow().addresses.is_some())
+    }
+
     /// Starts a lookup, unless one is running or has just succeeded.
     fn start_lookup(&self, address: &str, sender: &watch::Sender<LookupState>) {
         let is_due = sender.send_if_modified(|state| {

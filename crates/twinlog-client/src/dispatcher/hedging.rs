@@ -21,7 +21,9 @@ const SILENT_NODE_DIVISOR: u64 = 4;
 /// The interval between probes doubles from the first value to the second.
 const MIN_PROBE_INTERVAL_MS: u64 = 50;
 const MAX_PROBE_INTERVAL_MS: u64 = 400;
+/// The timeout of a probe grows with the silence, because a solo leader answers only after a call to its store.
 const PROBE_TIMEOUT_MS: u64 = 2000;
+const MAX_PROBE_TIMEOUT_MS: u64 = 30_000;
 /// Hedge timers expire at multiples of this, so that thousands of groups cause few wake-ups.
 pub const TIMER_RESOLUTION_MS: u64 = 10;
 
@@ -169,8 +171,9 @@ impl Dispatcher {
         }
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
+        let timeout_ms = (3 * (self.now_ms - hedge.start_time_ms)).clamp(PROBE_TIMEOUT_MS, MAX_PROBE_TIMEOUT_MS);
         let read = ReadRequest { group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };
-        let call = PendingCall::new(CallKind::Probe { group, node_id }, read.into(), self.now_ms, PROBE_TIMEOUT_MS);
+        let call = PendingCall::new(CallKind::Probe { group, node_id }, read.into(), self.now_ms, timeout_ms);
         self.submit_single_attempt(node_id, call);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::TryFutureExt;
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 use twinlog_net::Network;
@@ -26,8 +26,6 @@ const MAX_UNCHANGED_COUNT: u32 = 8;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most sources that one refresh tries, and that one error message lists.
 const MAX_SOURCE_COUNT: usize = 4;
-/// Each DNS lookup takes a thread.
-const MAX_CONCURRENT_LOOKUPS: usize = 8;
 
 /// Returns the metadata of the cluster at `endpoints`. One endpoint that answers is enough.
 ///
@@ -42,7 +40,8 @@ pub async fn fetch_metadata(
         return Err(Error::invalid_argument("endpoints is empty: pass at least one HOST:PORT"));
     }
     // A silent name server would take the whole `timeout`. The requests report a failed lookup.
-    let lookups = endpoints.iter().take(MAX_CONCURRENT_LOOKUPS).map(|endpoint| network.resolve_address(endpoint));
+    let lookups =
+        endpoints.iter().take(Network::MAX_CONCURRENT_LOOKUPS).map(|endpoint| network.resolve_address(endpoint));
     lookups.collect::<FuturesUnordered<_>>().next().await;
     let request_from_endpoint =
         |endpoint| connect_and_request(network, endpoint).map_ok(move |metadata| (endpoint, metadata));
@@ -139,15 +138,11 @@ pub async fn request_metadata(channel: Channel) -> Result<ClusterMetadata, Error
 
 /// Resolves each node's name once, so that no failover waits for DNS.
 pub async fn resolve_node_addresses(driver: Arc<Driver>) {
-    let (mut changes, mut known_addresses) = (driver.metadata_changed.subscribe(), HashSet::default());
+    let mut changes = driver.metadata_changed.subscribe();
     loop {
         let metadata = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata());
-        let addresses: HashSet<_> = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
-        let new_addresses: Vec<_> = addresses.difference(&known_addresses).cloned().collect();
-        let network = &driver.config.network;
-        let resolve_address = |address: String| async move { drop(network.resolve_address(&address).await) };
-        stream::iter(new_addresses).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, resolve_address).await;
-        known_addresses = addresses;
+        let addresses = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
+        driver.config.network.resolve_new_addresses(addresses).await;
         changes.changed().await.expect("the driver owns the sender");
     }
 }

@@ -66,8 +66,20 @@ pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener)
         .add_service(reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .add_service(alpha_reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .prepare();
-    tokio::join!(serve_connections(&context, other_services, listener), report_health(&health_reporter, &context));
+    tokio::join!(
+        serve_connections(&context, other_services, listener),
+        report_health(&health_reporter, &context),
+        context.stopping.run_until_cancelled(resolve_node_addresses(&context))
+    );
     Ok(())
+}
+
+async fn resolve_node_addresses(context: &NodeContext) {
+    let mut changes = context.metadata.subscribe();
+    changes.mark_changed();
+    while changes.changed().await.is_ok() {
+        context.forwarder.resolve_addresses(&context.metadata.get_current().unwrap_or_default()).await;
+    }
 }
 
 async fn serve_connections(context: &Arc<NodeContext>, other_services: Routes, mut listener: Listener) {

@@ -46,6 +46,12 @@ impl Forwarder {
         Self { node_id, network, fence_timeout, spawner, tables: Mutex::default() }
     }
 
+    /// Resolves the client addresses of `metadata` in advance.
+    pub async fn resolve_addresses(&self, metadata: &ClusterMetadata) {
+        let addresses = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
+        self.network.resolve_new_addresses(addresses).await;
+    }
+
     /// Returns the node that probably leads `group`, which must exist in `metadata`.
     pub fn get_leader(&self, metadata: &ClusterMetadata, group: u32) -> u32 {
         let placement = metadata.groups[group as usize];

@@ -27,7 +27,8 @@ use crate::grpc::{
 /// can say "not applied" where a local timeout must say "unknown".
 const MAX_REPLY_MARGIN: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(64);
-/// The other replica holds a query for the leader during an election, at most for this long.
+/// The other replica holds a query for the leader during an election, at first for this long. The timeout grows
+/// with the call's age, because a solo leader answers only after a call to its store.
 const LEADER_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest `wait_ms` of a forwarded attempt. The leader does not learn of a cancellation, and holds each attempt
 /// within the budget that all clients of this node share.
@@ -343,13 +344,14 @@ impl RoutedCall<'_> {
     /// Reads beyond the end of the log at `node_id`. Only a leader can answer that the offset is out of range.
     async fn query_leader(&self, node_id: u32) -> Option<Error> {
         let (context, now) = (self.caller.get_context(), Instant::now());
-        let times = CallTimes { arrival_time: now, deadline: self.times.deadline.min(now + LEADER_QUERY_TIMEOUT) };
+        let query_timeout = LEADER_QUERY_TIMEOUT.max((now - self.times.arrival_time) * 3);
+        let times = CallTimes { arrival_time: now, deadline: self.times.deadline.min(now + query_timeout) };
         let read = ReadRequest { group: self.group, from_offset: u64::MAX, max_bytes: 1, ..ReadRequest::default() };
         let result = match context.forwarder.get_link(&self.metadata, node_id, LinkKind::Calls) {
             None => execute_on_shard(context, read.into(), times).await,
             Some(link) => {
                 let mut attempt = link.start_attempt(&ReadRequest { no_forward: true, ..read }.into(), times.deadline);
-                timeout(LEADER_QUERY_TIMEOUT, attempt.receive_result()).await.ok()??
+                timeout(query_timeout, attempt.receive_result()).await.ok()??
             }
         };
         if let CallResult::Error(error) = result { Some(error) } else { None }
