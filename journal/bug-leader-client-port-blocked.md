@@ -6,7 +6,4 @@
 - **Fix:** If a node with healthy peer links has not answered a controller for 20 s, that makes its peers the preferred leaders. It
   undoes that when the node answers. Many silent nodes in a rack change nothing.
 - **Tests:** `silent_node_with_healthy_links_gives_up_its_leaders_until_it_answers`, and the script of this name.
-- **Cost:** The groups fail for about 30 s first. After a restart of that controller, only `rebalance` returns the leaders.
-- **Remains** with two nodes (script `client_port_blocked_with_two_nodes`, expected to fail). If either loses the client network,
-  each sees the same: its peer link works, and the other's client port does not. The script blocks only one direction, which the
-  nodes could tell apart, so that case is open and not impossible.
+- **Cost:** The groups fail for about 30 s first.

@@ -7,8 +7,5 @@
 - **Fix:** Before a node adopts another store identity with lower limits than its own, it writes the higher ones to the store.
   Refusing a rebuild while any node is silent was rejected, because it would block failovers after a dead node.
 - **Tests:** `node_restores_a_limit_that_a_rebuild_from_an_outdated_cache_has_lowered`, and the script of this name.
-- **Cost:** A node that has missed both a lowered limit and a rebuild raises that limit again, and logs it. Other edits that only
-  silent nodes had are still reverted.
-- **Those other edits** (nodes, addresses, placement) delete no record. The command cannot know them: whether or not a silent node
-  has a later edit, every answer is the same. Since pass 2 it names the silent nodes. Letting a returning node write its list of
-  nodes was rejected, because a staging copy with a wrong store setting would replace the original's addresses.
+- **Cost:** A node that has missed both a lowered limit and a rebuild raises that limit again, and logs it. For other edits, see
+  `bug-rebuild-reverts-added-node.md`.

@@ -351,6 +351,11 @@ impl AdminClient {
         Ok(response.into_inner())
     }
 
+    /// Makes the next call to `address` use a new connection.
+    pub(crate) fn close_connection(&self, address: &str) {
+        self.lock_channels().remove(address);
+    }
+
     fn lock_channels(&self) -> std::sync::MutexGuard<'_, HashMap<String, Channel>> {
         self.channels.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }

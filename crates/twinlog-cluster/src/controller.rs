@@ -20,11 +20,13 @@ use crate::{
     node_health::find_node_faults,
     placement::split_into_racks,
     slow_nodes::{SlowNodeDetector, SlowStage, find_slow_nodes},
-    unreachable_leaders::UnreachableLeaderDetector,
+    unreachable_leaders::{ControllerHost, UnreachableLeaderDetector},
 };
 
 /// The number of nodes of each rack that run the controller.
 const CONTROLLERS_PER_RACK: usize = 2;
+/// The rounds after which a controller reconnects to a node. A firewall can drop only new connections.
+const ROUNDS_PER_CONNECTION: usize = 6;
 
 /// The `[controller]` table of a node's configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ impl Default for ControllerConfig {
 
 /// Runs the controller of node `node_id` until it is dropped, or returns at once if it is disabled.
 /// `cached_metadata` is the node's copy of the metadata. Each round calls `report_slow_nodes` with their number.
+/// `take_unserved_call` returns whether a client call at this node has reached no leader since it was last called.
 ///
 /// Every node calls this, and only the first two nodes of each rack that hold replicas do any work.
 /// They need no election, because each edit is a compare-and-swap.
@@ -63,6 +66,7 @@ pub async fn run_controller(
     editor: ClusterEditor,
     cached_metadata: watch::Receiver<Arc<ClusterMetadata>>,
     report_slow_nodes: impl Fn(usize),
+    take_unserved_call: impl Fn() -> bool,
 ) {
     if !config.enabled {
         return;
@@ -72,7 +76,8 @@ pub async fn run_controller(
         // The jitter keeps the controllers from editing at the same moment.
         sleep(config.poll_interval.mul_f64(rand::random_range(0.75..1.25))).await;
         let metadata = Arc::clone(&cached_metadata.borrow());
-        if let Err(error) = run_round(&config, node_id, &editor, &metadata, &mut detectors, &report_slow_nodes).await {
+        let host = ControllerHost { node_id, has_unserved_call: take_unserved_call() };
+        if let Err(error) = run_round(&config, host, &editor, &metadata, &mut detectors, &report_slow_nodes).await {
             tracing::warn!(%error, "a round of the controller failed");
         }
     }
@@ -91,11 +96,12 @@ struct Detectors {
     refusal_times: BTreeMap<(u32, u32), Instant>,
     /// The metadata version at the latest round that succeeded.
     metadata_version: Option<u64>,
+    round_count: usize,
 }
 
 async fn run_round(
     config: &ControllerConfig,
-    node_id: u32,
+    host: ControllerHost,
     editor: &ClusterEditor,
     metadata: &ClusterMetadata,
     detectors: &mut Detectors,
@@ -104,7 +110,7 @@ async fn run_round(
     let used_node_ids: BTreeSet<u32> = metadata.groups.iter().flat_map(|placement| placement.list_node_ids()).collect();
     let mut racks = split_into_racks(&metadata.nodes)?;
     racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
-    if !racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id)) {
+    if !is_controller(&racks, host.node_id) {
         *detectors = Detectors::default();
         report_slow_nodes(0);
         return Ok(());
@@ -112,6 +118,10 @@ async fn run_round(
     // A slow node that has lost its replicas still needs an operator.
     let is_watched = |node_id| used_node_ids.contains(&node_id) || detectors.slow_nodes.is_watched(node_id);
     let mut nodes: Vec<_> = metadata.nodes.iter().filter(|node| is_watched(node.node_id)).collect();
+    detectors.round_count += 1;
+    for node in nodes.iter().skip(detectors.round_count % ROUNDS_PER_CONNECTION).step_by(ROUNDS_PER_CONNECTION) {
+        editor.admin.close_connection(&node.client_address);
+    }
     let mut reports = editor.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
     let (now, timeout) = (Instant::now(), config.dead_node_timeout);
     let failed_node_ids = list_failed_nodes(metadata, &reports, &mut detectors.dead_nodes);
@@ -127,7 +137,7 @@ async fn run_round(
     report_slow_nodes(BTreeSet::from_iter(slownesses.keys().chain(emptied_node_ids)).len());
     nodes.retain(|node| slownesses.contains_key(&node.node_id));
     let slow_reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &Default::default()).await;
-    let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, now, timeout);
+    let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, &failed_node_ids, now, timeout);
 
     // An edit that reverses a move can leave a member outside the placement.
     let has_work = detectors.metadata_version.is_some_and(|version| version != metadata.version)
@@ -151,11 +161,11 @@ async fn run_round(
     detectors.metadata_version = Some(metadata.version);
 
     // Behind a NAT, a healthy node may not reach its own address.
-    reports.retain(|id, report| *id != node_id || report.is_ok());
+    reports.retain(|id, report| *id != host.node_id || report.is_ok());
     // After a failed edit, the next round finds the same changes.
     let mut detector = detectors.unreachable_leaders.clone();
     let changes =
-        detector.record_poll(metadata, &racks, (&reports, &find_node_faults(metadata, &reports)), now, timeout);
+        detector.record_poll(host, metadata, &racks, (&reports, &find_node_faults(metadata, &reports)), now, timeout);
     if !changes.is_empty() {
         editor.apply_changes(&changes).await?;
         tracing::warn!(
@@ -165,6 +175,11 @@ async fn run_round(
     }
     detectors.unreachable_leaders = detector;
     Ok(())
+}
+
+/// `racks` has the nodes that hold replicas.
+pub(crate) fn is_controller(racks: &[Vec<u32>; 2], node_id: u32) -> bool {
+    racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id))
 }
 
 fn log_plan(goal: &MoveGoal, plan: &MovePlan) {

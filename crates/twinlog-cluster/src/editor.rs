@@ -14,6 +14,7 @@ use crate::{
     plan_moves,
     retention::record_limit_versions,
     status::{index_replicas, is_latest_member},
+    unreachable_leaders::remove_ended_displacements,
     upgrade::{check_editable, find_format_version},
 };
 
@@ -158,6 +159,7 @@ impl ClusterEditor {
             if metadata != stored.metadata {
                 advance_version(&mut metadata, &stored.metadata);
                 record_mounts(&mut metadata, &reports);
+                remove_ended_displacements(&mut metadata);
                 // After `twinlog migrate` only the members have the oldest supported version, which a new node needs too.
                 let migrated_version = find_format_version(&metadata, &reports).min(FormatVersion::OLDEST.get_number());
                 metadata.format_version = metadata.format_version.max(migrated_version);

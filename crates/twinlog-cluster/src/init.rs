@@ -145,7 +145,6 @@ pub fn build_initial_metadata(
     nodes.iter().for_each(|node| store_id_hasher.update(&node.initial_storage_id.to_le_bytes()));
     Ok(ClusterMetadata {
         generations: Default::default(),
-        retention_versions: None,
         format_version: FormatVersion::NEWEST.get_number(),
         cluster_id,
         store_id: store_id_hasher.digest(),
@@ -154,6 +153,7 @@ pub fn build_initial_metadata(
         nodes,
         hash_ranges: Some(HashRangeMap::create_even(group_count)),
         retention: Some(RetentionPolicy::default()),
+        ..ClusterMetadata::default()
     })
 }
 

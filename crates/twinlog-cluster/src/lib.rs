@@ -43,5 +43,5 @@ pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeReports, NodeSummary, SingleCopyGroup,
     UnavailableGroup, summarize_reports,
 };
-pub use store_rebuild::{StoreCondition, build_rebuilt_metadata, is_cached_form};
+pub use store_rebuild::{StoreCondition, build_rebuilt_metadata, is_cached_form, restore_dropped_placement};
 pub use upgrade::Finalization;

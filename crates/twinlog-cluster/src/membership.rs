@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use twinlog_proto::format::FormatVersion;
-use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, DisplacedLeader, NodeDescriptor, NodeInfo, NodeState, RetentionPolicy};
 
 use crate::{
     ClusterError,
@@ -35,6 +35,12 @@ pub enum MetadataChange {
         group: u32,
         node_id: u32,
     },
+    /// Like `PreferLeader`. From format version 4 on, it records which controller must return the former one.
+    DisplaceLeader {
+        group: u32,
+        node_id: u32,
+        controller_node_id: u32,
+    },
     SetRetention(RetentionPolicy),
 }
 
@@ -51,7 +57,23 @@ impl MetadataChange {
                 Ok(())
             }
             Self::RemoveNode { node_id } => remove_node(metadata, *node_id),
-            Self::PreferLeader { group, node_id } => prefer_leader(metadata, *group, *node_id),
+            Self::PreferLeader { group, node_id } => {
+                metadata.displaced_leaders.remove(group);
+                prefer_leader(metadata, *group, *node_id)
+            }
+            &Self::DisplaceLeader { group, node_id, controller_node_id } => {
+                let former_node_id = find_placement(metadata, group)?.primary_node_id;
+                prefer_leader(metadata, group, node_id)?;
+                // The displacement of a substitute returns the original leader.
+                if former_node_id != node_id
+                    && metadata.displaced_leaders.remove(&group).is_none()
+                    && metadata.allows_format_version(FormatVersion::V4)
+                {
+                    let displaced = DisplacedLeader { node_id: former_node_id, controller_node_id };
+                    metadata.displaced_leaders.insert(group, displaced);
+                }
+                Ok(())
+            }
             Self::SetRetention(retention) => {
                 metadata.retention = Some(*retention);
                 Ok(())

@@ -62,6 +62,8 @@ pub struct MoveGoal {
     /// Evens out the replica counts within each rack and the preferred leaders, and relieves every full node.
     pub rebalance: bool,
     pub requested_move: Option<RequestedMove>,
+    /// A new node that replaces another. It receives replicas even while it is slow, as its first flushes can be.
+    pub replacement_node_id: Option<u32>,
 }
 
 /// An operator's choice of the node for the replica that `group` has in that node's rack.
@@ -98,6 +100,9 @@ pub struct MovePlan {
     pub refused_moves: BTreeSet<(u32, u32)>,
     /// The groups whose preferred leader changes without a move.
     pub changed_leader_count: usize,
+    /// The failed and slow nodes that a rebalance leaves out.
+    #[serde(skip)]
+    pub omitted_node_ids: BTreeSet<u32>,
     /// Changes whenever the destination of a running move receives data.
     #[serde(skip)]
     pub copy_progress: u64,
@@ -137,11 +142,14 @@ pub fn plan_moves(
         let mut destinations: Vec<u32> = rack.iter().copied().filter(is_usable).collect();
         // A slow second copy is better than none.
         if destinations.iter().any(|node_id| !slow_nodes.contains_key(node_id)) {
-            destinations.retain(|node_id| !slow_nodes.contains_key(node_id));
+            destinations
+                .retain(|node_id| !slow_nodes.contains_key(node_id) || goal.replacement_node_id == Some(*node_id));
         }
         for node_id in rack {
             if draining_node_ids.contains(node_id) || goal.dead_node_ids.contains(node_id) {
-                planner.limits = limits.restrict_to_drain(metadata.find_node(*node_id));
+                // The groups of a dead node have one copy, so the limits of its drain must not delay their rebuild.
+                let drained_node = metadata.find_node(*node_id).filter(|_| !goal.dead_node_ids.contains(node_id));
+                planner.limits = limits.restrict_to_drain(drained_node);
                 planner.evacuate_node(*node_id, draining_node_ids.contains(node_id), rack, &destinations);
                 planner.limits = limits;
                 continue;
@@ -159,6 +167,8 @@ pub fn plan_moves(
             planner.start_requested_move(request, rack, &destinations);
         }
         if goal.rebalance {
+            let is_omitted = |node_id: &&u32| !destinations.contains(node_id) && !draining_node_ids.contains(node_id);
+            planner.plan.omitted_node_ids.extend(rack.iter().filter(is_omitted));
             let node_ids: Vec<u32> = destinations.into_iter().filter(|id| !planner.space.is_short(*id)).collect();
             planner.rebalance_rack(rack, &node_ids);
         }
@@ -566,6 +576,40 @@ mod tests {
                 .unwrap();
             let plan = plan_moves(&metadata, &create_healthy_reports(&metadata), &MoveGoal::default(), limits).unwrap();
             assert_eq!(plan.running_count, expected_count);
+        }
+    }
+
+    #[test]
+    fn limit_of_a_drain_does_not_bind_the_rebuild_of_a_dead_node() {
+        let mut metadata = create_metadata(2, 8);
+        metadata.nodes[0].set_state(NodeState::Draining);
+        metadata.nodes[0].drain_max_moves = 1;
+        let goal = MoveGoal { dead_node_ids: [0].into(), ..MoveGoal::default() };
+        assert_eq!(plan_moves(&metadata, &create_healthy_reports(&metadata), &goal, LIMITS).unwrap().running_count, 2);
+    }
+
+    #[test]
+    fn rebalance_names_a_silent_node() {
+        let metadata = create_metadata(2, 8);
+        let mut reports = create_healthy_reports(&metadata);
+        reports.insert(1, Err("timeout".to_owned()));
+        let goal = MoveGoal { rebalance: true, ..MoveGoal::default() };
+        assert_eq!(plan_moves(&metadata, &reports, &goal, LIMITS).unwrap().omitted_node_ids, [1].into());
+    }
+
+    #[test]
+    fn replacement_receives_the_replicas_although_it_is_slow() {
+        let mut metadata = create_metadata(2, 24);
+        metadata.nodes[0].set_state(NodeState::Draining);
+        metadata.nodes.push(NodeDescriptor { node_id: 4, rack: "rack-a".to_owned(), ..NodeDescriptor::default() });
+        let mut reports = create_healthy_reports(&metadata);
+        for node_id in 0..5 {
+            get_node(&mut reports, node_id).sustained_flush_us = Some(if node_id == 4 { 50_000 } else { 1000 });
+        }
+        for (replacement_node_id, expected_node_id) in [(None, 1), (Some(4), 4)] {
+            let goal = MoveGoal { replacement_node_id, ..MoveGoal::default() };
+            let plan = plan_moves(&metadata, &reports, &goal, LIMITS).unwrap();
+            assert_eq!(plan.started_moves[0].to_node_id, expected_node_id);
         }
     }
 }

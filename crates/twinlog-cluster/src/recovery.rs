@@ -4,6 +4,7 @@ mod execution;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -51,6 +52,10 @@ pub struct RecoveryPlan {
     pub stopped_node_ids: Vec<u32>,
     /// The node with the best log, if that is one of `retired_replicas`. Keeping it would lose less.
     pub better_node_id: Option<u32>,
+    /// The offsets that the kept replica is known to have lost to damage.
+    pub lost_offsets: Vec<Range<u64>>,
+    /// Whether the kept replica has further damage, whose offsets are unknown. Only another replica can repair it.
+    pub has_unrepaired_damage: bool,
 }
 
 /// How much of a group's log one replica holds.
@@ -333,10 +338,17 @@ fn plan_group_recovery(
     // The metadata remembers a generation whose replicas and register are lost.
     let last_generation = (superseding_generations.filter(|_| !may_complete_recovery))
         .fold(generation.max(metadata.get_generation(group)), u64::max);
+    let kept_status = kept_replica.map(|_| replicas[&keep_node_id]);
+    // An earlier recovery has retired every other replica, or had it attested as stopped for good.
+    let may_miss_recovery = is_store_rebuilt(metadata)
+        || kept_status.is_none_or(|replica| replica.old || replica.role() == ReplicaRole::Stopped);
+    let lost_ranges = kept_status.into_iter().flat_map(|replica| &replica.lost_ranges);
     Ok(RecoveryPlan {
         group,
+        has_unrepaired_damage: kept_status.is_some_and(|replica| replica.damaged),
+        lost_offsets: lost_ranges.map(|range| range.start_offset..range.end_offset).collect(),
         previous_generation: last_generation,
-        new_generation: choose_generation(metadata, last_generation, request.unix_ms),
+        new_generation: choose_generation(may_miss_recovery, last_generation, request.unix_ms),
         kept_replica,
         retired_replicas: extents
             .filter(|extent| Some(*extent) != kept_replica)
@@ -348,10 +360,10 @@ fn plan_group_recovery(
     })
 }
 
-/// Returns the successor of `previous_generation`. The register prevents a repetition, but a lost store may have had
-/// generations that no remaining node knows. The time exceeds those.
-fn choose_generation(metadata: &ClusterMetadata, previous_generation: u64, unix_ms: u64) -> u64 {
-    if !is_store_rebuilt(metadata) {
+/// Returns the successor of `previous_generation`. The register prevents a repetition, but a lost or restored store may
+/// have had generations that no remaining node knows. The time exceeds those.
+fn choose_generation(may_miss_recovery: bool, previous_generation: u64, unix_ms: u64) -> u64 {
+    if !may_miss_recovery {
         previous_generation.saturating_add(1)
     } else if unix_ms > previous_generation {
         unix_ms
@@ -626,5 +638,35 @@ mod tests {
             assert_eq!(generations[0], recorded_generation + 1);
             assert!(generations.is_sorted_by(|first, second| first < second), "{generations:?}");
         }
+    }
+
+    #[test]
+    fn generation_is_the_time_unless_the_kept_replica_rules_out_an_earlier_recovery() {
+        let (metadata, unix_ms) = (create_metadata(1, 1), 1_800_000_000_000);
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [1].into(), unix_ms };
+        for (last_index, old, role, expected_generation) in [
+            (1, false, ReplicaRole::Follower, 2),
+            (0, false, ReplicaRole::Learner, unix_ms),
+            (1, true, ReplicaRole::Follower, unix_ms),
+            (1, false, ReplicaRole::Stopped, unix_ms),
+        ] {
+            let mut reports = create_leaderless_reports(&metadata);
+            reports.insert(1, Err("timeout".to_owned()));
+            let kept = &mut get_node(&mut reports, 0).replicas[0];
+            (kept.last_index, kept.old, kept.role) = (last_index, old, role.into());
+            assert_eq!(plan_recovery(&metadata, &reports, &request).unwrap()[0].new_generation, expected_generation);
+        }
+    }
+
+    #[test]
+    fn plan_names_the_offsets_that_the_kept_replica_has_lost() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        let range = twinlog_proto::v1::OffsetRange { start_offset: 3, end_offset: 7 };
+        get_node(&mut reports, 0).replicas[0].lost_ranges.push(range);
+        get_node(&mut reports, 1).replicas[0].damaged = true;
+        let plans = [0, 1].map(|node_id| plan_group(&metadata, &reports, node_id).unwrap());
+        let losses = plans.map(|mut plan| (plan.lost_offsets.pop(), plan.has_unrepaired_damage));
+        assert_eq!(losses, [(Some(3..7), false), (None, true)]);
     }
 }

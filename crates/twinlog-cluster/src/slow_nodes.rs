@@ -169,6 +169,7 @@ impl SlowNodeDetector {
         &mut self,
         racks: &[Vec<u32>; 2],
         slow_reports: &NodeReports,
+        failed_node_ids: &BTreeSet<u32>,
         now: Instant,
         avoidance_duration: Duration,
     ) -> SlowNodeGoal {
@@ -194,9 +195,10 @@ impl SlowNodeDetector {
             }
             history.is_evacuated = is_slow;
         }
-        // Many slow nodes have a common cause, which copying would only add to.
-        let slow_node_ids = slow_reports.keys().copied().collect();
-        if racks.iter().any(|rack| is_rack_failure(rack, &slow_node_ids)) {
+        // Many slow or failed nodes have a common cause, which copying would only add to.
+        let impaired_node_ids = slow_reports.keys().chain(failed_node_ids).copied().collect();
+        let mut racks_with_slow_node = racks.iter().filter(|rack| rack.iter().any(|id| slow_reports.contains_key(id)));
+        if racks_with_slow_node.any(|rack| is_rack_failure(rack, &impaired_node_ids)) {
             goal.evacuated_node_ids.clear();
         }
         goal

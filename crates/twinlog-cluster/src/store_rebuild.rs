@@ -4,12 +4,15 @@
 //! identity. A replica that has rebooted does nothing before it has read the register, so the operator's side creates
 //! that of its group.
 
+use std::collections::BTreeSet;
+
 use twinlog_consensus::{
     Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, Register, ReplicaId, ReplicationSet,
     StorageId, StoreId, Subterm, Term,
 };
-use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, ReplicaRole, ReplicaStatus};
-use twinlog_witness::StoredMetadata;
+use twinlog_proto::format::FormatVersion;
+use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, RebuildSource, ReplicaRole, ReplicaStatus};
+use twinlog_witness::{StoredMetadata, Witness};
 
 use crate::status::{GroupReplicas, NodeReports, index_replicas};
 use crate::upgrade::{check_editable, find_format_version, get_node_info};
@@ -23,9 +26,43 @@ const VERSION_STEP: u64 = 1_000_000;
 pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> ClusterMetadata {
     let version = (metadata.version + VERSION_STEP / 2).next_multiple_of(VERSION_STEP);
     let mut rebuilt = ClusterMetadata { store_id, version, ..metadata.clone() };
-    // `metadata` may predate a move, and the group's first nodes must not create it again with empty logs.
-    rebuilt.nodes.iter_mut().for_each(|node| node.initial_storage_id = 0);
+    copy_placement(&mut rebuilt, metadata);
     rebuilt
+}
+
+/// Gives `rebuilt` the nodes and the groups of `source`.
+fn copy_placement(rebuilt: &mut ClusterMetadata, source: &ClusterMetadata) {
+    (rebuilt.nodes, rebuilt.groups) = (source.nodes.clone(), source.groups.clone());
+    // `source` may predate a move, and the group's first nodes must not create it again with empty logs.
+    rebuilt.nodes.iter_mut().for_each(|node| node.initial_storage_id = 0);
+    if rebuilt.allows_format_version(FormatVersion::V4) {
+        let checksum = compute_placement_checksum(rebuilt);
+        rebuilt.rebuild_source = Some(RebuildSource { store_id: source.store_id, version: source.version, checksum });
+    }
+}
+
+fn compute_placement_checksum(metadata: &ClusterMetadata) -> u64 {
+    let (nodes, groups) = (metadata.nodes.clone(), metadata.groups.clone());
+    Witness::compute_metadata_checksum(&ClusterMetadata { nodes, groups, ..ClusterMetadata::default() })
+}
+
+/// Returns the successor of `stored` with the nodes and groups of `cached`, if the rebuild would have used that copy, had
+/// its node answered. A later edit of those, or a later forced recovery, takes precedence.
+pub fn restore_dropped_placement(cached: &ClusterMetadata, stored: &ClusterMetadata) -> Option<ClusterMetadata> {
+    let source = stored.rebuild_source.filter(|source| source.store_id == cached.store_id)?;
+    // A copy of the cluster has the same identities, and must not replace the original's nodes.
+    let has_same_addresses = |node: &NodeDescriptor| {
+        stored.find_node(node.node_id).is_none_or(|listed| {
+            (&listed.client_address, &listed.peer_address) == (&node.client_address, &node.peer_address)
+        })
+    };
+    let is_restorable = (source.version + 1..stored.version).contains(&cached.version)
+        && source.checksum == compute_placement_checksum(stored)
+        && cached.nodes.iter().all(has_same_addresses)
+        && stored.generations.iter().all(|(group, generation)| *generation <= cached.get_generation(*group));
+    let mut restored = is_restorable.then(|| ClusterMetadata { version: stored.version + 1, ..stored.clone() })?;
+    copy_placement(&mut restored, cached);
+    (compute_placement_checksum(&restored) != source.checksum).then_some(restored)
 }
 
 /// Returns false if the store has held the cluster since `cluster init`.
@@ -161,7 +198,13 @@ impl ClusterEditor {
         // A node that misses the rebuild would go on using the registers of its identity, and the others forget the
         // records with which they could detect the rollback. A second run would skip any step after the next write.
         let predecessors = [cached_metadata].into_iter().chain(stored_metadata);
-        self.witness.revoke_identities(predecessors.map(|previous| StoreId(previous.store_id))).await?;
+        let revoked_store_ids: BTreeSet<u64> = predecessors
+            .flat_map(|previous| previous.revoked_store_ids.iter().copied().chain([previous.store_id]))
+            .collect();
+        self.witness.revoke_identities(revoked_store_ids.iter().copied().map(StoreId)).await?;
+        if metadata.allows_format_version(FormatVersion::V4) {
+            metadata.revoked_store_ids = revoked_store_ids.into_iter().collect();
+        }
         let written = match &stored {
             None => self.witness.create_metadata(metadata).await?,
             Some(stored) => self.witness.replace_metadata(stored, metadata).await?,
@@ -229,8 +272,6 @@ fn is_successor(previous: &Register, register: &Register) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use twinlog_proto::v1 as api;
 
     use super::*;
@@ -328,5 +369,28 @@ mod tests {
         let retention = Some(api::RetentionPolicy { max_age_ms: 1, ..Default::default() });
         let condition = editor.check_store(&ClusterMetadata { retention, ..Default::default() }, false).await;
         assert!(matches!(condition, Ok(StoreCondition::Lost(Some(_)))), "{condition:?}");
+    }
+
+    #[test]
+    fn newer_cache_restores_its_placement_unless_the_rebuilt_one_was_changed_or_has_other_addresses() {
+        let outdated = ClusterMetadata { format_version: 4, ..create_metadata(2, 1) };
+        let mut cached = ClusterMetadata { version: outdated.version + 1, ..outdated.clone() };
+        cached.groups[0].secondary_node_id = 3;
+        let rebuilt = build_rebuilt_metadata(&outdated, 7);
+        let restored = restore_dropped_placement(&cached, &rebuilt).unwrap();
+        assert_eq!((restored.store_id, &restored.groups), (7, &cached.groups));
+        assert_eq!(restore_dropped_placement(&outdated, &restored), None);
+        let edits: [fn(&mut ClusterMetadata); 3] = [
+            |metadata| metadata.groups[0].primary_node_id = 1,
+            |metadata| metadata.generations = [(0, 2)].into(),
+            |metadata| metadata.rebuild_source.as_mut().unwrap().store_id += 1,
+        ];
+        for edit in edits {
+            let mut stored = rebuilt.clone();
+            edit(&mut stored);
+            assert_eq!(restore_dropped_placement(&cached, &stored), None);
+        }
+        cached.nodes[0].peer_address = "copy:1".into();
+        assert_eq!(restore_dropped_placement(&cached, &rebuilt), None);
     }
 }

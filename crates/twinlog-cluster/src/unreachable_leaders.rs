@@ -7,18 +7,36 @@ use std::{
 };
 
 use tokio::time::Instant;
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement};
 
-use crate::{MetadataChange, NodeReports, dead_nodes::is_rack_failure, node_health::NodeFault};
+use crate::{
+    MetadataChange, NodeReports, controller::is_controller, dead_nodes::is_rack_failure, node_health::NodeFault,
+};
 
 /// A change of the leader copies nothing, so it need not wait for `dead_node_timeout`.
 const MAX_SILENCE: Duration = Duration::from_secs(20);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(300);
 
+/// The node in which a controller runs.
+#[derive(Clone, Copy)]
+pub(crate) struct ControllerHost {
+    pub node_id: u32,
+    /// Whether a client call at this node has reached no leader since the previous round.
+    pub has_unserved_call: bool,
+}
+
+/// Forgets the displaced leaders that a move or a rebalance has removed or made preferred again.
+pub(crate) fn remove_ended_displacements(metadata: &mut ClusterMetadata) {
+    metadata.displaced_leaders.retain(|group, displaced| {
+        metadata.groups.get(*group as usize).is_some_and(|placement| placement.secondary_node_id == displaced.node_id)
+    });
+}
+
 #[derive(Clone)]
 struct SilentNode {
     next_change_time: Instant,
-    /// The groups whose leadership this controller has taken from the node.
+    /// The groups whose leadership this controller has taken from the node before format version 4.
     groups: BTreeSet<u32>,
 }
 
@@ -33,6 +51,7 @@ impl UnreachableLeaderDetector {
     /// because another controller may reach other nodes.
     pub fn record_poll(
         &mut self,
+        host: ControllerHost,
         metadata: &ClusterMetadata,
         racks: &[Vec<u32>; 2],
         (reports, faults): (&NodeReports, &BTreeMap<u32, NodeFault>),
@@ -43,9 +62,9 @@ impl UnreachableLeaderDetector {
         let (reachable_ids, silent_ids): (BTreeSet<u32>, _) = healthy_node_ids.partition(|id| reports[id].is_ok());
         let failed_ids: BTreeSet<u32> =
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
-        // A controller that reaches no majority may be on the unreachable node.
-        let has_common_cause =
-            failed_ids.len() * 2 >= reports.len() || racks.iter().any(|rack| is_rack_failure(rack, &failed_ids));
+        let has_common_cause = racks.iter().any(|rack| is_rack_failure(rack, &failed_ids));
+        // A controller that reaches no majority may be on the unreachable node, unless clients reach it.
+        let is_host_reachable = failed_ids.len() * 2 < reports.len() || host.has_unserved_call;
         let first_change_time = now + dead_node_timeout.min(MAX_SILENCE);
         for &node_id in &silent_ids {
             self.silent_nodes
@@ -57,7 +76,7 @@ impl UnreachableLeaderDetector {
         let mut changes = Vec::new();
         for (&node_id, node) in &mut self.silent_nodes {
             let is_silent = silent_ids.contains(&node_id) && !has_common_cause;
-            let is_due = is_silent && now >= node.next_change_time;
+            let is_due = is_silent && is_host_reachable && now >= node.next_change_time;
             if is_due {
                 node.next_change_time = now + dead_node_timeout.min(MAX_REPEAT_INTERVAL);
             } else if !is_silent {
@@ -66,10 +85,30 @@ impl UnreachableLeaderDetector {
             for (group, &GroupPlacement { primary_node_id, secondary_node_id, .. }) in list_settled_groups() {
                 let is_leaving = is_due && primary_node_id == node_id;
                 let is_returning = secondary_node_id == node_id && node.groups.contains(&group);
-                if (is_leaving || is_returning) && reachable_ids.contains(&secondary_node_id) {
-                    node.groups.insert(group);
+                if !reachable_ids.contains(&secondary_node_id) {
+                    continue;
+                }
+                if is_leaving {
+                    node.groups.extend((!metadata.allows_format_version(FormatVersion::V4)).then_some(group));
+                    let controller_node_id = host.node_id;
+                    changes.push(MetadataChange::DisplaceLeader {
+                        group,
+                        node_id: secondary_node_id,
+                        controller_node_id,
+                    });
+                } else if is_returning {
                     changes.push(MetadataChange::PreferLeader { group, node_id: secondary_node_id });
                 }
+            }
+        }
+        for (group, &GroupPlacement { secondary_node_id: node_id, .. }) in list_settled_groups() {
+            let Some(displaced) = metadata.displaced_leaders.get(&group) else { continue };
+            // Only that controller has seen the failure. If it is gone, a node must still not judge its own client port.
+            let is_gone = !is_controller(racks, displaced.controller_node_id)
+                || faults.contains_key(&displaced.controller_node_id);
+            let is_responsible = displaced.controller_node_id == host.node_id || (is_gone && node_id != host.node_id);
+            if displaced.node_id == node_id && is_responsible && reachable_ids.contains(&node_id) {
+                changes.push(MetadataChange::PreferLeader { group, node_id });
             }
         }
         self.silent_nodes.retain(|node_id, _| reports.contains_key(node_id) && !reachable_ids.contains(node_id));
@@ -84,15 +123,25 @@ mod tests {
 
     /// Returns the number of groups that prefer node 0 after each poll, at a time in seconds with some silent nodes.
     fn count_leaders_after_polls(rack_size: u32, polls: &[(u64, &[u32])]) -> Vec<usize> {
-        let (mut metadata, mut detector) =
-            (create_metadata(rack_size, 4 * rack_size), UnreachableLeaderDetector::default());
+        let metadata = ClusterMetadata { format_version: 3, ..create_metadata(rack_size, 4 * rack_size) };
+        run_polls(metadata, polls, |_, _| ControllerHost { node_id: 1, has_unserved_call: false })
+    }
+
+    /// `prepare_poll` receives the time in seconds, and returns the node that polls.
+    fn run_polls(
+        mut metadata: ClusterMetadata,
+        polls: &[(u64, &[u32])],
+        prepare_poll: impl Fn(u64, &mut UnreachableLeaderDetector) -> ControllerHost,
+    ) -> Vec<usize> {
+        let mut detector = UnreachableLeaderDetector::default();
         let racks = crate::placement::split_into_racks(&metadata.nodes).unwrap();
         let (start_time, timeout) = (Instant::now(), Duration::from_secs(900));
         let run_poll = |&(time_s, silent_ids): &(u64, &[u32])| {
             let mut reports = create_healthy_reports(&metadata);
             reports.extend(silent_ids.iter().map(|node_id| (*node_id, Err("timeout".to_owned()))));
             let now = start_time + Duration::from_secs(time_s);
-            for change in detector.record_poll(&metadata, &racks, (&reports, &[].into()), now, timeout) {
+            let host = prepare_poll(time_s, &mut detector);
+            for change in detector.record_poll(host, &metadata, &racks, (&reports, &[].into()), now, timeout) {
                 change.apply_to(&mut metadata).unwrap();
             }
             metadata.groups.iter().filter(|group| group.primary_node_id == 0).count()
@@ -109,5 +158,27 @@ mod tests {
     #[test]
     fn controller_that_reaches_no_majority_changes_nothing() {
         assert_eq!(count_leaders_after_polls(1, &[(0, &[0]), (20, &[0])]), [2, 2]);
+    }
+
+    #[test]
+    fn one_of_two_nodes_takes_the_leaders_while_it_cannot_serve_its_clients() {
+        let polls: [(u64, &[u32]); 5] = [(0, &[0]), (5, &[0]), (20, &[0]), (25, &[0]), (30, &[])];
+        let counts = run_polls(create_metadata(1, 4), &polls, |time_s, _| ControllerHost {
+            node_id: 1,
+            has_unserved_call: [5, 25].contains(&time_s),
+        });
+        assert_eq!(counts, [2, 2, 2, 0, 2]);
+    }
+
+    #[test]
+    fn only_the_controller_that_took_the_leaders_returns_them_also_after_its_restart() {
+        let metadata = ClusterMetadata { format_version: 4, ..create_metadata(2, 8) };
+        let counts = run_polls(metadata, &[(0, &[0]), (20, &[0]), (25, &[]), (30, &[])], |time_s, detector| {
+            if time_s > 20 {
+                *detector = UnreachableLeaderDetector::default();
+            }
+            ControllerHost { node_id: if time_s == 25 { 2 } else { 1 }, has_unserved_call: false }
+        });
+        assert_eq!(counts, [2, 0, 0, 2]);
     }
 }

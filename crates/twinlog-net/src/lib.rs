@@ -44,7 +44,7 @@ pub use grpc::{
 pub use handshake::HANDSHAKE_TIMEOUT;
 pub use listener::{ConnectionLimits, Listener};
 #[cfg(feature = "program")]
-pub use logging::{LogFormat, LogOptions, finish_logging, initialize_logging};
+pub use logging::{LogFormat, LogOptions, finish_logging, initialize_logging, install_panic_hook};
 pub use network::Network;
 pub use node_identity::{IdentityMismatch, NodeIdentity};
 pub use process::{listen_for_termination, raise_open_file_limit};

@@ -1,5 +1,6 @@
 //! Structured logs on standard error.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -71,4 +72,45 @@ pub fn finish_logging(last_text: &str, timeout: Duration) {
         Some(writer) => (&**writer).write_all(last_text.as_bytes()).map(|()| writer.wait_until_written(timeout)),
         None => io::stderr().write_all(last_text.as_bytes()),
     };
+}
+
+/// Reports each panic as [`finish_logging`] does. The default hook blocks on a full pipe, so the process would not abort.
+pub fn install_panic_hook(timeout: Duration) {
+    std::panic::set_hook(Box::new(move |info| {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        let backtrace =
+            if backtrace.status() == BacktraceStatus::Captured { backtrace.to_string() } else { String::new() };
+        finish_logging(&format!("thread '{}' {info}\n{backtrace}", thread.name().unwrap_or("<unnamed>")), timeout);
+    }));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "TWINLOG_TEST_PANICS";
+
+    #[test]
+    fn panic_ends_a_process_whose_log_is_blocked() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            initialize_logging(&LogOptions::default()).unwrap();
+            install_panic_hook(Duration::from_millis(10));
+            (0..10_000).for_each(|index| tracing::warn!(index, "filling the pipe"));
+            let _payload = std::panic::catch_unwind(|| panic!("{}", "x".repeat(1 << 17)));
+            std::process::exit(7);
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap())
+            .args(["--nocapture", "panic_ends_a_process_whose_log_is_blocked"])
+            .env(CHILD_VARIABLE, "1")
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let _unread_pipe = child.stderr.take();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(child.wait().unwrap().code()));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(Some(7)));
+    }
 }

@@ -8,7 +8,7 @@ use twinlog_cluster::{AdminClient, ClusterEditor, run_controller};
 use twinlog_net::Network;
 use twinlog_proto::v1::ClusterMetadata;
 
-use crate::NodeConfig;
+use crate::{NodeConfig, context::NodeContext};
 
 /// Starts the controller of node `node_id`, if it is enabled. It runs until the returned guard is dropped.
 pub(crate) fn start_controller(
@@ -16,7 +16,7 @@ pub(crate) fn start_controller(
     node_id: u32,
     network: Network,
     metadata: watch::Receiver<Arc<ClusterMetadata>>,
-    report_slow_nodes: impl Fn(usize) + Send + Sync + 'static,
+    context: Arc<NodeContext>,
 ) -> io::Result<Option<DropGuard>> {
     if !config.controller.enabled {
         return Ok(None);
@@ -28,7 +28,10 @@ pub(crate) fn start_controller(
         match witness_config.connect(&network) {
             Ok(witness) => {
                 let editor = ClusterEditor { admin: AdminClient::new(network), witness };
-                run_controller(controller_config, node_id, editor, metadata, report_slow_nodes).await;
+                let report_slow_nodes = |node_count| context.metrics.set_slow_node_count(node_count);
+                let take_unserved_call = || context.metrics.take_unserved_call();
+                run_controller(controller_config, node_id, editor, metadata, report_slow_nodes, take_unserved_call)
+                    .await;
             }
             Err(error) => tracing::error!(%error, "the controller cannot start"),
         }

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     convert::Infallible,
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc, Mutex, OnceLock, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
@@ -16,9 +16,9 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
-use twinlog_cluster::{is_cached_form, record_recoveries, restore_dropped_limits};
+use twinlog_cluster::{is_cached_form, record_recoveries, restore_dropped_limits, restore_dropped_placement};
 use twinlog_consensus::{NodeId, RecordKey, RecordRequest, ReplicaId, StoreId};
-use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MountDigest, NodeInfo, RetentionPolicy};
 use twinlog_shard::MetadataPollStatus;
 use twinlog_storage::{FormatVersion, NodeFile};
 use twinlog_witness::{StoredMetadata, Witness};
@@ -71,6 +71,8 @@ pub(crate) struct MetadataCache {
     refresh_request: Notify,
     /// Whether the store's metadata may lack fields that this node has restored.
     needs_store_repair: AtomicBool,
+    /// Set once the mount check has accepted the data directory.
+    checked_mount: OnceLock<MountDigest>,
     /// The checksum of the latest stored metadata that agreed with this node's. It saves each poll the comparison.
     confirmed_checksum: AtomicU64,
     /// Why the latest poll or check of the store failed.
@@ -105,6 +107,7 @@ impl MetadataCache {
             poll_status: watch::Sender::default(),
             refresh_request: Notify::new(),
             needs_store_repair: AtomicBool::new(false),
+            checked_mount: OnceLock::new(),
             confirmed_checksum: AtomicU64::new(0),
             store_error: Mutex::new(None),
         })
@@ -222,32 +225,35 @@ impl MetadataCache {
 
     /// Saves and publishes `metadata`, unless the current version is at least as new.
     async fn adopt_metadata(self: &Arc<Self>, witness: &Witness, mut metadata: ClusterMetadata) -> Result<(), Error> {
-        if self.add_dropped_limits(&metadata).is_some() {
+        if self.add_dropped_edits(&metadata).is_some() {
             // A node at a new address keeps its limits until it is listed there, and may write them.
             if !self.may_write_store() {
                 self.check_address(&metadata).map_err(Error::invalid_argument)?;
             }
-            metadata = self
-                .restore_limits(witness)
-                .await
-                .map_err(|error| Error::not_applied(ErrorCode::Unavailable, error))?;
+            metadata =
+                self.restore_edits(witness).await.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error))?;
         }
         let cache = self.clone();
         let result = tokio::task::spawn_blocking(move || cache.save_metadata(metadata)).await;
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
     }
 
-    fn add_dropped_limits(&self, metadata: &ClusterMetadata) -> Option<ClusterMetadata> {
-        restore_dropped_limits(&*self.get_current()?, metadata, self.node_id)
+    /// Returns a successor of `stored` with the edits that this node has and the store has lost, if there are any.
+    fn add_dropped_edits(&self, stored: &ClusterMetadata) -> Option<ClusterMetadata> {
+        let cached = self.get_current()?;
+        let restored = restore_dropped_placement(&cached, stored);
+        restore_dropped_limits(&cached, restored.as_ref().unwrap_or(stored), self.node_id).or(restored)
     }
 
-    /// Writes the result of [`restore_dropped_limits`] to the store, and returns the stored metadata.
-    async fn restore_limits(&self, witness: &Witness) -> Result<ClusterMetadata, String> {
+    /// Writes the result of [`Self::add_dropped_edits`] to the store, and returns the stored metadata.
+    async fn restore_edits(&self, witness: &Witness) -> Result<ClusterMetadata, String> {
         let stored = read_stored_metadata(witness).await?;
-        let Some(metadata) = self.add_dropped_limits(&stored.metadata) else { return Ok(stored.metadata) };
+        let Some(metadata) = self.add_dropped_edits(&stored.metadata) else { return Ok(stored.metadata) };
         tracing::warn!(
             policy = ?metadata.retention.unwrap_or_default(),
-            "the store was rebuilt or has lost an edit, and has lower retention limits, so this node raises them"
+            restores_placement = metadata.rebuild_source != stored.metadata.rebuild_source,
+            "the store was rebuilt or has lost an edit, and has lower retention limits or an earlier placement, so this \
+             node restores its own"
         );
         let written = witness.replace_metadata(&stored, metadata).await;
         Ok(written.map_err(|error| error.to_string())?.ok_or("the metadata has changed concurrently")?.metadata)
@@ -286,8 +292,21 @@ impl MetadataCache {
         Ok(())
     }
 
-    /// Adds `generations` and the fields that this node has restored to the store's metadata. Returns false if a
-    /// concurrent edit has prevented that.
+    /// Has the polls write `mount` to the store while the metadata lists another one. It outlasts the loss of the store.
+    pub fn set_checked_mount(&self, mount: MountDigest) {
+        let _is_repeated = self.checked_mount.set(mount);
+        if self.lists_former_mount() {
+            self.request_refresh();
+        }
+    }
+
+    fn lists_former_mount(&self) -> bool {
+        let listed_mount = self.get_current().and_then(|metadata| metadata.find_node(self.node_id)?.mount);
+        listed_mount.zip(self.checked_mount.get()).is_some_and(|(listed, checked)| listed != *checked)
+    }
+
+    /// Adds `generations`, the node's mount and the fields that it has restored to the store's metadata. Returns false
+    /// if a concurrent edit has prevented that.
     pub async fn complete_stored_metadata(&self, witness: &Witness, generations: &Generations) -> Result<bool, String> {
         let cached = self.get_current().unwrap_or_default();
         let stored = read_stored_metadata(witness).await?;
@@ -299,6 +318,12 @@ impl MetadataCache {
         }
         metadata.restore_dropped_fields(&cached);
         record_recoveries(&mut metadata, self.node_id, generations);
+        if self.check_address(&metadata).is_ok()
+            && let Some(node) = metadata.nodes.iter_mut().find(|node| node.node_id == self.node_id)
+            && let Some((listed, checked)) = node.mount.as_mut().zip(self.checked_mount.get())
+        {
+            *listed = *checked;
+        }
         if metadata == stored.metadata {
             return Ok(true);
         }
@@ -308,7 +333,7 @@ impl MetadataCache {
     }
 
     async fn repair_store(&self, witness: &Witness) {
-        if self.needs_store_repair.swap(false, SeqCst) {
+        if self.needs_store_repair.swap(false, SeqCst) || self.lists_former_mount() {
             let result = self.complete_stored_metadata(witness, &Generations::new()).await;
             if result == Ok(true) {
                 // A peer of release 0.2.0 runs without these fields until this node reports the new version.
@@ -457,6 +482,15 @@ impl MetadataCache {
                 return Ok(false);
             }
             if !is_cached_form(current, &stored) {
+                // A backup has brought the identity back, and a node that has missed the rebuild would trust its registers.
+                // At another address, this node is a rebuilt copy of the store's cluster.
+                if current.revoked_store_ids.contains(&stored.store_id)
+                    && stored.find_node(self.node_id).is_some()
+                    && self.check_address(&stored).is_ok()
+                {
+                    let revocation = witness.revoke_identities([StoreId(stored.store_id)].into_iter());
+                    revocation.await.map_err(|error| error.to_string())?;
+                }
                 return Err(format!(
                     "the store has lost an edit: its metadata (version {}) does not continue this node's (version {}); \
                      run `twinlog cluster rebuild-store`, and repeat any later edit",

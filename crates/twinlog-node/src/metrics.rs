@@ -1,6 +1,10 @@
 //! The metrics that the node records outside the shard, and the Prometheus encoding of all metrics.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use prometheus_client::{
     encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text::encode},
@@ -16,7 +20,7 @@ use prometheus_client::{
 use rustix::time::{ClockId, clock_gettime};
 use twinlog_proto::limits::LATENCY_BOUNDS_US;
 use twinlog_proto::v1::{
-    Error, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
+    Error, ErrorCode, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
 };
 
 /// The method of a call.
@@ -54,6 +58,7 @@ pub(crate) struct NodeMetrics {
     errors: Family<Labels<2>, Counter>,
     iterations: Histogram,
     slow_nodes: Gauge,
+    has_unserved_call: AtomicBool,
 }
 
 impl Default for NodeMetrics {
@@ -66,6 +71,7 @@ impl Default for NodeMetrics {
             errors: Family::default(),
             iterations: create_histogram(),
             slow_nodes: Gauge::default(),
+            has_unserved_call: AtomicBool::new(false),
         }
     }
 }
@@ -102,6 +108,11 @@ impl NodeMetrics {
         self.slow_nodes.set(node_count as i64);
     }
 
+    /// Returns whether a call has reached no leader since this was last asked.
+    pub fn take_unserved_call(&self) -> bool {
+        self.has_unserved_call.swap(false, Relaxed)
+    }
+
     /// Records a call that was admitted.
     pub fn record_call(&self, kind: CallKind, latency: Duration, result: &call_reply::Result) {
         match result {
@@ -117,6 +128,9 @@ impl NodeMetrics {
 
     /// Records a call that failed.
     pub fn record_error(&self, kind: CallKind, error: &Error) {
+        if matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded | ErrorCode::NotLeader) {
+            self.has_unserved_call.store(true, Relaxed);
+        }
         let labels = [("method", CALL_KIND_NAMES[kind as usize]), ("code", error.code().get_short_name())];
         self.errors.get_or_create(&labels).inc();
     }

@@ -67,11 +67,13 @@ impl MountCheck {
 
     /// Fails if the directory is refused. Otherwise records it, and again in each rebuilt store until `metadata` ends.
     /// `writer` and `is_empty` describe the directory at the start: its state of R17, and whether it has no log entry.
+    /// `report_mount` receives the digest of an accepted directory.
     pub async fn run_check(
         self,
         mut metadata: watch::Receiver<Arc<ClusterMetadata>>,
         writer: CounterWriter,
         is_empty: bool,
+        report_mount: impl Fn(MountDigest),
     ) -> Result<(), NodeError> {
         loop {
             let store_id = metadata.borrow().store_id;
@@ -106,6 +108,10 @@ impl MountCheck {
             }
             if stored_record.as_ref() != Some(&self.own_record) {
                 retry_request(|| self.witness.write_directory_record(self.node_id, &self.own_record)).await;
+            }
+            // An empty directory that has passed only because the store was lost may be a bare mount point.
+            if is_first_check || !is_empty {
+                report_mount(self.compute_digest());
             }
             if metadata.wait_for(|metadata| metadata.store_id != store_id).await.is_err() {
                 return Ok(());
@@ -277,7 +283,7 @@ mod tests {
         let passed = check.passed.clone();
         tokio::select! {
             biased;
-            result = check.run_check(metadata, writer, confirmed_stamp.counter == 0) => result.is_err(),
+            result = check.run_check(metadata, writer, confirmed_stamp.counter == 0, drop) => result.is_err(),
             _ = passed.wait() => false,
         }
     }

@@ -292,10 +292,8 @@ impl ShardLauncher {
             metadata_receiver.clone(),
             self.config.shard.trust_restart_marker,
         )));
-        let context = self.context.clone();
-        let report_slow_nodes = move |node_count| context.metrics.set_slow_node_count(node_count);
         let _controller =
-            start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver, report_slow_nodes)
+            start_controller(&self.config, node_id.0, self.network.clone(), metadata_receiver, self.context.clone())
                 .map_err(NodeError::SpawnThread)?;
         let version_source = cache.clone();
         let get_format_version = Arc::new(move || version_source.get_format_version());
@@ -339,7 +337,9 @@ impl ShardLauncher {
         if let Some(unix_ms) = saved_unix_ms {
             shard.restore_saved_time(unix_ms);
         }
-        let mount_check = self.mount_check.run_check(mount_metadata, shard.get_counter_writer().clone(), is_empty);
+        let cache = self.context.metadata.clone();
+        let (writer, report_mount) = (shard.get_counter_writer().clone(), move |mount| cache.set_checked_mount(mount));
+        let mount_check = self.mount_check.run_check(mount_metadata, writer, is_empty, report_mount);
         let mount_task = AbortOnDropHandle::new(tokio::spawn(mount_check));
         let events = self.context.events.clone();
         let create_event_loop =

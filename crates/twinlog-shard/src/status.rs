@@ -145,6 +145,7 @@ impl Group {
             started_generation: Some(self.replica.has_started_generation()),
             halted: matches!(status.blocked_reason, Some(BlockedReason::Halted(_))),
             verifying: context.storage.is_verifying(self.id),
+            verification_failed: context.storage.has_verification_failed(self.id),
             outdated: status.role == Role::Stopped
                 && self.replica.get_hard_state().stop_reason.is_none()
                 && status.generation.0 < context.metadata.get_generation(self.id.0),

@@ -61,6 +61,9 @@ fn main() -> ExitCode {
     twinlog_harness::local::exit_with_parent_if_requested();
     let command = parse_command_line().command;
     let is_server = matches!(command, Command::Node(_) | Command::Witness(_) | Command::WitnessRelay(_));
+    if is_server {
+        twinlog_net::install_panic_hook(LOG_EXIT_TIMEOUT);
+    }
     let error = command.run().err().filter(|error| !error.is::<output::StdoutClosed>());
     // Any other command waits until a slow reader, such as a pager, has taken its error.
     let timeout = if is_server || error.is_none() { LOG_EXIT_TIMEOUT } else { Duration::MAX };

@@ -163,7 +163,9 @@ async fn forced_recovery_continues_from_the_stale_replica() {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_loss_of_both_disks_needs_one_recovery_and_fences_the_old_generation() {
     let cluster = TestCluster::start(2, 1).await;
-    for generation in 1..=3 {
+    let mut next_generation = 1;
+    for _ in 0..3 {
+        let generation = next_generation;
         let client = cluster.connect_client().await;
         assert_eq!(append_value(&client, 0, "lost").await.header.unwrap().generation, generation);
         let mut subscription = client.subscribe(SubscribeRequest { generation, ..SubscribeRequest::default() });
@@ -173,7 +175,9 @@ async fn each_loss_of_both_disks_needs_one_recovery_and_fences_the_old_generatio
         cluster.heal_faults().await.unwrap();
         cluster.wait_for_status("both nodes answer", |status| status.nodes.iter().all(|node| node.is_reachable)).await;
         let result = run_cluster_command(&cluster, "recover --group 0 --keep-node 0 --accept-data-loss --timeout 60s");
-        assert_eq!(result.unwrap()["groups"][0]["new_generation"], generation + 1);
+        let plan = result.unwrap()["groups"][0].take();
+        next_generation = plan["new_generation"].as_u64().unwrap();
+        assert!(plan["previous_generation"] == generation && next_generation > generation, "{plan}");
         run_cluster_command(&cluster, "status --wait-paired 120s").unwrap();
 
         let append = AppendRequest { group: Some(0), generation, ..AppendRequest::new([NewRecord::put("", "stale")]) };
@@ -185,7 +189,7 @@ async fn each_loss_of_both_disks_needs_one_recovery_and_fences_the_old_generatio
         ];
         for error in errors {
             assert!(error.code() == ErrorCode::GenerationMismatch && error.is_not_applied(), "{error}");
-            assert_eq!(error.header.unwrap().generation, generation + 1);
+            assert_eq!(error.header.unwrap().generation, next_generation);
         }
         assert_eq!(read_values(&client, 0).await, [""; 0]);
     }

@@ -1,6 +1,6 @@
 //! Executes the plans of a forced recovery, if they still describe the cluster.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use tonic::Code;
@@ -99,10 +99,15 @@ impl Execution<'_> {
         }
         let keep_node_id = self.request.keep_node_id;
         tracing::info!(group_count = groups.len(), "checking the data of the kept replicas");
-        for &group in &groups {
+        let start_verification = async |group| {
             let verify = async |mut stub: AdminStub<_>| stub.verify_replica(VerifyReplicaRequest { group }).await;
-            self.admin.change_node(self.get_address(keep_node_id)?, verify).await?;
+            self.admin.change_node(self.get_address(keep_node_id)?, verify).await
+        };
+        for &group in &groups {
+            start_verification(group).await?;
         }
+        // A repeated verification does not extend the timeout.
+        let mut repeated_groups = BTreeSet::new();
         let mut start_time = Instant::now();
         loop {
             let (metadata, reports) = self.inspect_cluster().await?;
@@ -111,6 +116,14 @@ impl Execution<'_> {
             for &group in &groups {
                 let replicas = &replicas_by_group[group as usize];
                 match replicas.get(&keep_node_id) {
+                    Some(kept) if kept.verification_failed || (kept.verifying && repeated_groups.contains(&group)) => {
+                        if kept.verification_failed {
+                            repeated_groups.insert(group);
+                            start_verification(group).await?;
+                        }
+                        let reason = format!("a read of its replica of group {group} has failed; see its log");
+                        problem = Some(ClusterError::KeptNodeNotReady { node_id: keep_node_id, reason });
+                    }
                     Some(kept) if !kept.verifying => {
                         let source_node_id = find_repair_source(replicas, kept);
                         problem = problem
@@ -192,6 +205,8 @@ impl Execution<'_> {
             }
             plan.previous_generation = current_plan.previous_generation;
             plan.new_generation = current_plan.new_generation;
+            plan.lost_offsets = current_plan.lost_offsets;
+            plan.has_unrepaired_damage = current_plan.has_unrepaired_damage;
             if plan.retired_replicas.iter().map(get_identity).ne(current_plan.retired_replicas.iter().map(get_identity))
             {
                 plan.retired_replicas = current_plan.retired_replicas;

@@ -60,13 +60,23 @@ fn slow_link_makes_no_node_slow() {
 
 /// Returns the goal after `polls`, each of which lists the slow nodes. Group 7 logs 100 entries between two polls.
 fn find_goal(polls: &[&[u32]]) -> SlowNodeGoal {
+    find_goal_with_failures(polls, &BTreeSet::new())
+}
+
+fn find_goal_with_failures(polls: &[&[u32]], failed_node_ids: &BTreeSet<u32>) -> SlowNodeGoal {
     let (mut detector, now) = (SlowNodeDetector::default(), Instant::now());
     let mut goal = SlowNodeGoal::default();
     for (poll_index, slow_node_ids) in (0..).zip(polls) {
         let replicas = vec![ReplicaStatus { group: 7, last_index: 100 * poll_index, ..ReplicaStatus::default() }];
         let status = NodeStatus { replicas, ..NodeStatus::default() };
         let reports = slow_node_ids.iter().map(|node_id| (*node_id, Ok(status.clone()))).collect();
-        goal = detector.record_poll(&[vec![0, 2, 4], vec![1, 3, 5]], &reports, now, Duration::from_secs(60));
+        goal = detector.record_poll(
+            &[vec![0, 2, 4], vec![1, 3, 5]],
+            &reports,
+            failed_node_ids,
+            now,
+            Duration::from_secs(60),
+        );
     }
     goal
 }
@@ -89,4 +99,10 @@ fn recovery_is_reported_once_and_the_node_stays_avoided() {
     let recovered_counts = [3, 4, 5].map(|poll_count| find_goal(&polls[..poll_count]).recovered_node_ids.len());
     assert_eq!(recovered_counts, [0, 1, 0]);
     assert_eq!(find_goal(&polls).avoided_node_ids, [3].into());
+}
+
+#[test]
+fn failed_node_of_the_same_rack_counts_toward_a_rack_failure() {
+    let goals = [5, 4].map(|failed_node_id| find_goal_with_failures(&[&[3], &[3]], &[failed_node_id].into()));
+    assert_eq!(goals.map(|goal| goal.evacuated_node_ids.len()), [0, 1]);
 }

@@ -315,3 +315,30 @@ async fn store_that_no_node_reads_is_not_rebuilt() {
     assert_eq!(editor.witness.get_metadata().await.unwrap().unwrap().metadata, cluster.metadata);
     assert!(matches!(result, Err(ClusterError::WriteNotVisible { .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn identity_that_a_backup_brings_back_after_a_rebuild_is_revoked_again() {
+    let cluster = TestCluster::start(2, false).await;
+    let editor = create_editor(connect_store(&cluster));
+    let condition = editor.check_store(&cluster.metadata, true).await.unwrap();
+    editor.rebuild_store(&cluster.metadata, condition).await.unwrap();
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Network::default()));
+    let request = CheckStoreRequest { timeout_ms: 30_000, ..Default::default() };
+    admin.check_store(request.clone()).await.unwrap();
+    store_metadata(&editor.witness, &cluster.metadata).await;
+    admin.check_store(request).await.unwrap();
+    assert_eq!(editor.witness.has_identity(twinlog_consensus::StoreId(cluster.metadata.store_id)).await, Ok(false));
+}
+
+#[tokio::test]
+async fn node_replaces_its_former_mount_in_the_metadata() {
+    let cluster = TestCluster::start_with_configs(2, |config| config.metadata_poll_interval /= 50).await;
+    let (witness, mut metadata) = (connect_store(&cluster), cluster.metadata.clone());
+    metadata.version += 1;
+    metadata.nodes[0].mount.as_mut().unwrap().path_in_file_system ^= 1;
+    store_metadata(&witness, &metadata).await;
+    wait_until("the store has the current mount", || {
+        Box::pin(async { witness.get_metadata().await.unwrap().unwrap().metadata.nodes == cluster.metadata.nodes })
+    })
+    .await;
+}

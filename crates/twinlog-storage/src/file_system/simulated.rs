@@ -40,6 +40,7 @@ struct Disk {
     /// The end of the names of the files whose reads fail, and the bytes that those reads touch.
     unreadable_bytes: Vec<(String, Range<u64>)>,
     undeletable_name: Option<String>,
+    is_out_of_memory: bool,
     read_count: u64,
     /// The number of further changes that succeed.
     remaining_operation_count: Option<u64>,
@@ -167,6 +168,11 @@ impl SimulatedFileSystem {
         lock(&self.disk).unreadable_bytes.push((suffix.to_owned(), bytes));
     }
 
+    /// Fails each read with ENOMEM while `is_out_of_memory` is true.
+    pub fn set_out_of_memory(&self, is_out_of_memory: bool) {
+        lock(&self.disk).is_out_of_memory = is_out_of_memory;
+    }
+
     /// Undoes every [`Self::fail_reads`].
     pub fn end_read_errors(&self) {
         lock(&self.disk).unreadable_bytes.clear();
@@ -282,6 +288,9 @@ impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.read_count += 1;
+        if disk.is_out_of_memory {
+            return Err(rustix::io::Errno::NOMEM.into());
+        }
         let overlaps = |bytes: &Range<u64>| bytes.start.max(position) < bytes.end.min(position + buffer.len() as u64);
         if disk.unreadable_bytes.iter().any(|(suffix, bytes)| self.name.ends_with(suffix) && overlaps(bytes)) {
             return Err(rustix::io::Errno::IO.into());

@@ -9,7 +9,7 @@ use super::scheduler::IoClass;
 use crate::StorageConfig;
 use crate::disk::data_file::{Extent, ExtentReader};
 use crate::disk::pacing::PacedDisk;
-use crate::disk::{ReadError, layout::Layout, read_retry::LossPolicy, segment::scan_paced};
+use crate::disk::{ReadError, ReadErrorKind, layout::Layout, read_retry::LossPolicy, segment::scan_paced};
 use crate::timer::Timer;
 
 /// The unverified extents of a group. `None` before its first step and after its last one.
@@ -27,6 +27,8 @@ pub(super) struct ScrubState {
     rotation: u64,
     /// The groups for which [`Storage::request_verification`] has not ended.
     requested_group_ids: BTreeSet<GroupId>,
+    /// The groups that had a transient read error during their last requested verification.
+    failed_group_ids: BTreeSet<GroupId>,
 }
 
 impl ScrubState {
@@ -40,6 +42,7 @@ impl ScrubState {
             is_running: false,
             rotation: boot_id.0,
             requested_group_ids: BTreeSet::new(),
+            failed_group_ids: BTreeSet::new(),
         }
     }
 }
@@ -50,7 +53,14 @@ impl Storage {
         if self.scrub.requested_group_ids.is_empty() {
             self.start_verification_step(group_id, None);
         }
-        self.scrub.requested_group_ids.insert(group_id);
+        if self.scrub.requested_group_ids.insert(group_id) {
+            self.scrub.failed_group_ids.remove(&group_id);
+        }
+    }
+
+    /// Returns whether the last requested verification of the group has ended, and has left data unread.
+    pub fn has_verification_failed(&self, group_id: GroupId) -> bool {
+        self.scrub.failed_group_ids.contains(&group_id) && !self.is_verifying(group_id)
     }
 
     /// Returns whether a requested verification of the group has not ended.
@@ -109,6 +119,10 @@ impl Storage {
         self.start_paced_job(class, "scrub", verify, move |storage, step| {
             storage.counters.scrubbed_bytes += step.byte_count;
             step.errors.iter().for_each(|error| storage.report_read_error(group_id, error));
+            if storage.is_verifying(group_id) && step.errors.iter().any(|error| error.kind == ReadErrorKind::Transient)
+            {
+                storage.scrub.failed_group_ids.insert(group_id);
+            }
             complete(storage, step.pending_extents);
         });
     }

@@ -21,4 +21,5 @@ mod space;
 mod space_for_downloads;
 mod space_for_manifests;
 mod trim;
+mod verification;
 mod wal_end;

@@ -46,7 +46,8 @@ async fn generation_is_not_reused_after_its_replicas_and_the_store_are_lost() {
     wipe_holders().await;
     cluster.heal_faults().await.unwrap();
     cluster.wait_for_status("the emptied nodes", has_all_nodes).await;
-    assert!(cluster.run_successfully(&recover).contains("new generation 2"));
+    let result: serde_json::Value = cluster.run_successfully(&format!("{recover} --json")).parse().unwrap();
+    let generation = result["groups"][0]["new_generation"].as_u64().filter(|generation| *generation > 1).unwrap();
     wait_for_recorded_generation(&cluster, other_id).await;
 
     wipe_holders().await;
@@ -58,7 +59,7 @@ async fn generation_is_not_reused_after_its_replicas_and_the_store_are_lost() {
     cluster.wait_for_status("the emptied nodes", has_all_nodes).await;
     let result: serde_json::Value = cluster.run_successfully(&format!("{recover} --json")).parse().unwrap();
     let plan = &result["groups"][0];
-    assert!(plan["previous_generation"] == 2 && plan["new_generation"].as_u64() > Some(2), "{plan}");
+    assert!(plan["previous_generation"] == generation && plan["new_generation"].as_u64() > Some(generation), "{plan}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -189,6 +189,7 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
                 ensure!(old_rack == new_rack, "the node at {address} is in rack {new_rack:?}, expected {old_rack:?}");
             }
             procedure = Procedure::new_removal(*node_id);
+            procedure.goal.replacement_node_id = Some(info.node_id);
             procedure.first_changes.insert(0, MetadataChange::AddNode(info));
         }
         &Command::MoveGroup { group, to_node_id, .. } => {
@@ -203,6 +204,7 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
 }
 
 fn print_preview(plan: &MovePlan, output: OutputArguments) -> anyhow::Result<()> {
+    warn_of_omitted_nodes(plan);
     if output.json {
         return print_json(plan);
     }
@@ -218,6 +220,16 @@ fn print_preview(plan: &MovePlan, output: OutputArguments) -> anyhow::Result<()>
         plan.waiting_count,
         plan.changed_leader_count
     ))
+}
+
+fn warn_of_omitted_nodes(plan: &MovePlan) {
+    if !plan.omitted_node_ids.is_empty() {
+        eprintln!(
+            "warning: the rebalance leaves out the nodes {:?}, which have failed or are slow; run `twinlog cluster \
+             rebalance` once they work",
+            Vec::from_iter(&plan.omitted_node_ids)
+        );
+    }
 }
 
 fn describe_lack_of_space(plan: &MovePlan) -> Option<String> {
@@ -253,8 +265,12 @@ async fn wait_for_leader(
 ) -> anyhow::Result<()> {
     let find_problem = |status: ClusterStatus| {
         let mut leaders = status.available_groups.iter().map(|available| (available.group, available.leader_node_id));
-        (!leaders.any(|leader| leader == (group, node_id)))
-            .then(|| format!("node {node_id} does not lead group {group}"))
+        (!leaders.any(|leader| leader == (group, node_id))).then(|| {
+            format!(
+                "node {node_id} does not lead group {group} yet; it stays the preferred leader, and takes over once it \
+                 has caught up and merged its key indexes"
+            )
+        })
     };
     wait_for_status(editor, options, find_problem).await
 }
@@ -300,6 +316,7 @@ async fn wait_for_moves(
             if let Some(description) = describe_lack_of_space(&plan) {
                 eprintln!("warning: {description}, so they stay where they are");
             }
+            warn_of_omitted_nodes(&plan);
             return Ok(());
         }
         let progress = (running_count, plan.copy_progress);

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{ClusterEditor, NodeReports, StoreCondition, summarize_reports};
 use twinlog_consensus::{GroupId, StoreId};
+use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, ReplicaRole, ReplicaStatus};
 
 use super::{StoreArguments, inspect_selected_cluster, status::format_group_list};
@@ -53,8 +54,17 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     if matches!(condition, StoreCondition::Lost(_)) && !silent_node_ids.is_empty() {
         eprintln!(
             "warning: the nodes {silent_node_ids:?} do not answer, so repeat each edit of the cluster after metadata version {} \
-             that only they have",
+             that they do not restore at their return",
             metadata.version
+        );
+    }
+    let infos = reports.values().flatten().filter_map(|status| status.info.as_ref());
+    for info in infos.filter(|info| info.get_newest_format_version() < FormatVersion::V3.get_number()) {
+        eprintln!(
+            "warning: node {} runs twinlog {}, which does not report its logs, so --disks-are-current resumes its groups \
+             only after a restart with this release",
+            info.node_id,
+            info.get_release()
         );
     }
     let mut pending_groups: Vec<u32>;

@@ -124,7 +124,16 @@ fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
             plan.previous_generation
         ))?;
     }
-    let first_offset = plan.kept_replica.map_or(0, |replica| replica.end_offset);
+    for offsets in &plan.lost_offsets {
+        print_line(format_args!("  lost     offsets {offsets:?}, which are damaged in the kept replica"))?;
+    }
+    if plan.has_unrepaired_damage {
+        print_line(
+            "  warning  the kept replica is damaged, and loses those records unless a running replica repairs it",
+        )?;
+    }
+    let first_offset =
+        plan.kept_replica.filter(|_| !plan.has_unrepaired_damage).map_or(0, |replica| replica.end_offset);
     print_line(format_args!(
         "  at risk  acknowledged records from offset {first_offset} on; their offsets can be reused"
     ))

@@ -1,0 +1,30 @@
+"""A leader whose client port takes no new connection keeps its groups, because the controllers reuse their connections.
+
+Steps:
+1. Start 4 nodes with 8 groups and controller.dead_node_timeout=10s.
+2. 5 s later, drop new connections to the client port of node 0, as a stateful firewall does.
+   With --control, drop the packets of established connections too.
+3. Send a payment to each group through every node in turn, with retries for 45 s.
+
+Expected: every payment succeeds.
+Duration: about 55 s. Needs unshare, ip and nft.
+"""
+
+import time
+
+from support import ProcessCluster, create_stub, report_result
+from namespace_support import IS_CONTROL, count_paired_groups, enter_namespaces, list_failing_groups, run_tool
+
+enter_namespaces()
+with ProcessCluster(
+    node_flags=["--set", "controller.dead_node_timeout=10s", "--set", "controller.poll_interval=1s"]
+) as cluster:
+    cluster.start_cluster(8)
+    time.sleep(5)
+    condition = "" if IS_CONTROL else "tcp flags & (syn | ack) == syn"
+    rules = f"tcp dport {cluster.CLIENT_PORT} {condition} drop;"
+    run_tool("nft -f -", f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n")
+    errors = list_failing_groups([create_stub(address) for address in cluster.endpoints], 8, 45)
+    print(f"the metrics report {count_paired_groups(cluster)} of 8 groups as paired", *errors.values(), sep="\n")
+
+report_result("0 of 8 groups fail", f"{len(errors)} of 8 groups fail", not errors)
