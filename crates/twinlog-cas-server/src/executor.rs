@@ -152,15 +152,15 @@ impl Executor {
             .forwarding_session
             .send_request(witness_request::Kind::ExecuteAsLeader(request));
         let reason = tokio::select! {
-                   result = call => match result {
-                       Ok(reply) => return reply,
-                       Err(error) => {
-        self.record_forwarding_failure(term, error.get_reason().into());
-        error.to_string()
-        }
-                   },
-                   () = self.wait_for_other_leader(leader) => "it no longer leads".into(),
-               };
+            result = call => match result {
+                Ok(reply) => return reply,
+                Err(error) => {
+                    self.record_forwarding_failure(term, error.get_reason().into());
+                    error.to_string()
+                }
+            },
+            () = self.wait_for_other_leader(leader) => "it no longer leads".into(),
+        };
         if can_resend {
             return Reply::NotLeader(WitnessEmpty {});
         }

@@ -116,7 +116,7 @@ impl Frontend {
         let Some(sender_index) = message.body.get_sender_index() else {
             let (position, details) = self.monitor.create_report(sender_boot_id).await?;
             // In this order, the mask covers the start of each process that `details` names.
-            return encode_extended(&(position, details), &self.monitor.get_unobserved_mask()).map(Reply::Replication);
+            return encode_extended(&(position, details), &self.monitor.get_report_extension()).map(Reply::Replication);
         };
         let executor = self.wait_for_executor().await?;
         self.monitor.check_sender(sender_index, sender_boot_id).map_err(std::io::Error::other)?;

@@ -33,7 +33,9 @@ const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
 pub enum SuspensionReason {
     #[error("answers neither other process, although both answer it: its port is blocked, or its disk stalls")]
     Unresponsive,
-    #[error("could not commit as the leader, although both other processes answer: its link may lose large packets")]
+    #[error(
+        "could not commit as the leader, although both other processes answer: its link may lose large packets or block new connections"
+    )]
     CommitStalled,
 }
 
@@ -97,11 +99,17 @@ pub async fn run_watchdog(
 ) -> Infallible {
     let mut watchdog = Watchdog::default();
     loop {
+        let term = executor.member.get_term();
+        if executor.find_forwarding_problem().is_some() {
+            monitor.record_failed_forwarding(term);
+        }
+        // The requests that reach the leader from neither follower count as its uncommitted entry 0.
+        let unreceived_entry = monitor.is_forwarding_failing(term).then_some((term, 0));
         let reason = watchdog.find_suspension_reason(&Observation {
             time: Instant::now(),
             report_counts: monitor.get_report_counts(),
             can_others_form_majority: monitor.can_others_form_majority(),
-            uncommitted_entry: executor.member.find_uncommitted_entry(),
+            uncommitted_entry: unreceived_entry.or_else(|| executor.member.find_uncommitted_entry()),
         });
         executor.peers.set_suspended(reason.is_some());
         if let (None, Some(reason)) = (current_reason.send_replace(reason), reason) {

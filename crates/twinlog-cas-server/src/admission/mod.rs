@@ -68,6 +68,8 @@ pub struct ProcessReport {
     /// Has the bit of each process that may have confirmed writes and been restored without the reporter noticing. Release
     /// 0.3.0 and earlier ones set none.
     pub unobserved_mask: u64,
+    /// The term whose leader has recently sent heartbeats, but has not received the reporter's forwarded requests.
+    pub failed_forwarding_term: Option<u64>,
 }
 
 /// Identifies one state of a data directory. It changes as soon as the process takes part again, so a flag that is left

@@ -34,6 +34,8 @@ const OPTIONAL_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// A machine that neither accepts nor refuses a connection within this time is unreachable.
 const PORT_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// Reports name a failure of forwarding for this long, because clients try the two followers one after the other.
+const FORWARDING_REPORT_DURATION: Duration = Duration::from_secs(10);
 
 pub struct PeerMonitor {
     index: usize,
@@ -54,6 +56,8 @@ struct State {
     /// How long the latest report of each other process took.
     latencies: [Duration; PROCESS_COUNT],
     observations: [Observation; PROCESS_COUNT],
+    /// The term and the time of this process's latest failure to forward.
+    failed_forwarding: Option<(u64, Instant)>,
     counts: ReportCounts,
 }
 
@@ -75,6 +79,7 @@ impl PeerMonitor {
             last_reports: [None; PROCESS_COUNT],
             latencies: Default::default(),
             observations: [Observation::new(); PROCESS_COUNT],
+            failed_forwarding: None,
             counts: ReportCounts::default(),
         });
         Self { index, is_attested, log_store, peers, state, poll_requests: Default::default() }
@@ -140,10 +145,23 @@ impl PeerMonitor {
         }
     }
 
-    /// See [`ProcessReport::unobserved_mask`].
-    pub fn get_unobserved_mask(&self) -> u64 {
+    /// Returns [`ProcessReport::unobserved_mask`] and [`ProcessReport::failed_forwarding_term`].
+    pub fn get_report_extension(&self) -> (u64, Option<u64>) {
         let state = self.state.borrow();
-        self.list_other_indexes().map(|index| u64::from(state.observations[index].has_gap) << index).sum()
+        let mask = self.list_other_indexes().map(|index| u64::from(state.observations[index].has_gap) << index).sum();
+        let failure = state.failed_forwarding.filter(|(_, time)| time.elapsed() < FORWARDING_REPORT_DURATION);
+        (mask, failure.map(|(term, _)| term))
+    }
+
+    pub fn record_failed_forwarding(&self, term: u64) {
+        self.state.send_modify(|state| state.failed_forwarding = Some((term, Instant::now())));
+    }
+
+    /// Returns whether both other processes report that they cannot forward to the leader of `term`.
+    pub fn is_forwarding_failing(&self, term: u64) -> bool {
+        let state = self.state.borrow();
+        let reports = state.reports.iter().flatten();
+        reports.filter(|report| report.failed_forwarding_term == Some(term)).count() == PROCESS_COUNT - 1
     }
 
     /// Returns the report for the process that started as `sender_boot_id`.
@@ -212,6 +230,7 @@ impl PeerMonitor {
             position: self.log_store.get_position(),
             details: Some(self.get_own_details()),
             unobserved_mask: 0,
+            failed_forwarding_term: None,
         }
     }
 

@@ -252,7 +252,7 @@ mod tests {
                 known_boot_ids: [Some(0), Some(1), Some(2)],
             };
             let position = LogPosition { vote, last_log_id: last_index.map(create_log_id) };
-            Ok(ProcessReport { position, details: Some(details), unobserved_mask: 0 })
+            Ok(ProcessReport { position, details: Some(details), unobserved_mask: 0, failed_forwarding_term: None })
         })
     }
 

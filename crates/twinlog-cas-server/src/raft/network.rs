@@ -77,8 +77,9 @@ impl Peer {
     pub async fn request_report(&self) -> io::Result<ProcessReport> {
         let reply = self.send_message(&self.control_session, MessageBody::GetPosition).await?;
         let (position, details) = decode_extended(&reply)?;
-        let unobserved_mask = details.and_then(|_| decode_extended::<(LogPosition, ProcessDetails), _>(&reply).ok()?.1);
-        Ok(ProcessReport { position, details, unobserved_mask: unobserved_mask.unwrap_or(0) })
+        let extension = details.and_then(|_| decode_extended::<(LogPosition, ProcessDetails), _>(&reply).ok()?.1);
+        let (unobserved_mask, failed_forwarding_term) = extension.unwrap_or((0, None));
+        Ok(ProcessReport { position, details, unobserved_mask, failed_forwarding_term })
     }
 
     /// Opens and closes a TCP connection to the process.
