@@ -148,7 +148,7 @@ impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         // A request for credentials passes through here too, and has no signature.
         if !request.headers().get(AUTHORIZATION).is_some_and(|value| value.as_bytes().starts_with(b"AWS4-")) {
-            return self.client.get_client().execute(request).await;
+            return self.client.send_request(request).await;
         }
         let mut resend_count = 0;
         loop {
@@ -162,7 +162,7 @@ impl HttpService for Service {
             attempt.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
             let signature_time = store_time.unwrap_or_else(SystemTime::now);
             let sent_at = Instant::now();
-            let response = self.client.get_client().execute(attempt).await?;
+            let response = self.client.send_request(attempt).await?;
             if let Some(time) = parse_response_time(&response) {
                 // The header omits the fraction of the second.
                 self.signer.response_clock.record_time(time + Duration::from_secs(1), sent_at);
