@@ -37,6 +37,8 @@ impl ClusterEditor {
     pub async fn finalize_upgrade(&self) -> Result<Finalization, ClusterError> {
         self.preview_finalization().await?;
         let (stored, reports) = self.load_cluster().await?;
+        let group_ids = Vec::from_iter((0..).take(stored.metadata.groups.len()).map(twinlog_consensus::GroupId));
+        self.witness.prepare_register_writes(&group_ids).await?;
         let empty_node_reports = self.collect_empty_node_reports(&stored.metadata, &reports).await;
         let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
             let mut reports = reports.clone();

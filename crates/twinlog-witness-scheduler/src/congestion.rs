@@ -76,7 +76,8 @@ impl RoundTripEstimate {
 /// A distant store has a high but constant latency and needs a large window. A saturated store has
 /// a latency that rises with the calls in flight, and there a small window keeps the backlog on the
 /// node, where it is ordered by priority. So the window compares each latency with the minimum of
-/// the current and the previous round, and never with an absolute target.
+/// the current and the previous round, and never with an absolute target. Its own growth raises that minimum round
+/// by round, so beyond its initial size it grows only while the latency stays near the lowest one of all rounds.
 pub(super) struct Window {
     size: usize,
     initial_size: usize,
@@ -85,6 +86,7 @@ pub(super) struct Window {
     round_start: MonotonicTime,
     /// The minimum latency of the previous and of the current round.
     min_latencies: [Option<Duration>; 2],
+    lowest_latency: Duration,
     last_decrease: Option<MonotonicTime>,
 }
 
@@ -98,6 +100,7 @@ impl Window {
             max_size,
             round_start: MonotonicTime::default(),
             min_latencies: [None; 2],
+            lowest_latency: Duration::MAX,
             last_decrease: None,
         }
     }
@@ -120,9 +123,11 @@ impl Window {
         }
         self.min_latencies[1] = Some(self.min_latencies[1].map_or(latency, |minimum| minimum.min(latency)));
         let min_latency = self.min_latencies.into_iter().flatten().min().unwrap_or(latency);
+        self.lowest_latency = self.lowest_latency.min(latency);
+        let may_grow = self.size < self.initial_size || latency <= self.lowest_latency * 5 / 4 + QUEUEING_TOLERANCE;
         if latency > min_latency * 2 + QUEUEING_TOLERANCE {
             self.decrease(now, sent_at);
-        } else if has_backlog {
+        } else if has_backlog && may_grow {
             self.size = (self.size + call_count).min(self.max_size);
         }
     }

@@ -215,6 +215,20 @@ fn late_replies_cause_no_repeated_call() {
 }
 
 #[test]
+fn window_stops_growing_when_that_only_lengthens_the_queue_of_the_store() {
+    let config = SchedulerConfig { max_batch_calls: 8, initial_window_calls: 32, ..SchedulerConfig::default() };
+    let (mut scheduler, mut now) = (RegisterScheduler::new(config, 0), START);
+    (0..2000).for_each(|id| scheduler.submit(GroupId(id), RegisterRequest::Read, Priority::ClientsWaiting));
+    for _ in 0..8 {
+        let batches = Vec::from_iter(std::iter::from_fn(|| scheduler.poll_batch(now)));
+        assert!((4..=8).contains(&batches.len()), "{} batches are in flight", batches.len());
+        // The store shares its time among all requests.
+        now = now + Duration::from_millis(80) * batches.len() as u32;
+        batches.iter().for_each(|batch| scheduler.complete_batch(now, answer_batch(batch)));
+    }
+}
+
+#[test]
 fn window_grows_for_a_distant_store() {
     let result = run_storm(StoreModel { delay_ms: 3000, ..StoreModel::default() }, 1, 14_000, 0);
     assert!(result.drain_time <= Duration::from_millis(3 * 3001), "{result:?}");
