@@ -50,6 +50,8 @@ pub struct StorageConfig {
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub.
     pub scrub_interval: Duration,
+    /// Treats an unreadable WAL page as corrupt, which makes the replicas old. Otherwise it fails the start.
+    pub skips_unreadable_wal_pages: bool,
 }
 
 impl Default for StorageConfig {
@@ -78,6 +80,7 @@ impl Default for StorageConfig {
             scan_lookup_duration: Duration::from_millis(50),
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(600),
+            skips_unreadable_wal_pages: false,
         }
     }
 }

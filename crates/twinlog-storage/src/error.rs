@@ -35,7 +35,7 @@ pub enum OpenError {
     Damaged { file_name: String, error: DecodeError },
     #[error(
         "{error}; the page at position {position} may hold acknowledged writes; if the error persists, start the node \
-         on an empty data directory to rebuild it from its peers, and keep this one"
+         once with --old-disk, which treats the page as corrupt"
     )]
     UnreadableWal { error: io::Error, position: usize },
     #[error("I/O on the data directory failed: {0}")]

@@ -1,6 +1,6 @@
 //! Reads the data directory of a stopped node, without changing it.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 use twinlog_consensus::{Entry, GroupId, LogIndex};
 
@@ -17,12 +17,21 @@ pub struct OfflineReader {
 }
 
 impl OfflineReader {
-    /// Reads the manifest and the WAL.
+    /// Reads the manifest and the WAL. The entries behind damage in the WAL count as a group's last quarantined replica.
     pub fn open(file_system: SharedFileSystem) -> Result<Self, OpenError> {
         let node_file = NodeFile::read(file_system.clone())?.ok_or(OpenError::NotFormatted)?;
         // The node may have had smaller files than the default.
-        let config = StorageConfig { min_wal_file_bytes: 0, ..StorageConfig::default() };
-        Ok(Self { directory: recover_directory(file_system, config, node_file, None)? })
+        let config =
+            StorageConfig { min_wal_file_bytes: 0, skips_unreadable_wal_pages: true, ..StorageConfig::default() };
+        let mut directory = recover_directory(file_system, config, node_file, None)?;
+        for (group_id, detached) in std::mem::take(&mut directory.replicas.detached) {
+            let mut detached = Arc::unwrap_or_clone(detached);
+            if let Ok(log) = directory.replicas.get_log(group_id) {
+                detached.fragments.retain(|fragment| !log.get_summary().contains(fragment.get_last_position()));
+            }
+            directory.replicas.quarantine_detached_entries(group_id, detached.merge_fragments());
+        }
+        Ok(Self { directory })
     }
 
     /// Returns the groups that have a replica, in ascending order.

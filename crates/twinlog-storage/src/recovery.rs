@@ -120,7 +120,8 @@ pub(crate) fn recover_directory(
         || lacks_first_frame
         || lacks_wal_file(&wal_files, first_number)
         || wal_files.iter().any(is_truncated);
-    let may_lack_writes = !has_marker && node_file.get_cluster_id().is_some() && may_lack_frames;
+    let may_lack_writes = (!has_marker && node_file.get_cluster_id().is_some() && may_lack_frames)
+        || (may_hide_last_frames && config.skips_unreadable_wal_pages);
     if may_lack_writes {
         reader.record_missing_file();
     }
@@ -131,11 +132,14 @@ pub(crate) fn recover_directory(
     replay.damaged_group_ids.clone().into_iter().for_each(|group_id| replay.finish_fragments(group_id));
     let Replay { mut replicas, damaged_group_ids, detached_entries, has_damage, has_gap, .. } = replay;
     if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
-        // The error may be transient, and a replica that has become old stays so.
-        if may_hide_last_frames || has_damage {
+        if !may_hide_last_frames && !has_damage {
+            tracing::warn!(%error, position, "ignoring unreadable pages of the WAL, which hold no needed write");
+        } else if config.skips_unreadable_wal_pages {
+            tracing::error!(%error, position, "treating unreadable pages of the WAL as corrupt");
+        } else {
+            // The error may be transient, and a replica that has become old stays so.
             return Err(OpenError::UnreadableWal { error, position });
         }
-        tracing::warn!(%error, position, "ignoring unreadable pages of the WAL, which hold no needed write");
     }
     for group_id in damaged_group_ids {
         tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");

@@ -173,7 +173,7 @@ impl ReplicaTable {
         if entries.is_empty() {
             return;
         }
-        tracing::warn!(%group_id, "archiving the intact entries that followed the damage in the WAL");
+        tracing::warn!(%group_id, "`twinlog dump --archived` prints the intact entries behind the damage in the WAL");
         let sequence = WriteSequence(0);
         self.quarantined.push(Arc::new(QuarantinedReplica { sequence, group_id, layout: Arc::default(), entries }));
     }

@@ -219,3 +219,22 @@ fn truncation_that_the_damage_has_destroyed_is_repeated() {
         assert_log_is_restored(&mut pair, 0, &log);
     }
 }
+
+#[test]
+fn unreadable_wal_page_is_skipped_by_the_offline_reader_and_on_an_old_disk() {
+    let mut pair = NodePair::new(0, create_config());
+    let mut log = pair.log.clone();
+    push_records(&mut log, 100);
+    write_damaged_log(&mut pair, 1, &log, &[]);
+    push_records(&mut log, 10);
+    log.entries[1..].iter().for_each(|entry| pair.nodes[0].commit_entry(GROUP, entry.clone()));
+    let (name, position) = find_bytes(&pair.disks[0], "wal", &format_value(GROUP, 50));
+    pair.disks[0].fail_reads(&name, position as u64..position as u64 + 1);
+    assert!(read_archived_entries(&pair, 0).ends_with(&log.entries[80..]));
+
+    let config = StorageConfig { skips_unreadable_wal_pages: true, ..create_config() };
+    pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], config, 0);
+    assert_log_is_restored(&mut pair, 0, &log);
+    pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
+    assert_log_is_restored(&mut pair, 0, &log);
+}
