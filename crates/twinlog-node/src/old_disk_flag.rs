@@ -43,7 +43,10 @@ pub(crate) fn apply_old_disk_flag(
     }
     recovery.disk_status = DiskStatus::RolledBack;
     recovery.replicas.iter_mut().for_each(|replica| replica.disk_status = DiskStatus::RolledBack);
-    write_in_place(&path, &format!("{}\n", format_boot_id(boot_id)))
+    let text = format!("{}\n", format_boot_id(boot_id));
+    recovery
+        .node_file
+        .write_with_reserve(|| write_in_place(&path, &text))
         .map_err(|error| NodeError::Fatal(format!("cannot write {}: {error}", path.display())))
 }
 

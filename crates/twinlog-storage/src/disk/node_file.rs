@@ -239,6 +239,11 @@ impl NodeFile {
         Ok(version)
     }
 
+    /// Runs `write`, which adds a file to the directory, with space of the reserve file if necessary. Blocks on I/O.
+    pub fn write_with_reserve(&self, write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        reserve_file::write_with_reserve(&*self.0.file_system, write)
+    }
+
     fn lock_cluster(&self) -> MutexGuard<'_, Option<(u64, Bytes)>> {
         self.0.cluster.lock().unwrap_or_else(PoisonError::into_inner)
     }

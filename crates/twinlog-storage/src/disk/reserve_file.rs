@@ -8,7 +8,7 @@ use std::io;
 use super::Disk;
 use super::data_file::WRITE_BYTES;
 use super::pacing::PacedDisk;
-use crate::file_system::AlignedBuffer;
+use crate::file_system::{AlignedBuffer, is_disk_full_error};
 use crate::{File, FileSystem, OpenMode, PAGE_BYTES, StorageConfig};
 
 pub(crate) const FILE_NAME: &str = "reserve";
@@ -71,6 +71,24 @@ async fn write_zeros(disk: &PacedDisk, file: &dyn File, old_size: u64, size: u64
         buffer.write_whole_pages(file)?;
     }
     Ok(())
+}
+
+/// Runs `write`, without which the node cannot start, and shortens the file for as long as it lacks space.
+pub(crate) fn write_with_reserve<T>(
+    file_system: &dyn FileSystem,
+    mut write: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut byte_count = PAGE_BYTES as u64;
+    loop {
+        let result = write();
+        if !result.as_ref().is_err_and(is_disk_full_error)
+            || file_system.list_files()?.iter().all(|(name, _)| name != FILE_NAME)
+        {
+            return result;
+        }
+        shrink_file(file_system, byte_count)?;
+        byte_count *= 2;
+    }
 }
 
 /// Frees at least `byte_count` bytes of the file, or deletes it.

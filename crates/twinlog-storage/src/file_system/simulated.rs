@@ -36,6 +36,7 @@ struct Disk {
     unflushed_changes: Vec<DirectoryChange>,
     restart_marker: Vec<u8>,
     capacity_bytes: Option<u64>,
+    is_copy_on_write: bool,
     fails_next_flush: bool,
     /// The end of the names of the files whose reads fail, and the bytes that those reads touch.
     unreadable_bytes: Vec<(String, Range<u64>)>,
@@ -188,6 +189,11 @@ impl SimulatedFileSystem {
         lock(&self.disk).capacity_bytes = capacity_bytes;
     }
 
+    /// Makes a write need free space for the bytes that it overwrites too.
+    pub fn enable_copy_on_write(&self) {
+        lock(&self.disk).is_copy_on_write = true;
+    }
+
     /// Returns the total size of the files.
     pub fn get_used_bytes(&self) -> u64 {
         lock(&self.disk).get_used_bytes()
@@ -310,7 +316,9 @@ impl File for SimulatedFile {
         disk.start_operation()?;
         let available_bytes = disk.get_available_bytes();
         let inode = &mut *lock(&self.inode);
-        if end.saturating_sub(inode.contents.len()) as u64 > available_bytes {
+        let first_new_position =
+            if disk.is_copy_on_write { start.min(inode.contents.len()) } else { inode.contents.len() };
+        if end.saturating_sub(first_new_position) as u64 > available_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
         for sector_start in (start..end.min(inode.flushed_length)).step_by(SECTOR_BYTES) {

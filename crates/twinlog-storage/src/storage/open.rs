@@ -10,6 +10,7 @@ use super::{Storage, checkpoint::CheckpointState, publish::Publisher, scrub::Scr
 use crate::disk::{
     orphans,
     pacing::{PacedDisk, run_unpaced},
+    reserve_file,
 };
 use crate::file_system::is_disk_full_error;
 use crate::recovery::{RecoveredDirectory, recover_directory};
@@ -145,10 +146,13 @@ fn resume_wal(directory: &mut RecoveredDirectory, boot_id: BootId) -> Result<Wal
         Some(info) => run_unpaced(WalFile::inherit(&paced_disk, *info, new_size)),
         None => run_unpaced(WalFile::create(&paced_disk, file_number, new_size)),
     };
-    let file = match open_file(disk.config.min_wal_file_bytes) {
-        // The first flush extends the file, and can take the space from the reserve file.
-        Err(error) if is_disk_full_error(&error) => open_file(0)?,
-        result => result?,
-    };
-    Ok(WalWriter::resume(&paced_disk, file, position, &tail, boot_id)?)
+    // On a copy-on-write file system, overwriting the last page takes space too.
+    Ok(reserve_file::write_with_reserve(&*disk.file_system, || {
+        let file = match open_file(disk.config.min_wal_file_bytes) {
+            // The first flush extends the file, and can take the space from the reserve file.
+            Err(error) if is_disk_full_error(&error) => open_file(0)?,
+            result => result?,
+        };
+        WalWriter::resume(&paced_disk, file, position, &tail, boot_id)
+    })?)
 }

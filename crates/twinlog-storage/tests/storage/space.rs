@@ -540,3 +540,16 @@ fn full_disk_leaves_an_oversized_wal_file_with_one_flush() {
     assert!(flush_count < 10, "{flush_count} flushes");
     assert_eq!(get_file_bytes(&name), 0);
 }
+
+#[test]
+fn node_starts_on_a_full_copy_on_write_file_system() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..100);
+    disk.enable_copy_on_write();
+    set_free_bytes(&disk, 0);
+    let mut node = open_node(&disk);
+    node.storage.commit(GROUP, log.get_last_index()).unwrap();
+    node.verify_group(GROUP, &log);
+}
