@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use twinlog_consensus::NodeId;
-use twinlog_storage::{StorageConfig, TransferOutcome};
+use twinlog_storage::{FileSystem, StorageConfig, TransferOutcome};
 
-use crate::node::{GROUP, format_key};
+use crate::node::{GROUP, OTHER_GROUP, format_key};
 use crate::node_pair::NodePair;
 use crate::space::set_free_bytes;
 
@@ -94,5 +94,65 @@ fn repair_uses_the_key_index_if_the_compacted_prefix_does_not_fit_twice() {
     pair.damage_record(1, 1990);
     pair.run_rounds(1500);
     assert_eq!(["repairs", "salvages"].map(|name| pair.nodes[1].get_metric(name)), [1, 0]);
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn download_whose_files_are_larger_than_its_chunks_leaves_a_full_disk_its_last_space() {
+    let min_free_disk_bytes = 256 << 10;
+    let config =
+        StorageConfig { min_free_disk_bytes, transfer_chunk_bytes: 4 << 10, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(2000, config);
+    pair.transfer_snapshot();
+    // Every record outlives the trim, so the next snapshot replaces as much as it brings.
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 2000..2100);
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 2100);
+    pair.run_rounds(4000);
+    set_free_bytes(&pair.disks[1], min_free_disk_bytes / 8 * 7);
+    let (previous_bytes, mut min_available_bytes) = (pair.nodes[1].get_metric("transfer_received_bytes"), u64::MAX);
+    for round in 0..2000 {
+        if round % 500 == 0 {
+            pair.start_transfer();
+        }
+        pair.run_rounds(1);
+        min_available_bytes = min_available_bytes.min(pair.disks[1].get_available_bytes().unwrap());
+    }
+    assert!(pair.nodes[1].get_metric("transfer_received_bytes") > previous_bytes);
+    assert!(min_available_bytes >= min_free_disk_bytes / 8 * 3, "{min_available_bytes}");
+}
+
+fn create_large_pair() -> NodePair {
+    let mut pair = NodePair::new(2000, StorageConfig::new_for_simulation());
+    pair.start_transfer();
+    pair.run_rounds(1500);
+    pair
+}
+
+fn damage_all_segments_on_full_disk(pair: &mut NodePair) {
+    fill_receiver_disk(pair);
+    (0..2000).step_by(20).for_each(|offset| pair.damage_record(1, offset));
+}
+
+#[test]
+fn repair_that_does_not_fit_leaves_space_for_the_trim_of_another_group() {
+    let mut pair = create_large_pair();
+    let mut other_log = pair.nodes[1].create_group(OTHER_GROUP);
+    pair.nodes[1].put_keys(OTHER_GROUP, &mut other_log, (0..6000).map(|offset| offset / 8));
+    pair.nodes[1].run_checkpoint();
+    damage_all_segments_on_full_disk(&mut pair);
+    pair.run_rounds(2000);
+    assert!(pair.nodes[1].storage.is_damaged(GROUP));
+    pair.nodes[1].trim_group(OTHER_GROUP, &mut other_log, 6000);
+    pair.run_until(|pair| !pair.nodes[1].storage.get_pressure().is_disk_full);
+    pair.run_until(|pair| !pair.nodes[1].storage.is_damaged(GROUP));
+    pair.nodes[1].verify_group(GROUP, &pair.log);
+}
+
+#[test]
+fn repair_that_does_not_fit_continues_in_smaller_parts() {
+    let mut pair = create_large_pair();
+    damage_all_segments_on_full_disk(&mut pair);
+    pair.run_rounds(20_000);
+    assert!(!pair.nodes[1].storage.is_damaged(GROUP));
     pair.nodes[1].verify_group(GROUP, &pair.log);
 }

@@ -163,6 +163,10 @@ impl SpaceMonitor {
         }
     }
 
+    pub fn has_reserve(&self) -> bool {
+        self.measurement.reserve_bytes > 0
+    }
+
     /// Gives `peak_bytes` of the reserve file to a job that lacks them, if `freed_bytes` exceed both. Nothing is released
     /// for less or ahead of need, because the program that has filled the disk could take it.
     pub fn release_reserve(&mut self, peak_bytes: u64, freed_bytes: u64) {

@@ -20,7 +20,7 @@ use crate::disk::splice::RepairMethod;
 use crate::disk::{manifest::StagedData, pacing::PacedDisk};
 use crate::memory::key_cache::CacheId;
 use crate::storage::scheduler::IoClass;
-use crate::storage::space::SpaceClass;
+use crate::storage::space::{SpaceClass, finish_data_files};
 use crate::timer::Timer;
 use crate::{DecodeError, Event, OpenMode, Storage, WriteSequence};
 
@@ -637,10 +637,11 @@ impl Storage {
         let first_file_id = self.disk.get_next_file_id();
         receiver.staging_file_ids.push(first_file_id);
         receiver.staging_timer = Timer::Running(self.now + STAGING_INTERVAL);
+        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
         let stage = move |disk: PacedDisk| async move {
             let downloads: Vec<_> = batch.iter().map(|(group_id, download_id, _)| (*group_id, *download_id)).collect();
             let chunks = batch.into_iter().map(|(_, _, chunks)| chunks).collect();
-            (downloads, stage_downloads(&disk, chunks).await)
+            (downloads, stage_downloads(&disk, metadata_bytes, chunks).await)
         };
         self.start_paced_job(IoClass::Transfer, "stage chunks", stage, move |storage, (downloads, result)| {
             let receiver = &mut storage.transfers.receiver;
@@ -648,6 +649,8 @@ impl Storage {
             let position = receiver.staging_file_ids.iter().position(|file_id| *file_id == first_file_id);
             position.map(|position| receiver.staging_file_ids.swap_remove(position));
             storage.space.record_consumption(batch_bytes);
+            // With key runs and padding, the files can take several times as much.
+            storage.space.request_check();
             storage.publisher.is_dirty = true;
             let mut outputs = result
                 .inspect_err(|error| storage.report_write_error("staging a transfer", error))
@@ -696,6 +699,7 @@ type StagedPart = (LayoutExtension, Option<Prefix>);
 /// Writes the chunks of each download. A download with an invalid chunk yields `None`.
 async fn stage_downloads(
     disk: &PacedDisk,
+    metadata_bytes: u64,
     downloads: Vec<(Vec<Chunk>, Option<CacheId>)>,
 ) -> io::Result<Vec<Option<Vec<StagedPart>>>> {
     let mut writer = LayoutWriter::new(disk, OpenMode::Create);
@@ -703,7 +707,7 @@ async fn stage_downloads(
     for (chunks, cache_id) in downloads {
         outputs.push(stage_chunks(&mut writer, &chunks, cache_id).await?);
     }
-    writer.finish().map(|()| outputs)
+    finish_data_files(writer, metadata_bytes).map(|()| outputs)
 }
 
 async fn stage_chunks(

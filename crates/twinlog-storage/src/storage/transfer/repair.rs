@@ -39,7 +39,8 @@ pub(in crate::storage) struct SegmentRepair {
     refused_extents: BTreeSet<Extent>,
     /// The segments of the running download.
     requested_extents: Vec<Extent>,
-    /// How often the number of segments in one request has been halved, because a source had only some of them.
+    /// How often the number of segments in one request has been halved, because a source had only some of them, or
+    /// the disk had no space for all.
     halving_count: u32,
     failed_round_count: u32,
     pause_tick_count: u32,
@@ -170,8 +171,12 @@ impl SegmentRepair {
         self.record_answer();
         match self.requested_extents[..] {
             [extent] => drop(self.refused_extents.insert(extent)),
-            _ => self.halving_count = (self.halving_count + 1).min(MAX_SEGMENTS_PER_REQUEST.ilog2()),
+            _ => self.halve_requests(),
         }
+    }
+
+    fn halve_requests(&mut self) {
+        self.halving_count = (self.halving_count + 1).min(MAX_SEGMENTS_PER_REQUEST.ilog2());
     }
 }
 
@@ -271,8 +276,8 @@ impl Storage {
         }
     }
 
-    /// Lets a repair continue although the disk has no space for its next chunk. No trim can free that space, because
-    /// damage stops compaction.
+    /// Lets a repair continue although the disk has no space for its next chunk. No trim of its group can free that
+    /// space, because damage stops compaction.
     pub(super) fn free_space_for_repair(&mut self, group_id: GroupId) {
         self.enforce_repair_space_limit(group_id);
         let download = self.transfers.receiver.get_download(group_id).filter(|download| !download.is_staged());
@@ -284,8 +289,13 @@ impl Storage {
         {
             damage.repair.lacks_space_for_prefix = true;
             self.discard_snapshot(group_id);
-        } else {
+        } else if self.space.has_reserve() {
             self.space.release_reserve(self.disk.config.segment_bytes, u64::MAX);
+        } else if let Some(damage) = self.damage.get_mut(group_id) {
+            // The trim of another group needs the space that the staged chunks have taken from the reserve file.
+            damage.repair.pause_tick_count = MAX_PAUSE_TICK_COUNT;
+            damage.repair.halve_requests();
+            self.discard_snapshot(group_id);
         }
     }
 
