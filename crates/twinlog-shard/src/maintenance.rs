@@ -21,6 +21,8 @@ pub(crate) struct MaintenanceState {
     pub metadata_poll: MetadataPollStatus,
     /// `None` with a driver that does not poll the store, such as the simulator.
     deletion_queue: Option<DeletionQueue>,
+    /// The groups to which retention is applied before their next visit, because a follower may lack space.
+    pub urgent_group_ids: Vec<GroupId>,
 }
 
 impl Shard {
@@ -37,6 +39,14 @@ impl Shard {
         state.peer_metadata_version = reported_versions.fold(state.peer_metadata_version, u64::max);
         // The operator may have raised a limit.
         let is_metadata_outdated = state.peer_metadata_version > context.metadata.version;
+        let mut apply_retention = |group: &mut Group, context: &mut ShardContext| {
+            let deletion = group.find_due_deletion(context).filter(|_| !is_metadata_outdated);
+            match (deletion, &mut state.deletion_queue) {
+                (Some(deletion), Some(queue)) => queue.add_deletion(context, group.id, deletion),
+                (Some(deletion), None) => group.log_deletion(context, deletion),
+                (None, _) => {}
+            }
+        };
         state.visit_credit += context.config.heartbeat_interval * self.groups.get_ids().len() as u32;
         while let Some(remaining_credit) = state.visit_credit.checked_sub(context.config.maintenance_interval) {
             state.visit_credit = remaining_credit;
@@ -44,14 +54,12 @@ impl Shard {
             let Some(&group_id) = group_ids.range(state.next_group_id..).next().or(group_ids.first()) else { break };
             state.next_group_id = GroupId(group_id.0 + 1);
             if let Some(group) = self.groups.get_mut(group_id) {
-                group.run_maintenance(context, |group, context| {
-                    let deletion = group.find_due_deletion(context).filter(|_| !is_metadata_outdated);
-                    match (deletion, &mut state.deletion_queue) {
-                        (Some(deletion), Some(queue)) => queue.add_deletion(context, group_id, deletion),
-                        (Some(deletion), None) => group.log_deletion(context, deletion),
-                        (None, _) => {}
-                    }
-                });
+                group.run_maintenance(context, &mut apply_retention);
+            }
+        }
+        for group_id in std::mem::take(&mut state.urgent_group_ids) {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                apply_retention(group, context);
             }
         }
         if let Some(queue) = &mut state.deletion_queue {

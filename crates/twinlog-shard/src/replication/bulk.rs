@@ -66,6 +66,9 @@ impl Shard {
         let stream = streams.find(|stream| stream.phase == Phase::Transferring && stream.follower.node_id == node_id);
         let Some(follower) = stream.map(|stream| stream.follower) else { return };
         context.catch_up.transfers.record_end(group_id);
+        if outcome == TransferOutcome::Failed {
+            self.maintenance.urgent_group_ids.push(group_id);
+        }
         if let Some(transfer) = group.streams.find_last_transfer(follower) {
             transfer.retry_delay = match outcome {
                 TransferOutcome::Completed(_) => Duration::ZERO,

@@ -77,6 +77,15 @@ impl Group {
         };
         // A mark that is not committed would only be followed by others that are not.
         let is_last_committed = last_mark == context.get_log(self.id).get_state().get_time_marks().get_last();
+        // Periodic marks would use up the space that a trim needs. The replicas measure the time since the last one.
+        let is_last_entry = last_mark.is_some_and(|mark| mark.index == self.replica.get_log().get_last_index());
+        let is_disk_full = || {
+            context.storage.get_pressure().is_disk_full
+                || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
+        };
+        if interval_ms > 0 && is_last_entry && is_disk_full() {
+            return;
+        }
         if is_last_committed && self.get_time_since_mark_ms(context) >= interval_ms {
             self.log_time_mark(context);
         }

@@ -148,7 +148,7 @@ fn retention_frees_two_disks_that_filled_in_turn() {
 }
 
 #[test]
-#[ignore = "expected failure: in about 1% of the seeds, a follower refuses its snapshot while the load lasts"]
+#[ignore = "takes minutes"]
 fn retention_frees_two_disks_that_filled_in_turn_for_many_seeds() {
     run_retention_on_two_full_disks(1000);
 }
@@ -159,6 +159,40 @@ fn run_retention_on_two_full_disks(seed_count: u64) {
         assert_eq!(append_on_node(simulation, NODE_A)?, Err(Some(ErrorCode::DiskFull)));
         simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
         Ok(())
+    });
+}
+
+#[test]
+fn follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_offers() {
+    run_on_small_disks(1, &[None, SMALL_DISK], |simulation| {
+        wait_until_full(simulation, &[NODE_B])?;
+        stop_load(simulation)?;
+        simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
+        // The next offer fails within 4 s, and the leader compacts 2 s after the resulting trim.
+        simulation.run_until("the group is paired", SECOND * 7, |simulation| {
+            Ok(simulation.get_cluster_status()?.is_fully_paired())
+        })
+    });
+}
+
+#[test]
+fn idle_group_logs_no_time_marks_on_a_full_disk_and_its_records_still_expire() {
+    run_on_small_disks(1, &[SMALL_DISK; 2], |simulation| {
+        let max_age = SECOND * 160;
+        simulation
+            .set_retention(RetentionPolicy { max_age_ms: max_age.as_millis() as u64, ..RetentionPolicy::default() });
+        simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: 3_600_000 });
+        simulation.start_fault(Fault::WrongClock { node_id: NODE_B, error_ms: -3_600_000 });
+        wait_until_full(simulation, &[NODE_A, NODE_B])?;
+        stop_load(simulation)?;
+        simulation.run_for(SECOND * 50)?;
+        let get_last_indexes = |simulation: &Simulation| {
+            [NODE_A, NODE_B].map(|node_id| simulation.get_replica(node_id, 0).unwrap().get_log().get_last_index())
+        };
+        let expected_indexes = get_last_indexes(simulation);
+        simulation.run_for(SECOND * 40)?;
+        assert_eq!((get_last_indexes(simulation), simulation.get_start_offset(0)), (expected_indexes, 0));
+        simulation.run_for(max_age)
     });
 }
 
