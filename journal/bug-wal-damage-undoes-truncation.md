@@ -18,3 +18,6 @@
   `truncation_that_the_damage_has_destroyed_is_repeated`, the reproductions `wal_damage_undoes_truncation` and
   `wal_damage_covers_forced_recovery`, and the model's `restore-entries` scenarios.
 - **Cost:** At format version 4, a WAL kind, which adds 1 to 6 bytes to each append of a recovered group, and a field in the manifest and in a message.
+- **Result:** The tester's driver reported such a loss in 6 of 30 runs before, and in 3 of 44 after. In one, the dump shows a gap of entries without
+  records, at a place that was damaged on both disks (`bug-unique-wal-damage-archives-later-records.md`), and a second looks alike. In the third,
+  both disks had lost the WAL file with the record. Where the driver had seen a further copy is not traced. A staged snapshot is a guess.

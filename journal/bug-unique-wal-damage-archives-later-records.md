@@ -1,0 +1,14 @@
+# A WAL record that is corrupt on every copy takes the later records out of the group
+
+- **Found by:** reading, in pass 2.
+- **Symptom:** The group waits for a forced recovery, which keeps the log up to that record. The intact later records are only
+  archived for `dump --archived`. That also holds if the destroyed entries had no record, as an epoch start has none.
+- **Cause:** A log has no gap, and the later entries depend on the state after the destroyed one.
+- **Fix:** Open. No node can serve the group's keys across the gap. In execution A, the destroyed entry wrote key x, and in
+  execution B key y. No index has its rows yet, so the disks are equal. In A only the older value of y is right, and in B only that
+  of x. Equal offsets on both sides of the gap do not help: it can hold a declined payment, whose retry must not apply, or a trim.
+- **Option not built:** A lost range with unknown keys would keep the later records readable. But every key that was not written after it would fail with
+  `DATA_DAMAGED`, as would unused idempotency keys, and the producers' state after the gap would have to be invented.
+  The forced recovery instead leaves a consistent prefix in a new generation, with the operator's consent, and destroys nothing.
+- **Window:** The entries since the last checkpoint, which is at most 64 MiB or ten minutes ago.
+- **Test:** The reproduction of this name, which is expected to fail.
