@@ -44,7 +44,11 @@ impl Client {
     /// Connections to the nodes are opened at their first use. Fails if it finds that `endpoints` belong to two
     /// clusters, and neither lists most of them.
     pub async fn connect(endpoints: &[impl AsRef<str>], config: ClientConfig) -> Result<Self, Error> {
-        let endpoints: Vec<String> = endpoints.iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
+        let mut endpoints: Vec<String> = endpoints.iter().map(|endpoint| endpoint.as_ref().trim().to_owned()).collect();
+        endpoints.retain(|endpoint| !endpoint.is_empty());
+        if let Some(error) = endpoints.iter().find_map(|endpoint| twinlog_net::parse_address(endpoint).err()) {
+            return Err(Error::invalid_argument(format!("endpoints: {error}")));
+        }
         let metadata = fetch_metadata(&config.network, &endpoints, config.timeout).await?;
         Ok(Self::from_driver(Driver::start(Arc::new(metadata), endpoints, config)))
     }
