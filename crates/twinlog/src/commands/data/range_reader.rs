@@ -57,6 +57,7 @@ pub struct RangeReader {
     first_page: Option<ReadReply>,
     is_incomplete: bool,
     max_bytes: u32,
+    min_page_duration: Duration,
     next_page: Option<JoinHandle<(Result<ReadReply, Error>, Duration)>>,
 }
 
@@ -89,6 +90,7 @@ impl RangeReader {
             first_page: None,
             is_incomplete: false,
             max_bytes: MIN_PAGE_BYTES,
+            min_page_duration: Duration::MAX,
             next_page: None,
         };
         reader.request_page();
@@ -118,7 +120,8 @@ impl RangeReader {
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let (result, duration) = request.await?;
         let mut page = result?;
-        self.max_bytes = adapt_page_bytes(&page.records, duration, self.client.get_config().timeout);
+        self.max_bytes =
+            adapt_page_bytes(&page.records, duration, &mut self.min_page_duration, self.client.get_config().timeout);
         self.arguments.check_bounds(self.remaining.start..page.end_offset)?;
         self.generation = page.header.unwrap_or_default().generation;
         self.remaining.end = self.remaining.end.min(page.end_offset);

@@ -12,6 +12,7 @@ use super::page_size::{MIN_PAGE_BYTES, adapt_page_bytes};
 pub struct ScanReader {
     client: Client,
     request: ScanRequest,
+    min_page_duration: Duration,
     next_page: Option<JoinHandle<(Result<ScanReply, Error>, Duration)>>,
 }
 
@@ -20,7 +21,7 @@ impl ScanReader {
     pub fn start(client: Client, selection: ScanRequest) -> Self {
         let (max_records, max_bytes) = (MAX_READ_RECORDS as u32, MIN_PAGE_BYTES);
         let request = ScanRequest { max_records, max_bytes, ..selection };
-        let mut reader = Self { client, request, next_page: None };
+        let mut reader = Self { client, request, min_page_duration: Duration::MAX, next_page: None };
         reader.request_page(None);
         reader
     }
@@ -30,7 +31,8 @@ impl ScanReader {
         let Some(request) = self.next_page.take() else { return Ok(None) };
         let (result, duration) = request.await?;
         let page = result?;
-        self.request.max_bytes = adapt_page_bytes(&page.records, duration, self.client.get_config().timeout);
+        self.request.max_bytes =
+            adapt_page_bytes(&page.records, duration, &mut self.min_page_duration, self.client.get_config().timeout);
         if page.next_cursor.is_some() {
             self.request_page(page.next_cursor);
         }
