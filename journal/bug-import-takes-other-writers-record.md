@@ -8,4 +8,5 @@
   that sequence, and the import asks for it with a request that cannot be applied.
 - **No fix for an expiry that a node of 0.3.0 has logged:** In one execution the batch was applied. In the other it was lost, and another
   writer appended the same records. That expiry has no marker, so the progress file and every reply are the same in both.
+  The script `import_takes_record_after_old_expiry` is expected to fail.
 - **Test:** `equal_append_of_another_writer_is_not_taken_for_the_lost_batch`, and `equal_append_of_another_writer_is_not_taken_for_a_refused_batch`.

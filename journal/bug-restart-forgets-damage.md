@@ -17,3 +17,4 @@
   the block, and in the other just after, before any write or message is complete. All disks and processes then have the same
   state, so no process can tell that the block was found. The window is one manifest write, in which no manifest delay applies.
   The next read or scrub finds the block again.
+  `crash_during_the_manifest_write_keeps_new_damage` is expected to fail.

@@ -5,8 +5,9 @@ Steps (needs root, for a tmpfs):
 2. Lose the store, and follow docs/runbook.md#lost-witness-store. Its step 4 prescribes `recover --keep-node 0` for a
    replica that "lacks disk space". --control omits that command.
 3. Trim the whole log, as docs/runbook.md#full-disk says. Append 40 MB, a fifth of that disk.
+4. If the status names an archive, delete it, as the same section says.
 
-Expected: the trim ends the full disk, and the group is paired.
+Expected: the full disk ends, and the group is paired.
 Duration: about 50 s.
 """
 
@@ -43,8 +44,12 @@ with StorageCluster(settings=["storage.min_free_disk_mb=32", "storage.checkpoint
     cluster.wait_until_files_are_stable()
     for _ in range(40):
         cluster.append_records(0, [{"value": b"v" * 10_000}] * 100)
+    status_text = cluster.run_command("cluster", "status").stdout
+    print(status_text)
+    if "delete-archive" in status_text:
+        flags = ["--node", 1, "--group", 0, "--accept-data-loss"]
+        cluster.run_command("cluster", "delete-archive", *flags).check_returncode()
     is_paired = cluster.wait_until_paired(15)
-    print(cluster.run_command("cluster", "status").stdout)
     node = cluster.get_status()["nodes"][1]
     data_mib = sum(path.stat().st_size for path in cluster.list_data_files(1)) >> 20
 

@@ -12,8 +12,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Code, Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
-    CheckStoreRequest, ClusterMetadata, GetMetadataRequest, GetNodeInfoRequest, GetNodeStatusRequest, NodeDescriptor,
-    NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub, log_client::LogClient,
+    CheckStoreRequest, ClusterMetadata, DeleteArchivesRequest, GetMetadataRequest, GetNodeInfoRequest,
+    GetNodeStatusRequest, NodeDescriptor, NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub,
+    log_client::LogClient,
 };
 
 use crate::{ClusterError, ClusterStatus, NodeReports, summarize_reports, upgrade::get_node_info};
@@ -317,6 +318,11 @@ impl AdminClient {
             .collect();
         let results: Vec<_> = futures::stream::iter(updates).buffer_unordered(MAX_CONCURRENT_UPDATES).collect().await;
         results.into_iter().filter_map(Result::err).collect()
+    }
+
+    /// Deletes the archived replicas of a group on the node at `address`.
+    pub async fn delete_archives(&self, address: &str, request: DeleteArchivesRequest) -> Result<(), ClusterError> {
+        self.change_node(address, async |mut stub| stub.delete_archives(request).await).await.map(drop)
     }
 
     /// Makes a call that changes the durable state of the node at `address`.

@@ -94,6 +94,10 @@ pub struct NodeSummary {
     pub is_disk_full: bool,
     /// The bytes that the node can store before its disk is full. If negative, the bytes that must be freed.
     pub spare_disk_bytes: Option<i64>,
+    /// The groups of which it has archived replicas, and their disk space.
+    pub archived_groups: Vec<u32>,
+    pub archived_bytes: u64,
+    pub orphaned_bytes: u64,
     /// The disk space of its replicas.
     pub stored_bytes: u64,
     /// The replicas with damaged data that has not been repaired yet.
@@ -311,6 +315,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
     let summaries = metadata.nodes.iter().map(|node| {
         let report = reports.get(&node.node_id);
         let status = report.and_then(|report| report.as_ref().ok());
+        let disk_space = status.and_then(|status| status.disk_space);
         let summary = NodeSummary {
             node_id: node.node_id,
             rack: node.rack.clone(),
@@ -326,7 +331,10 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             store_loss_reason: status.map(|status| status.store_loss_reason.clone()).unwrap_or_default(),
             inactive_reason: status.map(|status| status.inactive_reason.clone()).unwrap_or_default(),
             is_disk_full: status.is_some_and(is_short_of_space),
-            spare_disk_bytes: status.and_then(|status| status.disk_space).map(|space| space.spare_bytes),
+            spare_disk_bytes: disk_space.map(|space| space.spare_bytes),
+            archived_groups: status.iter().flat_map(|status| status.archive_counts.keys().copied()).collect(),
+            archived_bytes: disk_space.map_or(0, |space| space.archived_bytes),
+            orphaned_bytes: disk_space.map_or(0, |space| space.orphaned_bytes),
             stored_bytes: status.iter().flat_map(|status| &status.replicas).map(|replica| replica.stored_bytes).sum(),
             damaged_replica_count: status
                 .iter()

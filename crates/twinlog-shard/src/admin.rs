@@ -20,6 +20,10 @@ impl Shard {
         let changed_group = match request {
             AdminRequest::GetNodeStatus(request) => return self.start_status_request(request_id, request),
             AdminRequest::ReadReplica(request) => return self.read_replica(request_id, request),
+            AdminRequest::DeleteArchives(request) => {
+                let reply = self.delete_archives(request);
+                return self.context.outputs.push(Output::AdminReply { request_id, reply });
+            }
             AdminRequest::VerifyReplica(request) => self.verify_replica(GroupId(request.group)),
             AdminRequest::RetireReplica(request) => self.retire_replica(request),
             AdminRequest::RecoverReplica(request) => self.recover_replica(request),
@@ -46,6 +50,20 @@ impl Shard {
         self.groups.get(group_id).ok_or_else(|| self.context.create_no_replica_error(group_id))?;
         self.context.storage.request_verification(group_id);
         Ok(group_id)
+    }
+
+    fn delete_archives(&mut self, request: api::DeleteArchivesRequest) -> Result<AdminReply, api::Error> {
+        let (storage, group_id) = (&mut self.context.storage, GroupId(request.group));
+        let archive_count = storage.count_quarantined_replicas().get(&group_id).copied().unwrap_or(0);
+        if archive_count != request.archive_count {
+            return Err(api::Error::invalid_argument(format!(
+                "archive_count is {}, but group {group_id} has {archive_count} archived replicas on this node",
+                request.archive_count
+            )));
+        }
+        tracing::warn!(group = group_id.0, archive_count, "deleting archived replicas at an operator's request");
+        storage.delete_quarantined_replicas(group_id);
+        Ok(AdminReply::ArchivesDeleted)
     }
 
     fn retire_replica(&mut self, request: api::RetireReplicaRequest) -> Result<GroupId, api::Error> {

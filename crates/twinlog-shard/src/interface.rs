@@ -162,6 +162,7 @@ pub enum AdminRequest {
     VerifyReplica(api::VerifyReplicaRequest),
     RetireReplica(api::RetireReplicaRequest),
     RecoverReplica(api::RecoverReplicaRequest),
+    DeleteArchives(api::DeleteArchivesRequest),
 }
 
 /// The result of an [`AdminRequest`].
@@ -170,6 +171,7 @@ pub enum AdminReply {
     NodeStatus(Box<api::NodeStatus>),
     Read(api::ReadReply),
     ReplicaStatus(Box<api::ReplicaStatus>),
+    ArchivesDeleted,
 }
 
 /// What the driver's polls of the store have shown, beyond the metadata that it has adopted.

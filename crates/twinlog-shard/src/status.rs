@@ -42,6 +42,7 @@ impl Shard {
             let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
         };
+        let archive_counts = context.storage.count_quarantined_replicas();
         let mut status = api::NodeStatus {
             replicas,
             peers: peers.collect(),
@@ -58,7 +59,10 @@ impl Shard {
                 full: context.storage.get_pressure().is_disk_full,
                 spare_bytes: context.storage.get_usable_disk_bytes(),
                 refused_replica_count: context.storage.count_replicas_without_space() as u32,
+                archived_bytes: context.storage.get_quarantined_bytes(),
+                orphaned_bytes: context.storage.get_orphaned_bytes(),
             }),
+            archive_counts: archive_counts.into_iter().map(|(group_id, count)| (group_id.0, count)).collect(),
             counters: collect_metrics(MetricKind::Counter, &mut context.counters.list_values().chain(witness_counters)),
             gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter().chain(context.clock.list_gauges())),
             ..Default::default()

@@ -90,7 +90,7 @@ mod tests {
 
     fn set_spare_bytes(reports: &mut NodeReports, node_id: u32, spare_bytes: i64) {
         get_node(reports, node_id).disk_space =
-            Some(DiskSpace { full: spare_bytes < 0, spare_bytes, refused_replica_count: 0 });
+            Some(DiskSpace { full: spare_bytes < 0, spare_bytes, ..DiskSpace::default() });
     }
 
     fn make_groups_solo(reports: &mut NodeReports) {

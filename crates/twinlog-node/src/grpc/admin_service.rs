@@ -65,6 +65,12 @@ impl Admin for AdminService {
         self.change_replica(request.map(AdminRequest::VerifyReplica)).await
     }
 
+    async fn delete_archives(&self, request: Request<api::DeleteArchivesRequest>) -> Reply<api::DeleteArchivesReply> {
+        require_permission(&request, Permission::Administer)?;
+        self.context.execute_admin_request(AdminRequest::DeleteArchives(request.into_inner())).await?;
+        Ok(api::DeleteArchivesReply {}.into())
+    }
+
     async fn retire_replica(&self, request: Request<api::RetireReplicaRequest>) -> Reply<api::ReplicaStatus> {
         self.change_replica(request.map(AdminRequest::RetireReplica)).await
     }

@@ -1,13 +1,14 @@
 //! Decides when the files of a directory that has lost its manifest are obsolete.
 //!
 //! Nothing says which groups they hold, and any group may have moved away since. So every group of the cluster must have
-//! told which records it has lost. Storage keeps the files that have those.
+//! told which records it has lost. Storage keeps the files that have those. Nothing tells which records a forced recovery
+//! has given up, so after one only an operator deletes the files.
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, GroupState, MonotonicTime, NodeId, Role};
+use twinlog_consensus::{Generation, GroupId, GroupState, MonotonicTime, NodeId, Role};
 use twinlog_storage::{FormatVersion, LostEntries};
 
 use crate::Shard;
@@ -19,6 +20,7 @@ use crate::peers::frame::Item;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Orphaned files must be obsolete for this long before they are deleted. A stale leader steps down sooner.
 const DELETION_DELAY: Duration = Duration::from_secs(10);
+const FIRST_GENERATION: Generation = Generation(1);
 
 #[derive(Default)]
 pub(crate) struct OrphanTracker {
@@ -41,7 +43,7 @@ impl Shard {
         let context = &mut self.context;
         let Some(group) = self.groups.get(group_id).filter(|group| group.replica.is_leader()) else { return };
         let state = group.replica.get_status().group_state;
-        if state != GroupState::Unavailable && group.find_first_damaged_offset(context).is_none() {
+        if state != GroupState::Unavailable && group.knows_all_losses(context) {
             let is_paired = state == GroupState::Paired && group.is_pair_known_intact(context);
             let lost_entries = context.storage.get_lost_entries(group_id);
             context.peers.send_to_node(node_id, &Item::LossAnswer { group_id, is_paired, lost_entries });
@@ -66,6 +68,7 @@ impl Shard {
         let answered_group_ids = mem::take(&mut tracker.answered_group_ids);
         let group_ids = (0..context.metadata.groups.len() as u32).map(GroupId);
         let are_own_groups_superseded = context.storage.has_deletable_orphans()
+            && context.metadata.generations.values().all(|generation| Generation(*generation) <= FIRST_GENERATION)
             && group_ids.clone().all(|group_id| match self.groups.get(group_id) {
                 Some(group) => group.supersedes_orphans(context),
                 None => !context.is_placed_here(group_id),
@@ -99,8 +102,10 @@ impl Group {
         let storage = &context.storage;
         let is_refilled = matches!(self.replica.get_status().role, Role::Leader | Role::Follower);
         let lacks_space = storage.get_pressure().is_disk_full || storage.lacks_space_for_snapshot(self.id);
-        (is_refilled || lacks_space)
-            && self.replica.get_leader().is_some()
-            && self.find_first_damaged_offset(context).is_none()
+        (is_refilled || lacks_space) && self.replica.get_leader().is_some() && self.knows_all_losses(context)
+    }
+
+    fn knows_all_losses(&self, context: &ShardContext) -> bool {
+        self.replica.get_generation() <= FIRST_GENERATION && self.find_first_damaged_offset(context).is_none()
     }
 }

@@ -49,7 +49,10 @@ impl Group {
             return Err(api::Error::not_applied(ErrorCode::Unavailable, message));
         }
         if pressure.is_disk_full {
-            let message = format!("node {node_id} has less free disk space than min_free_disk_mb");
+            let mut message = format!("node {node_id} has less free disk space than min_free_disk_mb");
+            if context.storage.has_quarantined_replicas() || context.storage.has_orphaned_files() {
+                message += ", and archived replicas or orphaned files that no trim frees; see `twinlog cluster status`";
+            }
             return Err(api::Error::not_applied(ErrorCode::DiskFull, message));
         }
         if pressure.is_memory_full {

@@ -22,7 +22,8 @@ const INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 pub(super) struct FileCheck {
     /// Stopped while a check runs.
     timer: Timer,
-    has_orphans: bool,
+    /// `None` without orphaned files.
+    orphaned_bytes: Option<u64>,
     /// The lack of space at the last deletion of orphaned files.
     has_deleted_without_space: Option<bool>,
     is_deleting_orphans: bool,
@@ -43,7 +44,7 @@ struct CheckResult {
     unreadable_extents: Vec<(GroupId, ReadError)>,
     defective_wal_numbers: Vec<u64>,
     is_manifest_defective: bool,
-    has_orphans: bool,
+    orphaned_bytes: Option<u64>,
 }
 
 impl FileCheck {
@@ -86,12 +87,17 @@ impl Storage {
 
     /// Returns whether the directory holds the files of an earlier one that had lost its manifest or its node file.
     pub fn has_orphaned_files(&self) -> bool {
-        self.file_check.has_orphans
+        self.file_check.orphaned_bytes.is_some()
+    }
+
+    /// Returns the size of those files at the last check.
+    pub fn get_orphaned_bytes(&self) -> u64 {
+        self.file_check.orphaned_bytes.unwrap_or(0)
     }
 
     /// Returns whether [`Self::delete_orphaned_files`] may delete any. A repeat does only once space has become short.
     pub fn has_deletable_orphans(&self) -> bool {
-        self.file_check.has_orphans
+        self.has_orphaned_files()
             && !self.file_check.is_deleting_orphans
             && self.file_check.has_deleted_without_space < Some(self.lacks_space())
     }
@@ -125,7 +131,7 @@ impl Storage {
         let lacks_space = self.lacks_space();
         tracing::info!("deleting the orphaned files of the data directory, unless they hold lost records");
         (self.file_check.has_deleted_without_space, self.file_check.is_deleting_orphans) = (Some(lacks_space), true);
-        self.file_check.has_orphans = false;
+        self.file_check.orphaned_bytes = None;
         self.needs_poll = true;
         let delete = move |disk| orphans::delete_orphans(disk, lost_entries, lacks_space);
         self.start_paced_job(IoClass::Transfer, "delete orphaned files", delete, |storage, result| {
@@ -150,7 +156,7 @@ impl Storage {
 
     fn handle_findings(&mut self, findings: CheckResult) {
         self.file_check.timer.ensure_started(MIN_CHECK_INTERVAL + INTERVAL_PER_FILE * findings.file_count);
-        self.file_check.has_orphans = findings.has_orphans;
+        self.file_check.orphaned_bytes = findings.orphaned_bytes;
         for (group_id, error) in &findings.unreadable_extents {
             self.report_read_error(*group_id, error);
         }
@@ -172,9 +178,10 @@ impl ExpectedFiles {
         };
         let data_sizes = collect_sizes(data_file::FILE_EXTENSION);
         let wal_sizes = collect_sizes(wal::FILE_EXTENSION);
+        let orphan_sizes = files.iter().filter(|(name, _)| orphans::is_orphan(name)).map(|(_, size)| *size);
         let mut findings = CheckResult {
             file_count: files.len() as u32,
-            has_orphans: files.iter().any(|(name, _)| orphans::is_orphan(name)),
+            orphaned_bytes: orphan_sizes.reduce(u64::saturating_add),
             ..CheckResult::default()
         };
         for (group_id, layout) in &self.layouts {

@@ -1,6 +1,8 @@
-//! Moves the entries that a quarantined replica had in memory to segments. Until then each manifest holds them.
+//! Lists and deletes quarantined replicas, and moves the entries that they had in memory from the manifest to segments.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use twinlog_consensus::GroupId;
 
 use super::scheduler::IoClass;
 use super::space::{SpaceClass, finish_data_files};
@@ -8,7 +10,7 @@ use super::{RETRY_DELAY, Storage};
 use crate::OpenMode;
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{Layout, LayoutWriter};
-use crate::disk::{manifest::QuarantinedReplica, pacing::PacedDisk};
+use crate::disk::{data_file::Extent, manifest::QuarantinedReplica, pacing::PacedDisk};
 use crate::timer::Timer;
 
 #[derive(Default)]
@@ -25,6 +27,34 @@ impl QuarantineWriter {
 }
 
 impl Storage {
+    /// Returns the number of quarantined replicas of each group that has any.
+    pub fn count_quarantined_replicas(&self) -> BTreeMap<GroupId, u32> {
+        let mut counts = BTreeMap::new();
+        self.replicas.quarantined.iter().for_each(|replica| *counts.entry(replica.group_id).or_default() += 1);
+        counts
+    }
+
+    /// Returns the space that quarantined replicas take in data files.
+    pub fn get_quarantined_bytes(&self) -> u64 {
+        let extents = self.replicas.quarantined.iter().flat_map(|replica| replica.layout.get_extents());
+        extents.map(Extent::estimate_disk_bytes).sum()
+    }
+
+    /// Returns whether any replica is quarantined.
+    pub fn has_quarantined_replicas(&self) -> bool {
+        !self.replicas.quarantined.is_empty()
+    }
+
+    /// Deletes the group's quarantined replicas with the next manifest.
+    pub fn delete_quarantined_replicas(&mut self, group_id: GroupId) {
+        let deleted: Vec<_> =
+            self.replicas.quarantined.extract_if(.., |replica| replica.group_id == group_id).collect();
+        self.replicas.garbage.push(Box::new(deleted));
+        self.publisher.request_urgent_manifest();
+        // A replay of the WAL would quarantine a recent replica again.
+        self.request_checkpoint();
+    }
+
     pub(super) fn poll_quarantine(&mut self) {
         if self.quarantine.is_writing || !self.quarantine.retry_timer.poll_ready(self.now) {
             return;
@@ -33,6 +63,7 @@ impl Storage {
             return;
         };
         let replica = self.replicas.quarantined[position].clone();
+        let previous = replica.clone();
         let byte_count = replica.entries.iter().map(|entry| get_payload_bytes(entry) as u64).sum();
         // The manifest has two copies of them.
         if !self.space.reserve_space(SpaceClass::Checkpoint, byte_count, 2 * byte_count) {
@@ -54,7 +85,11 @@ impl Storage {
             storage.quarantine.is_writing = false;
             match result {
                 Ok(replica) => {
-                    let previous = std::mem::replace(&mut storage.replicas.quarantined[position], Arc::new(replica));
+                    // An operator may have deleted it meanwhile.
+                    let mut replicas = storage.replicas.quarantined.iter_mut();
+                    if let Some(current) = replicas.find(|current| Arc::ptr_eq(current, &previous)) {
+                        *current = Arc::new(replica);
+                    }
                     storage.replicas.garbage.push(Box::new(previous));
                     storage.publisher.is_dirty = true;
                 }

@@ -73,3 +73,15 @@ fn snapshot_keeps_the_damage_that_was_found_during_its_transfer() {
     assert_eq!(["installed_snapshots", "repairs"].map(|name| pair.nodes[1].get_metric(name)), [2, 1]);
     pair.nodes[1].verify_group(GROUP, &pair.log);
 }
+
+#[test]
+#[ignore = "expected failure: a crash before the first write after a failed read leaves no trace of it"]
+fn crash_during_the_manifest_write_keeps_new_damage() {
+    let mut pair = create_pair_with_corrupt_block();
+    let disk = &pair.disks[1];
+    disk.limit_operations(Some(0));
+    find_corrupt_block(&mut pair.nodes[1]);
+    disk.limit_operations(None);
+    pair.restart_receiver();
+    assert!(pair.nodes[1].storage.is_damaged(GROUP), "the restart has forgotten the damage");
+}

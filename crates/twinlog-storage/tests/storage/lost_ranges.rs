@@ -868,6 +868,16 @@ fn peer_that_has_only_the_row_of_an_expiry_restores_unknown_keys_and_that_row() 
 
 #[test]
 fn damaged_page_of_a_small_run_costs_only_the_keys_of_that_run() {
+    check_damage_to_small_run(5..6);
+}
+
+#[test]
+#[ignore = "expected failure: without the block, its index page and that page's filter, nothing names the lost keys"]
+fn bad_sector_in_a_small_run_costs_only_the_keys_of_that_run() {
+    check_damage_to_small_run(0..4096);
+}
+
+fn check_damage_to_small_run(byte_positions: std::ops::Range<usize>) {
     let mut pair = NodePair::new(1000, create_config_with_one_segment());
     pair.nodes[0].put_keys(GROUP, &mut pair.log, [5, 1001, 1002]);
     pair.nodes[0].run_checkpoint();
@@ -875,7 +885,9 @@ fn damaged_page_of_a_small_run_costs_only_the_keys_of_that_run() {
     let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
     let image = pair.disks[0].save_image().0;
     let (name, _) = image.iter().rfind(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap();
-    pair.disks[0].flip_bit(name, 5);
+    for position in byte_positions {
+        pair.disks[0].flip_bit(name, position);
+    }
     pair.salvage_and_transfer();
     pair.check_through_rewrites(|node| {
         assert_key_is_lost(node, 5, 1000);
@@ -951,4 +963,20 @@ fn next_source_takes_over_from_a_silent_one() {
         deliver_messages(source, NodeId(1), node);
     }
     assert_eq!(["repairs", "salvages"].map(|name| node.get_metric(name)), [1, 0]);
+}
+
+#[test]
+#[ignore = "expected failure: at format version 3, the row of a lost expiry equals that of a lost key at offset 0"]
+fn expiry_that_was_lost_at_format_version_3_blocks_no_scan() {
+    let mut pair = NodePair::new_at_version(0, create_config_with_one_segment(), FormatVersion::V3);
+    let node = &mut pair.nodes[0];
+    node.commit_entry(GROUP, pair.log.push_records(&[(Vec::new(), Some(format_value(GROUP, 0)))], None));
+    let expiry = CommandEncoder::default().encode_producer_expiry(&[EXPIRED_PRODUCER_ID, ProducerId(8)]);
+    node.commit_entry(GROUP, pair.log.push_command(expiry));
+    node.run_checkpoint();
+    pair.damage_record(0, 0);
+    pair.salvage_and_transfer();
+    pair.nodes[0].storage.raise_format_version(FormatVersion::V4);
+    pair.run_rounds(500);
+    assert_eq!(pair.try_scan(0), Ok(1));
 }

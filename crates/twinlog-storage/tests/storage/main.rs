@@ -1,5 +1,6 @@
 //! Tests of storage through its public API.
 
+mod archives;
 mod catch_up;
 mod damage_durability;
 mod detached_entries;

@@ -1,5 +1,6 @@
 //! `twinlog cluster`.
 
+mod delete_archive;
 mod finalize_upgrade;
 mod init;
 mod moves;
@@ -39,6 +40,7 @@ enum Command {
     #[command(flatten)]
     Move(moves::Command),
     Recover(recover::Arguments),
+    DeleteArchive(delete_archive::Arguments),
     RebuildStore(rebuild_store::Arguments),
     FinalizeUpgrade(finalize_upgrade::Arguments),
 }
@@ -57,6 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Command::Retention(arguments) => retention::run(arguments, output).await,
             Command::Move(command) => moves::run(command, output).await,
             Command::Recover(arguments) => recover::run(arguments, output).await,
+            Command::DeleteArchive(arguments) => delete_archive::run(arguments, output).await,
             Command::RebuildStore(arguments) => rebuild_store::run(arguments, output).await,
             Command::FinalizeUpgrade(arguments) => finalize_upgrade::run(arguments, output).await,
         }

@@ -161,6 +161,20 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     let lost_rows = status.lost_records.iter().map(|lost| format!("{:<6} {:?}", lost.group, lost.offsets));
     print_table("GROUP  LOST OFFSETS", lost_rows, row_limit)?;
 
+    let archive_rows = status.nodes.iter().filter(|node| !node.archived_groups.is_empty()).map(|node| {
+        format!(
+            "node {}: {} of groups {}",
+            node.node_id,
+            format_size(node.archived_bytes),
+            format_group_list(&node.archived_groups)
+        )
+    });
+    let header = "ARCHIVED REPLICAS, whose space only `twinlog cluster delete-archive` frees";
+    print_table(header, Vec::from_iter(archive_rows).into_iter(), row_limit)?;
+    let orphan_nodes = status.nodes.iter().filter(|node| node.orphaned_bytes > 0);
+    let orphan_rows = orphan_nodes.map(|node| format!("node {}: {}", node.node_id, format_size(node.orphaned_bytes)));
+    print_table("ORPHANED FILES (*.orphan), which no trim frees", Vec::from_iter(orphan_rows).into_iter(), row_limit)?;
+
     let mut groups_by_cause: BTreeMap<_, Vec<u32>> = BTreeMap::new();
     for group in &status.unavailable_groups {
         groups_by_cause.entry((&group.reason, &group.action)).or_default().push(group.group);
