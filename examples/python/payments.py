@@ -25,7 +25,13 @@ ATTEMPT_TIMEOUTS_S = (0.25, 0.5, 1.0, 2.0)
 # A node sends a reply each second, also without records.
 SUBSCRIPTION_SILENCE_TIMEOUT_S = 3.0
 # By default, a channel fails the calls to a node that has returned for up to 120 s.
-CHANNEL_OPTIONS = [("grpc.max_reconnect_backoff_ms", 1000)]
+CHANNEL_OPTIONS = [
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.min_reconnect_backoff_ms", 5000),  # The timeout of a connection attempt.
+    ("grpc.keepalive_time_ms", 3000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.ping_timeout_ms", 5000),
+]
 MAX_BACKOFF_S = 0.5
 MAX_AMOUNT = 2**63 - 1
 TRANSIENT_CODES = {

@@ -3,6 +3,7 @@
 use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
+use rustix::net::sockopt;
 use tokio::{
     net::{TcpSocket, TcpStream},
     time::timeout,
@@ -99,6 +100,7 @@ impl Network {
         let remote_addresses = self.resolve_address(address).await?;
         let socket = self.connect_to_any(&remote_addresses).await?;
         socket.set_nodelay(true)?;
+        enable_keepalive(&socket)?;
         let info = ConnectionInfo { remote_address: socket.peer_addr()?, role: None, certificate_name: None };
         Ok(Connection {
             stream: self.faults.wrap_socket(socket, address),
@@ -156,6 +158,16 @@ impl Network {
         }
         socket.connect(remote_address).await.and_then(reject_self_connection)
     }
+}
+
+/// Makes a restarted machine reset a connection that only waits, as in a handshake. Silence ends it only after minutes.
+fn enable_keepalive(socket: &TcpStream) -> rustix::io::Result<()> {
+    const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
+    const MAX_PROBE_COUNT: u32 = 100;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(socket, MAX_PROBE_COUNT)?;
+    sockopt::set_socket_keepalive(socket, true)
 }
 
 /// Marks a loopback connection as one whose faults the dialer applies.

@@ -61,9 +61,14 @@ async fn connect_skips_closed_and_silent_endpoints() {
 #[tokio::test]
 async fn connect_error_names_each_endpoint_and_its_cause() {
     let (_socket, address) = reserve_closed_port();
-    let error = Client::connect(&[&address, "no-port"], create_config()).await.unwrap_err();
-    for expected_text in ["not applied", &address, "refused", "no-port", "the port is missing"] {
-        assert!(error.to_string().contains(expected_text), "{error}");
+    let (_other_socket, other_address) = reserve_closed_port();
+    for (endpoint, causes) in
+        [(&*other_address, [&*address, "refused"]), ("no-port", ["INVALID_ARGUMENT", "the port is missing"])]
+    {
+        let error = Client::connect(&[&address, endpoint], create_config()).await.unwrap_err();
+        for expected_text in [["not applied", endpoint], causes].concat() {
+            assert!(error.to_string().contains(expected_text), "{error}");
+        }
     }
 }
 
