@@ -7,7 +7,7 @@ use twinlog_consensus::GroupId;
 use super::{Storage, scheduler::IoClass, scrub::verify_extent};
 use crate::DecodeError;
 use crate::disk::read_retry::{RetryOutcome, retry_read};
-use crate::disk::{ReadError, data_file::Extent, layout::Layout, pacing::PacedDisk, segment::Segment};
+use crate::disk::{ReadError, ReadErrorKind, data_file::Extent, layout::Layout, pacing::PacedDisk, segment::Segment};
 
 /// The pause before a recheck grows by this each time, up to the maximum.
 const PAUSE_STEP_TICK_COUNT: usize = 2;
@@ -49,17 +49,19 @@ impl Recheck {
             disk.open_files.close_file(extent.file_id);
             result.run_outcomes.push((*extent, retry_read(disk, *range).await));
         }
-        // The first failure ends a recheck, so each one starts at another segment.
+        // The first I/O error ends a recheck, so each one starts at another segment.
         let mut positions: Vec<_> = layout.find_damaged_segments().collect();
         let start = self.started_count.checked_rem(positions.len()).unwrap_or(0);
         positions.rotate_left(start);
         for position in positions {
             let segment = layout.segments[position];
-            if let Err(error) = verify_extent(disk, layout, position, segment.extent).await {
-                result.segment_error = Some(error);
+            match verify_extent(disk, layout, position, segment.extent).await {
+                Ok(()) => result.intact_segments.push(segment),
+                Err(error) => result.segment_errors.push(error),
+            }
+            if result.segment_errors.last().is_some_and(|error| error.kind != ReadErrorKind::Corrupt) {
                 break;
             }
-            result.intact_segments.push(segment);
         }
         result
     }
@@ -68,7 +70,7 @@ impl Recheck {
 #[derive(Default)]
 struct RecheckResult {
     intact_segments: Vec<Segment>,
-    segment_error: Option<ReadError>,
+    segment_errors: Vec<ReadError>,
     run_outcomes: Vec<(Extent, RetryOutcome)>,
 }
 
@@ -112,7 +114,7 @@ impl Storage {
             };
             has_recovered |= self.update_layout(group_id, clear_mark) == Some(true);
         }
-        result.segment_error.inspect(|error| self.report_read_error(group_id, error));
+        result.segment_errors.iter().for_each(|error| self.report_read_error(group_id, error));
         for (extent, outcome) in result.run_outcomes {
             if outcome == RetryOutcome::Persistent {
                 self.report_read_error(group_id, &extent.describe_damage(DecodeError("an I/O error persists")));

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use twinlog_storage::{DiskStatus, FileSystem, SimulatedFileSystem, StorageConfig};
+use twinlog_storage::{DiskStatus, FileSystem, ReadLimits, SimulatedFileSystem, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
@@ -183,4 +183,25 @@ fn repair_of_read_errors_leaves_a_full_disk_its_last_space_for_five_minutes() {
     assert_eq!(["damaged_groups", "repairs"].map(|name| pair.nodes[0].get_metric(name)), [1, 0]);
     pair.run_rounds(2 * ROUNDS_PER_MINUTE);
     assert_eq!(["damaged_groups", "repairs"].map(|name| pair.nodes[0].get_metric(name)), [0, 1]);
+}
+
+#[test]
+fn corrupt_segments_do_not_keep_the_others_marked_after_an_outage() {
+    const CORRUPT_OFFSETS: [u64; 3] = [200, 500, 800];
+    let config = StorageConfig { scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(1000, config);
+    CORRUPT_OFFSETS.into_iter().for_each(|offset| pair.damage_record(0, offset));
+    let new_mark_counts = [(); 2].map(|()| {
+        let previous_count = pair.nodes[0].get_metric("detected_damage");
+        pair.disks[0].fail_reads(".data", ALL_BYTES);
+        for offset in (0..1000).step_by(10) {
+            pair.nodes[0].storage.read_records(GROUP, offset, ReadLimits { max_records: 1, max_bytes: 1 }).unwrap();
+            pair.nodes[0].run_for(Duration::from_millis(100));
+        }
+        pair.disks[0].end_read_errors();
+        pair.nodes[0].run_for(Duration::from_secs(11));
+        pair.nodes[0].get_metric("detected_damage") - previous_count
+    });
+    assert!(new_mark_counts[0] > 10, "{new_mark_counts:?}");
+    assert_eq!(new_mark_counts[1], new_mark_counts[0] - 3);
 }
