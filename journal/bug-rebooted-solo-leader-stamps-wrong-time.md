@@ -8,6 +8,5 @@
 - **Fix:** Replies of the CAS service now have its time, and those of S3 have `Date`. Until its first confirmation, a node stamps with the
   earlier of that and its own clock, unless its logs contradict it. No age depends on it. A store whose clock is behind now makes those
   timestamps early, by the downtime at most.
-- **Remains on etcd,** whose replies have no time. There, 3 days of downtime and a clock that is 3 days ahead give the same disk, clock and store.
 - **Test:** `rebooted_node_stamps_with_the_time_that_its_clock_and_the_store_have_reached`, and the reproduction of this name.
-  `rebooted_solo_leader_on_etcd_stamps_wrong_time` is expected to fail.
+  [etcd](bug-rebooted-solo-leader-on-etcd-stamps-wrong-time.md) followed in pass 3.

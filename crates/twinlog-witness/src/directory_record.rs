@@ -66,6 +66,10 @@ impl Store for DelayedStore {
         self.store.get_time()
     }
 
+    async fn load_time(&self) {
+        self.store.load_time().await
+    }
+
     fn get_probe_spacing(&self) -> Option<Duration> {
         self.store.get_probe_spacing()
     }

@@ -24,6 +24,10 @@ impl Witness {
         let operations = list_record_operations(key, &request).into();
         let result = timeout(CALL_TIMEOUT, self.get_store().execute(operations)).await.ok()?;
         let reading = result.and_then(|outcomes| convert_record_outcomes(key, request, outcomes));
+        if reading.is_ok() {
+            // A rebooted node stamps its first entry after this reading.
+            self.get_store().load_time().await;
+        }
         // The poll of the metadata reports a store that stays unreachable.
         reading.inspect_err(|error| tracing::debug!(%error, "a call on the node's record failed")).ok()
     }

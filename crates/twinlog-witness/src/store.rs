@@ -134,10 +134,13 @@ pub trait Store: Send + Sync {
         None
     }
 
-    /// Returns the latest time that the store's wall clock can show now, if its replies contain a time.
+    /// Returns the latest time that the store's wall clock can show now, if a reply has contained a time.
     fn get_time(&self) -> Option<std::time::SystemTime> {
         None
     }
+
+    /// Requests the time of a store whose other replies have none. Only the first call sends anything.
+    async fn load_time(&self) {}
 
     /// Frees the space of values that were overwritten at least `min_age` ago, if the store needs that. Call it regularly.
     async fn compact_history(&self, _min_age: Duration) -> Result<(), StoreError> {

@@ -74,6 +74,10 @@ impl Store for ObservedStore {
         self.store.get_time()
     }
 
+    async fn load_time(&self) {
+        self.store.load_time().await
+    }
+
     fn get_probe_spacing(&self) -> Option<Duration> {
         self.store.get_probe_spacing()
     }

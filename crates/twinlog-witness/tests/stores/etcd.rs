@@ -57,6 +57,21 @@ async fn etcd_takes_a_password_and_renews_its_token() {
 
 #[tokio::test]
 #[ignore = "needs etcd"]
+async fn etcd_reports_its_time_with_and_without_tls() {
+    let directory = TempDir::new().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    for tls in [None, Some(issue_certificate(&authority, "etcd", Role::Node))] {
+        let cluster = EtcdCluster::start(1, tls).await;
+        let (witness, start_time) = (connect(&cluster.config), std::time::SystemTime::now());
+        witness.get_store().load_time().await;
+        let store_time = witness.get_store().get_time().unwrap();
+        let max_time = start_time + start_time.elapsed().unwrap() * 2 + Duration::from_secs(1);
+        assert!((start_time..=max_time).contains(&store_time), "{store_time:?}, expected about {start_time:?}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
 async fn etcd_takes_a_client_certificate() {
     let directory = TempDir::new().unwrap();
     let authority = CertificateAuthority::create(directory.path(), 1).unwrap();

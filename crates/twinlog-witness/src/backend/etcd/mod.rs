@@ -3,6 +3,7 @@
 //! A value is its own version. Revisions would match again in a store that was emptied or restored.
 
 mod client;
+mod clock;
 mod compaction;
 mod guards;
 mod messages;
@@ -18,6 +19,7 @@ use twinlog_net::Network;
 pub(crate) use self::transaction::MAX_TRANSACTION_OPERATIONS;
 use self::{
     client::EtcdClient,
+    clock::EtcdClock,
     compaction::HistoryCompactor,
     guards::add_guards,
     messages::{RANGE_PATH, RangeRequest, ResponseOperation, TRANSACTION_PATH, TransactionResponse},
@@ -40,6 +42,7 @@ pub(crate) struct EtcdStore {
     /// Without TLS, messages have no checksum.
     needs_guards: bool,
     client: Arc<EtcdClient>,
+    clock: EtcdClock,
     operation_link: Failover<Arc<EtcdClient>>,
     /// Probes have their own connection, so that they never queue behind operations (R9).
     probe_link: Failover<Arc<EtcdClient>>,
@@ -51,6 +54,7 @@ impl EtcdStore {
     pub fn new(network: Network, config: &WitnessConfig, credentials: Option<Credentials>) -> Self {
         let WitnessConfig { endpoints, prefix, keep_etcd_history, .. } = config;
         let compactor = (!keep_etcd_history).then(Mutex::default);
+        let clock = EtcdClock::new(network.clone(), config);
         let client = Arc::new(EtcdClient::new(network, prefix, credentials));
         let create_link = || Failover::new(client.clone(), endpoints.to_vec());
         let needs_guards = config.tls.ca.is_none();
@@ -60,6 +64,7 @@ impl EtcdStore {
             operation_link: create_link(),
             probe_link: create_link(),
             client,
+            clock,
             compactor,
         }
     }
@@ -160,6 +165,14 @@ impl Store for EtcdStore {
         Ok(join_all(operations.chunks(MAX_TRANSACTION_OPERATIONS).map(|chunk| self.execute_verified(chunk)))
             .await
             .concat())
+    }
+
+    fn get_time(&self) -> Option<std::time::SystemTime> {
+        self.clock.get_time()
+    }
+
+    async fn load_time(&self) {
+        self.clock.load_time().await
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
