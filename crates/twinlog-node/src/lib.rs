@@ -17,6 +17,7 @@ mod disk_watch;
 mod error;
 mod event;
 mod event_loop;
+mod former_identity;
 mod generations;
 mod grpc;
 mod loop_driver;

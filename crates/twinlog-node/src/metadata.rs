@@ -501,31 +501,30 @@ impl MetadataCache {
         self.confirmed_checksum.store(checksum, SeqCst);
         Ok(true)
     }
+}
 
-    /// Returns the record counter of each of `node_ids` that has a record for its latest disk (R17).
-    pub async fn read_record_counters(
-        &self,
-        witness: &Witness,
-        node_ids: &[u32],
-    ) -> Result<BTreeMap<u32, u64>, String> {
-        let (metadata, node_ids) =
-            (self.get_current().unwrap_or_default(), HashSet::<u32>::from_iter(node_ids.to_vec()));
-        let read_counter = async |node_id| {
-            let directory = witness.read_directory_record(node_id).await.map_err(|error| error.to_string())?;
-            let Some(storage_id) = directory.map(|record| record.storage_id) else { return Ok(None) };
-            let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id };
-            let key = RecordKey { store_id: StoreId(metadata.store_id), replica_id };
-            let reading = witness.execute_record_call(key, RecordRequest::Read).await;
-            let reading = reading.ok_or_else(|| format!("the read of the record of node {node_id} has failed"))?;
-            Ok::<_, String>(reading.stored.map(|stored| (node_id, stored.record.stamp.counter)))
-        };
-        // A rebuild from an outdated cache can drop a node that still runs.
-        let max_count = metadata.nodes.len() + MAX_UNLISTED_NODE_COUNT;
-        if node_ids.len() > max_count {
-            return Err(format!("observed_node_ids has {} nodes, expected at most {max_count}", node_ids.len()));
-        }
-        Ok(try_join_all(node_ids.into_iter().map(read_counter)).await?.into_iter().flatten().collect())
+/// Returns the record counter of each of `node_ids` that has a record for its latest disk (R17).
+pub(crate) async fn read_record_counters(
+    witness: &Witness,
+    metadata: &ClusterMetadata,
+    node_ids: &[u32],
+) -> Result<BTreeMap<u32, u64>, String> {
+    let node_ids = HashSet::<u32>::from_iter(node_ids.to_vec());
+    let read_counter = async |node_id| {
+        let directory = witness.read_directory_record(node_id).await.map_err(|error| error.to_string())?;
+        let Some(storage_id) = directory.map(|record| record.storage_id) else { return Ok(None) };
+        let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id };
+        let key = RecordKey { store_id: StoreId(metadata.store_id), replica_id };
+        let reading = witness.execute_record_call(key, RecordRequest::Read).await;
+        let reading = reading.ok_or_else(|| format!("the read of the record of node {node_id} has failed"))?;
+        Ok::<_, String>(reading.stored.map(|stored| (node_id, stored.record.stamp.counter)))
+    };
+    // A rebuild from an outdated cache can drop a node that still runs.
+    let max_count = metadata.nodes.len() + MAX_UNLISTED_NODE_COUNT;
+    if node_ids.len() > max_count {
+        return Err(format!("observed_node_ids has {} nodes, expected at most {max_count}", node_ids.len()));
     }
+    Ok(try_join_all(node_ids.into_iter().map(read_counter)).await?.into_iter().flatten().collect())
 }
 
 async fn read_stored_metadata(witness: &Witness) -> Result<StoredMetadata, String> {

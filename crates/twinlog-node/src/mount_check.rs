@@ -27,6 +27,8 @@ use crate::{NodeConfig, NodeError, disk::resolve_path};
 const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const FOREIGN_STORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the shard's calls wait for metadata that is newer in the store.
+const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Compares the node's data directory with the one that the store records, and then records it.
 pub(crate) struct MountCheck {
@@ -101,9 +103,12 @@ impl MountCheck {
                 }
                 _ => {}
             }
+            // A node's former machine exits at this version, and must write neither its record nor its directory. A full
+            // disk may never save the version, and the node must still run.
+            let is_current = |metadata: &Arc<ClusterMetadata>| metadata.version >= summary.version;
+            let _is_overdue = tokio::time::timeout(METADATA_TIMEOUT, metadata.wait_for(is_current)).await.is_err();
             let _has_passed_before = self.passed.set(());
-            // A node's former machine exits at this version, and must not record its directory.
-            if metadata.wait_for(|metadata| metadata.version >= summary.version).await.is_err() {
+            if metadata.wait_for(is_current).await.is_err() {
                 return Ok(());
             }
             if stored_record.as_ref() != Some(&self.own_record) {

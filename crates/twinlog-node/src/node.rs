@@ -28,6 +28,7 @@ use crate::{
     disk_watch::report_disk_stalls,
     event::{Event, EventSender},
     event_loop::{Clock, EventLoop},
+    former_identity::revoke_former_identities,
     grpc::{Forwarder, serve_clients},
     loop_driver::run_event_loop,
     metadata::MetadataCache,
@@ -141,6 +142,9 @@ impl Node {
             "the node has started"
         );
         auxiliary_tasks.spawn(witness.clone().maintain_relay_connection());
+        let replica_id = ReplicaId { node_id, storage_id: recovery.storage_id };
+        let schedule = config.witness.get_record_schedule();
+        auxiliary_tasks.spawn(revoke_former_identities(metadata.clone(), witness.clone(), replica_id, schedule));
         auxiliary_tasks.spawn(metadata.poll_store(witness.clone(), config.metadata_poll_interval));
         let launcher = ShardLauncher {
             config,

@@ -45,7 +45,12 @@ impl Admin for AdminService {
         }
         let check = async {
             metadata.check_store(witness, Duration::from_millis(request.get_ref().timeout_ms)).await?;
-            metadata.read_record_counters(witness, &request.get_ref().observed_node_ids).await
+            crate::metadata::read_record_counters(
+                witness,
+                &metadata.get_current().unwrap_or_default(),
+                &request.get_ref().observed_node_ids,
+            )
+            .await
         };
         let reply = match check.await {
             Ok(record_counters) => api::CheckStoreReply { record_counters, ..Default::default() },
