@@ -4,6 +4,7 @@
 //! from events, so a group that has not settled is simply reconciled again at the next tick.
 
 mod full_disk;
+mod rejoin_check;
 
 use std::mem;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use twinlog_proto::v1::GroupPlacement;
 use twinlog_storage::{FormatVersion, WriteSequence};
 
 pub(crate) use self::full_disk::FullPeerFence;
+use self::rejoin_check::RejoinCheck;
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -53,8 +55,11 @@ pub(crate) struct ReconcileState {
     transfer_deadline: Option<MonotonicTime>,
     /// The time up to which slow flushes postpone `transfer_deadline`.
     max_transfer_deadline: MonotonicTime,
+    /// Whether the successor had been asked to start its election, at the last reconciliation of the transfer.
+    is_transfer_requested: bool,
     next_transfer_at: MonotonicTime,
     transfer_timeout_doublings: u32,
+    rejoin_check: Option<RejoinCheck>,
     /// The last storage write at the start of the current move.
     move_start_sequence: Option<WriteSequence>,
     /// The time at which a move that still waits for flushes is cancelled.
@@ -71,9 +76,10 @@ impl ReconcileState {
         self.transfer_timeout_doublings = 0;
     }
 
-    /// Prolongs the current transfer no further, because its message may be lost.
+    /// Prolongs the current transfer no further, and repeats the check before a rejoin, because messages may be lost.
     pub fn handle_link_change(&mut self) {
         self.max_transfer_deadline = MonotonicTime::default();
+        self.rejoin_check = None;
     }
 
     pub fn is_transferring_leadership(&self) -> bool {
@@ -208,7 +214,9 @@ impl Group {
     /// Returns the suspicion of `peer` from which this follower turns to the witness.
     fn get_campaign_threshold(&self, context: &ShardContext, peer: ReplicaId) -> Suspicion {
         let (now, config, registers) = (context.now.monotonic, &context.config, &context.registers);
-        if self.calls.is_empty() {
+        // A full follower would refuse every append, so an idle leader with free space must fence first.
+        let has_only_full_disk = context.storage.get_pressure().is_disk_full && !context.peers.is_disk_full(peer);
+        if self.calls.is_empty() || has_only_full_disk {
             return Suspicion::CampaignIdle;
         }
         // On a slow store, the reads of campaigns would queue ahead of the fences that make them needless.
@@ -278,7 +286,10 @@ impl Group {
     /// Starts a solo subterm if the peer has failed, or would hold up commits while it catches up (R1, R3).
     fn fence_failed_peer(&mut self, context: &mut ShardContext) {
         let needs_space = self.full_peer_fence.take_request();
-        if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
+        // The fence of a node that stops makes the group wait for that node, so only a waiting call justifies it.
+        let may_fence =
+            context.lifecycle == Lifecycle::Running || (context.lifecycle.is_serving() && !self.calls.is_empty());
+        if !may_fence || !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
             return;
         }
         let cause = match self.replica.get_peer() {
@@ -354,6 +365,7 @@ impl Group {
         let uses_move_epochs = !is_peer && context.get_format_version() >= FormatVersion::V4;
         let start_pairing = if uses_move_epochs { Replica::replace_peer } else { Replica::pair_with };
         (is_rejoin_allowed || (mode == Some(CommitMode::Fencing) && !is_fence_preferred))
+            && self.may_leave_solo_mode(context, follower)
             && self
                 .step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower))
                 .is_ok()
@@ -370,7 +382,13 @@ impl Group {
     ) -> bool {
         let now = context.now.monotonic;
         if status.is_transferring_leadership {
-            if self.replica.get_peer().is_some_and(|peer| context.peers.has_slow_flush(now, &context.config, peer)) {
+            // An append during the successor's election makes it lose, so that election gets a timeout of its own.
+            let is_requested = self.replica.has_requested_transfer();
+            let is_newly_requested =
+                !mem::replace(&mut self.reconcile.is_transfer_requested, is_requested) && is_requested;
+            if is_newly_requested
+                || self.replica.get_peer().is_some_and(|peer| context.peers.has_slow_flush(now, &context.config, peer))
+            {
                 let deadline = (now + context.config.campaign_timeout * 2).min(self.reconcile.max_transfer_deadline);
                 self.reconcile.transfer_deadline = self.reconcile.transfer_deadline.max(Some(deadline));
             }
@@ -422,6 +440,7 @@ impl Group {
             let timeout = context.config.campaign_timeout * (1 << self.reconcile.transfer_timeout_doublings);
             self.reconcile.max_transfer_deadline = now + MAX_SLOW_TRANSFER_DURATION;
             self.reconcile.transfer_deadline = Some(now + timeout);
+            self.reconcile.is_transfer_requested = false;
             self.reconcile.next_transfer_at = now + context.config.leader_return_delay;
         }
         false

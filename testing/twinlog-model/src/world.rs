@@ -164,7 +164,10 @@ impl World {
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
             Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),
-            Action::RecheckFence(node) => self.call_replica(node, Replica::recheck_fence),
+            Action::RecheckFence(node) => self.call_replica(node, |replica, context| {
+                replica.recheck_fence(context);
+                replica.get_peer().inspect(|peer| replica.request_register_check(context, *peer));
+            }),
             Action::InvalidateDisk(node, verdict) => {
                 self.get_history_mut().has_lost_storage = true;
                 self.call_replica(node, |replica, context| replica.invalidate_disk(context, verdict))

@@ -28,6 +28,8 @@ pub(super) struct Leadership {
     pub two_copy_limit: Option<LogIndex>,
     /// When the current subterm has completed or cancelled a planned move (R11).
     pub move_ended_at: Option<MonotonicTime>,
+    /// When the current subterm has replaced a fence that had not succeeded.
+    pub fence_cancelled_at: Option<MonotonicTime>,
     /// Set in a move epoch (R11).
     pub move_phase: Option<MovePhase>,
     /// Absent after a forced recovery.
@@ -86,6 +88,7 @@ impl Leadership {
             is_register_paired: false,
             two_copy_limit,
             move_ended_at: None,
+            fence_cancelled_at: None,
             move_phase: None,
             peer: peer.map(Follower::new),
             learner: None,

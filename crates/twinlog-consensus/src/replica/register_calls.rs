@@ -7,7 +7,7 @@ use std::{
 
 use super::Replica;
 use crate::{
-    CommitMode, Context, MonotonicTime, Output, Register, RegisterCallTag, RegisterError, RegisterReply,
+    CommitMode, Context, MessageBody, MonotonicTime, Output, Register, RegisterCallTag, RegisterError, RegisterReply,
     RegisterRequest, ReplicaId, StaleInput, StopReason, Term, VersionedRegister,
 };
 
@@ -198,7 +198,13 @@ impl Replica {
                 self.stop(context, StopReason::Superseded { generation: register.generation });
             }
             Some(register) => {
+                let replaced_leader =
+                    self.get_leader().filter(|_| !self.is_leader() && register.term > self.hard_state.term);
                 self.adopt_term(context, register.term);
+                if let Some(leader) = replaced_leader {
+                    // It would otherwise pair, and serve the reads whose rounds this replica has already echoed.
+                    self.send_message(context, leader, MessageBody::NotLeading);
+                }
                 self.record_newest_register(context, &register);
                 self.apply_restart_rules(context, &register, had_valid_register);
                 self.back_off_for_competitor(context, &register);

@@ -10,6 +10,9 @@ use crate::{
 /// even where those are consecutive numbers.
 const DISTRUST_NONCE_STEP: u64 = 1 << 48;
 
+/// A `VerificationTarget` with this nonce asks for a read of the register (R7). Earlier releases ignore the request.
+const REGISTER_CHECK_NONCE: u64 = u64::MAX;
+
 /// What storage recovered for one replica. All of it must be durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecoveredState {
@@ -153,6 +156,14 @@ impl Replica {
         self.send_message(context, follower, MessageBody::VerificationTarget { nonce, position });
     }
 
+    /// Makes a leader ask `follower` to read the register, where a copy of this leader would have left a later term (R7).
+    pub fn request_register_check(&mut self, context: &mut Context, follower: ReplicaId) {
+        // The message would replace the held target of an unverified follower.
+        if self.get_follower_progress(follower).is_some_and(|progress| progress.is_verified) {
+            self.send_verification_target(context, follower, REGISTER_CHECK_NONCE);
+        }
+    }
+
     pub(super) fn handle_verification_target(
         &mut self,
         context: &mut Context,
@@ -160,7 +171,9 @@ impl Replica {
         nonce: u64,
         position: LogPosition,
     ) {
-        if self.hard_state.verification == Verification::Verified {
+        if nonce == REGISTER_CHECK_NONCE {
+            self.read_register(context, false);
+        } else if self.hard_state.verification == Verification::Verified {
             self.send_message(context, leader, MessageBody::Verified);
         } else if nonce == self.nonce {
             self.following.verification_target = Some(position);

@@ -85,6 +85,7 @@ impl Replica {
         let subterm = if last.epoch.term == term { Subterm(last.epoch.subterm.0 + 1) } else { Subterm(0) };
         let index = last.index.get_next();
         leadership.move_ended_at = (leadership.mode == CommitMode::Moving).then_some(context.now);
+        leadership.fence_cancelled_at = (leadership.mode == CommitMode::Fencing).then_some(context.now);
         leadership.mode = mode;
         leadership.epoch_start_index = index;
         leadership.is_register_paired = false;

@@ -32,6 +32,11 @@ impl Replica {
         self.process_input(context, |replica, _| replica.set_transfer_phase(None));
     }
 
+    /// Returns whether the leader has asked its peer to start an election.
+    pub fn has_requested_transfer(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.transfer == Some(TransferPhase::Requested))
+    }
+
     fn set_transfer_phase(&mut self, phase: Option<TransferPhase>) {
         if let Some(leadership) = &mut self.leadership {
             leadership.transfer = phase;

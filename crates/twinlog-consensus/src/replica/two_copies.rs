@@ -15,6 +15,8 @@ pub enum TwoCopyStatus {
     AwaitingRegister {
         /// When the subterm has completed or cancelled a planned move.
         move_ended_at: Option<MonotonicTime>,
+        /// When the subterm has replaced a fence that had not succeeded.
+        fence_cancelled_at: Option<MonotonicTime>,
     },
     /// The replica does not lead a paired subterm.
     Unavailable,
@@ -38,7 +40,10 @@ impl Replica {
         match self.leadership.as_ref().filter(|leadership| leadership.mode == CommitMode::Paired) {
             None => TwoCopyStatus::Unavailable,
             Some(leadership) if leadership.two_copy_limit.is_none() => TwoCopyStatus::Available,
-            Some(leadership) => TwoCopyStatus::AwaitingRegister { move_ended_at: leadership.move_ended_at },
+            Some(leadership) => TwoCopyStatus::AwaitingRegister {
+                move_ended_at: leadership.move_ended_at,
+                fence_cancelled_at: leadership.fence_cancelled_at,
+            },
         }
     }
 

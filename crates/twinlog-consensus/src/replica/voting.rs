@@ -34,8 +34,10 @@ impl Replica {
         let decision = match self.decide_vote(candidate.replica_id, last_position) {
             VoteDecision::Granted if is_ballot_available => {
                 self.campaign = None;
-                self.hard_state.ballot = ballot;
-                self.save_hard_state(context);
+                // Each write would hold the reply for another flush, so repeated requests could keep it for ever.
+                if std::mem::replace(&mut self.hard_state.ballot, ballot) != ballot {
+                    self.save_hard_state(context);
+                }
                 VoteDecision::Granted
             }
             VoteDecision::Granted => VoteDecision::Contested,

@@ -12,7 +12,7 @@ use crate::context::ShardContext;
 use crate::group::Group;
 use crate::stages::WriteTimes;
 
-/// How long the replies of a move wait for R7's write, beyond four round trips. It outlasts an election in the store.
+/// How long held replies wait for R7's write, beyond four round trips. It outlasts an election in the store.
 const MOVE_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a reply is derived from.
@@ -63,7 +63,7 @@ impl Group {
     pub(super) fn expects_two_copies(&self, context: &ShardContext) -> bool {
         match self.replica.get_two_copy_status() {
             TwoCopyStatus::Available => true,
-            TwoCopyStatus::AwaitingRegister { .. } if self.is_completing_move(context) => true,
+            TwoCopyStatus::AwaitingRegister { .. } if self.is_holding_replies(context) => true,
             TwoCopyStatus::AwaitingRegister { .. } => {
                 let timeout = context.config.fence_timeout + context.registers.get_round_trip() * 4;
                 context.registers.is_store_answering(context.now.monotonic, timeout)
@@ -73,12 +73,19 @@ impl Group {
         }
     }
 
-    fn is_completing_move(&self, context: &ShardContext) -> bool {
-        let timeout = MOVE_REPLY_TIMEOUT + context.registers.get_round_trip() * 4;
-        matches!(
-            self.replica.get_two_copy_status(),
-            TwoCopyStatus::AwaitingRegister { move_ended_at: Some(time) } if context.now.monotonic < time + timeout
-        )
+    /// Returns whether replies wait for R7's write, because nothing has committed alone: after a move, and after a
+    /// cancelled fence while the store answers.
+    fn is_holding_replies(&self, context: &ShardContext) -> bool {
+        let TwoCopyStatus::AwaitingRegister { move_ended_at, fence_cancelled_at } = self.replica.get_two_copy_status()
+        else {
+            return false;
+        };
+        let (now, call_duration) = (context.now.monotonic, context.registers.get_round_trip() * 4);
+        let is_recent = |time| now < time + MOVE_REPLY_TIMEOUT + call_duration;
+        move_ended_at.is_some_and(is_recent)
+            || (fence_cancelled_at.is_some_and(is_recent)
+                && context.registers.is_store_answering(now, context.config.link_timeout + call_duration)
+                && self.replica.get_status().register_error.is_none())
     }
 
     /// Returns whether an entry of this leader has two copies, so that the peer has no entry which the leader lacks.
@@ -158,7 +165,7 @@ impl Group {
 
     fn release_or_hold(&mut self, context: &mut ShardContext, mut pending: PendingReply, two_copy_index: LogIndex) {
         let has_two_copies = pending.own_index <= two_copy_index;
-        let awaits_second_copy = !has_two_copies && (pending.needs_two_copies || self.is_completing_move(context));
+        let awaits_second_copy = !has_two_copies && (pending.needs_two_copies || self.is_holding_replies(context));
         let is_leadership_proven =
             pending.read_round.is_none_or(|round| self.check_leadership_proof(context, &pending.caller, round));
         if !is_leadership_proven || awaits_second_copy {
@@ -190,7 +197,7 @@ impl Group {
             && !self.calls.awaiting_proof.is_empty()
         {
             context.registers.raise_priority(self.id, self.get_register_priority());
-            // The replies of a move stop waiting at their timeout.
+            // Held replies stop waiting at their timeout.
             self.release_proven_replies(context);
         }
         let is_expired = |pending: &PendingReply| expiry.ends_call(&pending.caller);

@@ -5,7 +5,9 @@ mod metadata_polls;
 mod pair;
 mod reads;
 mod reconciliation;
+mod rejoin;
 mod release;
+mod saved_time;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

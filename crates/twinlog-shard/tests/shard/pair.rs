@@ -20,7 +20,7 @@ pub struct TestNode {
     /// While this is false, the node's witness calls get no reply.
     pub reaches_witness: bool,
     pub inputs: Vec<Input>,
-    outputs: Vec<Output>,
+    pub outputs: Vec<Output>,
     jobs: Vec<Job>,
 }
 
@@ -48,6 +48,16 @@ impl ShardPair {
     }
 
     pub fn start_with_contact_grace(group_count: u32, contact_grace: Duration) -> Self {
+        let mut pair = Self::new(group_count, contact_grace);
+        pair.run_for(Duration::from_secs(2));
+        for group_id in (0..group_count).map(GroupId) {
+            assert_eq!(pair.get_commit_mode(0, group_id), Some(CommitMode::Paired), "group {group_id}");
+        }
+        pair
+    }
+
+    /// Returns a pair that has not run yet.
+    pub fn new(group_count: u32, contact_grace: Duration) -> Self {
         Self::start_with_storage_config(group_count, contact_grace, &StorageConfig::default())
     }
 
@@ -92,7 +102,7 @@ impl ShardPair {
             }
         });
         let (replies, delayed_frames) = Default::default();
-        let mut pair = Self {
+        Self {
             nodes,
             is_link_cut: false,
             max_frame_bytes: usize::MAX,
@@ -103,12 +113,7 @@ impl ShardPair {
             now,
             witness,
             runtime,
-        };
-        pair.run_for(Duration::from_secs(2));
-        for group_id in (0..group_count).map(GroupId) {
-            assert_eq!(pair.get_commit_mode(0, group_id), Some(CommitMode::Paired), "group {group_id}");
         }
-        pair
     }
 
     /// Returns `None` unless the node leads the group.
@@ -159,6 +164,14 @@ impl ShardPair {
         node.inputs.extend(jobs.map(|job| Input::StorageJobCompleted(job.run())));
     }
 
+    /// Drops the frames in flight, and connects the nodes again.
+    pub fn replace_links(&mut self) {
+        self.delayed_frames = Default::default();
+        for (node, remote) in self.nodes.iter_mut().zip(self.process_ids.into_iter().rev()) {
+            node.inputs.extend(create_link_inputs(remote));
+        }
+    }
+
     pub fn perform_outputs(&mut self, node_index: usize) {
         let mut outputs = mem::take(&mut self.nodes[node_index].outputs);
         let mut is_reset = false;
@@ -182,10 +195,7 @@ impl ShardPair {
         }
         self.nodes[node_index].outputs = outputs;
         if is_reset {
-            self.delayed_frames = Default::default();
-            for (node, remote) in self.nodes.iter_mut().zip(self.process_ids.into_iter().rev()) {
-                node.inputs.extend(create_link_inputs(remote));
-            }
+            self.replace_links();
         }
         if !self.is_link_cut {
             self.nodes[1 - node_index].inputs.append(&mut self.delayed_frames[node_index]);

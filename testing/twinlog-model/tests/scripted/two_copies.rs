@@ -71,7 +71,7 @@ fn move_fences_only_directly_after_a_reply_of_the_store() {
     group.run(Action::PairWith { leader: A, follower: C });
     group.hold(Hold::AcknowledgementsFrom(C));
     group.release(Hold::Replies(A));
-    let expected_status = TwoCopyStatus::AwaitingRegister { move_ended_at: Some(now) };
+    let expected_status = TwoCopyStatus::AwaitingRegister { move_ended_at: Some(now), fence_cancelled_at: None };
     assert_eq!(group.get_replica(A).get_two_copy_status(), expected_status);
 }
 

@@ -1,0 +1,46 @@
+//! Keeps a solo leader that a copy of its disk has replaced from pairing with its follower (R7).
+//!
+//! A pair needs no witness, so the store is asked before the rejoin. The leader's record shows the copy, and so does the
+//! term in the register. If neither replica reaches the store, the rejoin goes ahead.
+
+use twinlog_consensus::{Epoch, MonotonicTime, RecordRound, ReplicaId};
+
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// The call on its node's record for which the leader of `epoch` waits.
+pub(super) struct RejoinCheck {
+    epoch: Epoch,
+    round: RecordRound,
+    deadline: MonotonicTime,
+    has_asked_follower: bool,
+}
+
+impl Group {
+    /// Returns whether a solo leader has read its record since `follower` caught up, or has left `follower` the time to
+    /// read the register instead. Otherwise requests the next of these reads. Other leaders may always pair.
+    pub(super) fn may_leave_solo_mode(&mut self, context: &mut ShardContext, follower: ReplicaId) -> bool {
+        if !self.is_solo() {
+            return true;
+        }
+        let (now, epoch, round) = (context.now.monotonic, self.replica.get_epoch(), context.record_waits.next_round);
+        let deadline = now + context.config.link_timeout + context.registers.get_round_trip() * 4;
+        self.reconcile.rejoin_check.take_if(|check| check.epoch != epoch);
+        let check = self.reconcile.rejoin_check.get_or_insert(RejoinCheck {
+            epoch,
+            round,
+            deadline,
+            has_asked_follower: false,
+        });
+        if context.record_waits.require_round(self.id, check.round)
+            || (check.has_asked_follower && now >= check.deadline)
+        {
+            return true;
+        }
+        if now >= check.deadline {
+            (check.has_asked_follower, check.deadline) = (true, now + context.config.campaign_timeout);
+            self.step_replica(context, |replica, step_context| replica.request_register_check(step_context, follower));
+        }
+        false
+    }
+}
