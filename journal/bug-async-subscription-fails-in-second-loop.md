@@ -5,4 +5,4 @@
 - **Cause:** The pending reply was a future of the first loop.
 - **Fix:** For that one reply, a later loop polls the first one's completion queue. A future of `concurrent.futures` was tried,
   but a signal can interrupt its Python code and lose the reply.
-- **Test:** The script.
+- **Test:** The script, and `async_subscription_starves_in_short_loops` for waits shorter than the poll interval.

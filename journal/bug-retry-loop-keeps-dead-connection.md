@@ -6,3 +6,5 @@
 - **Fix:** The loop and the Python example end a connection after 8 s of silence, which is the longest time for which an
   overloaded node leaves one unread.
 - **Test:** The script.
+- **Cost:** With these options, a model tester's reads of 3 MB through a buffering proxy at 4 Mbit/s ended with a ping timeout.
+  The loop's own calls time out after 2 s at most.

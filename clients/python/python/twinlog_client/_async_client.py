@@ -117,9 +117,10 @@ class _AsyncSubscription(AsyncIterator[ReadReply]):
             try:
                 # After a cancelled wait in another event loop, that loop may never complete the future.
                 while self._next_reply.get_loop() is not loop and not self._next_reply.done():
-                    await asyncio.sleep(_OTHER_LOOP_POLL_INTERVAL_S)
                     with contextlib.suppress(RuntimeError):  # A closed loop refuses the future's callbacks.
                         self._queue.complete_futures()
+                    if not self._next_reply.done():
+                        await asyncio.sleep(_OTHER_LOOP_POLL_INTERVAL_S)
                 reply = await asyncio.shield(self._next_reply)
             except TwinlogError:
                 self._next_reply = None

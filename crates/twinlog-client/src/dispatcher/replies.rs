@@ -60,7 +60,10 @@ impl Dispatcher {
             let congestion = &mut self.links.entry(node_id).or_default().congestion;
             congestion.record_attempt_end(attempt_id);
             match &result {
-                CallResult::Error(error) if error.code() == ErrorCode::Overloaded => congestion.record_overload(),
+                // With a header, it concerns one stalled group, which backs off by itself.
+                CallResult::Error(error) if error.code() == ErrorCode::Overloaded && error.header.is_none() => {
+                    congestion.record_overload()
+                }
                 CallResult::Error(error) if !error.logged => {}
                 _ => congestion.record_success(self.now_ms, stall_ms),
             }
