@@ -6,4 +6,5 @@
 - **Fix:** Both shorten the reserve file in doubling steps until they succeed.
 - **Tests:** `node_starts_on_a_full_copy_on_write_file_system`, and the reproduction `old_disk_flag_needs_free_space`. The tester's
   script for btrfs passes too, and is not kept because it needs that file system.
-- **Not traced:** In 1 of the tester's 2 runs, a trim on a full btrfs timed out.
+- **Also:** Without a restart, no trim freed a full btrfs within 40 s. The node shortened the reserve file by 12 KiB at a time, but btrfs
+  frees an extent only as a whole. There the node now deletes the file, so another program can take all its space at once.

@@ -72,6 +72,10 @@ impl FileSystem for WatchedFileSystem {
         self.activity.run_operation(|| self.inner.sync_directory())
     }
 
+    fn frees_partial_extents(&self) -> bool {
+        self.inner.frees_partial_extents()
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.activity.run_operation(|| self.inner.get_available_bytes())
     }

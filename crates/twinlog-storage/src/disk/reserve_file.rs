@@ -98,7 +98,7 @@ pub(crate) fn shrink_file(file_system: &dyn FileSystem, byte_count: u64) -> io::
         result => result?,
     };
     match file.get_size()?.saturating_sub(byte_count.next_multiple_of(PAGE_BYTES as u64)) {
-        0 => file_system.remove_file(FILE_NAME),
-        size => file.truncate(size),
+        size @ 1.. if file_system.frees_partial_extents() => file.truncate(size),
+        _ => file_system.remove_file(FILE_NAME),
     }
 }

@@ -103,6 +103,10 @@ impl FileSystem for FaultyFileSystem {
         self.inner.sync_directory()
     }
 
+    fn frees_partial_extents(&self) -> bool {
+        self.inner.frees_partial_extents()
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         if self.faults.is_full.load(Relaxed) { Ok(0) } else { self.inner.get_available_bytes() }
     }

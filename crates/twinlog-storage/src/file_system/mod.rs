@@ -52,6 +52,10 @@ pub trait FileSystem: Send + Sync {
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
     fn get_available_bytes(&self) -> io::Result<u64>;
+    /// Returns whether a truncation frees its bytes although the file keeps others of the same extent.
+    fn frees_partial_extents(&self) -> bool {
+        true
+    }
     /// Returns the restart marker (R10), which is empty after a reboot.
     fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
     /// Overwrites the first `marker.len()` bytes of the restart marker, and keeps the rest.

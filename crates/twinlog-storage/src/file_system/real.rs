@@ -143,6 +143,11 @@ impl FileSystem for RealFileSystem {
         self.directory.sync_all()
     }
 
+    fn frees_partial_extents(&self) -> bool {
+        const BTRFS_MAGIC: u32 = 0x9123_683e;
+        !rustix::fs::fstatfs(&self.directory).is_ok_and(|statistics| statistics.f_type as u32 == BTRFS_MAGIC)
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         match rustix::fs::fstatvfs(&self.directory) {
             // A file system that keeps no statistics can also report a size of zero.

@@ -262,6 +262,10 @@ impl FileSystem for SimulatedFileSystem {
         Ok(())
     }
 
+    fn frees_partial_extents(&self) -> bool {
+        !lock(&self.disk).is_copy_on_write
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         Ok(lock(&self.disk).get_available_bytes())
     }

@@ -552,4 +552,5 @@ fn node_starts_on_a_full_copy_on_write_file_system() {
     let mut node = open_node(&disk);
     node.storage.commit(GROUP, log.get_last_index()).unwrap();
     node.verify_group(GROUP, &log);
+    assert!(!disk.save_image().0.contains_key("reserve"), "btrfs frees no space for a partial truncation");
 }
