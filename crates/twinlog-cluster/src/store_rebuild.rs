@@ -150,10 +150,15 @@ impl ClusterEditor {
     /// lost store must also admit the replicas.
     pub async fn create_awaited_registers(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
         let registers = build_awaited_registers(metadata, &self.admin.collect_reports(metadata).await);
-        let may_replace = |previous: Option<Register>, register: &Register| {
-            previous.is_none_or(|previous| is_successor(&previous, register))
-        };
-        Ok(self.witness.replace_registers(&registers, may_replace).await?)
+        for is_epoch_shared in [false, true] {
+            let selected = registers.iter().filter(|awaited| awaited.is_epoch_shared == is_epoch_shared);
+            let selected: Vec<_> = selected.map(|awaited| (awaited.group_id, awaited.register.clone())).collect();
+            let may_replace = |previous: Option<Register>, register: &Register| {
+                previous.is_none_or(|previous| is_successor(&previous, register, is_epoch_shared))
+            };
+            self.witness.replace_registers(&selected, may_replace).await?;
+        }
+        Ok(())
     }
 
     /// Stores `cached_metadata` under a new identity if the store is lost, which invalidates every
@@ -213,9 +218,16 @@ impl ClusterEditor {
     }
 }
 
+struct AwaitedRegister {
+    group_id: GroupId,
+    register: Register,
+    /// Whether the logs of both replicas end in the register's epoch.
+    is_epoch_shared: bool,
+}
+
 /// Returns a register for each group whose best log, and the peer that it names, are reported and wait for one.
 /// Any other replica has left the group.
-fn build_awaited_registers(metadata: &ClusterMetadata, reports: &NodeReports) -> Vec<(GroupId, Register)> {
+fn build_awaited_registers(metadata: &ClusterMetadata, reports: &NodeReports) -> Vec<AwaitedRegister> {
     let build_register = |(group, replicas): (u32, GroupReplicas)| {
         let get_report = |node_id: &u32| {
             let report = decode_log_report(get_node_info(*node_id, reports)?, replicas.get(node_id)?);
@@ -233,7 +245,8 @@ fn build_awaited_registers(metadata: &ClusterMetadata, reports: &NodeReports) ->
             return None;
         }
         let pair = [get_report(&best.peer.node_id.0)?, best];
-        Some((GroupId(group), Register::from_log_reports(pair)?))
+        let is_epoch_shared = pair[0].last_position.epoch == best.last_position.epoch;
+        Some(AwaitedRegister { group_id: GroupId(group), register: Register::from_log_reports(pair)?, is_epoch_shared })
     };
     (0..).zip(index_replicas(metadata, reports)).filter_map(build_register).collect()
 }
@@ -259,14 +272,15 @@ fn decode_log_report(info: &NodeInfo, replica: &ReplicaStatus) -> Option<LogRepo
 }
 
 /// Returns whether `previous` is of an earlier store identity, and is of an earlier generation or admits the replicas
-/// that `register` names.
-fn is_successor(previous: &Register, register: &Register) -> bool {
+/// that `register` names. If both logs end in the epoch of a fence, the named one contains that of the fence's leader.
+fn is_successor(previous: &Register, register: &Register, is_epoch_shared: bool) -> bool {
     let members = match register.replication_set {
         ReplicationSet::Alone(replica_id) => [replica_id; 2],
         ReplicationSet::Both(pair) => pair.get_members(),
     };
     let admits_members = previous.generation == register.generation
-        && members.into_iter().all(|member| previous.admits_candidate(member, register.last_epoch));
+        && ((is_epoch_shared && previous.last_epoch == register.last_epoch)
+            || members.into_iter().all(|member| previous.admits_candidate(member, register.last_epoch)));
     previous.store_id != register.store_id && (previous.generation < register.generation || admits_members)
 }
 
@@ -297,6 +311,9 @@ mod tests {
             replication_set: ReplicationSet::Alone(ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) }),
         };
         let fence = create_register(1, 0, 1);
+        // A follower that has caught up in the solo epoch.
+        assert_eq!([0, 1].map(|subterm| is_successor(&fence, &create_register(2, 1, subterm), true)), [false, true]);
+        let is_successor = |previous: &Register, register: &Register| is_successor(previous, register, false);
         assert!(is_successor(&fence, &create_register(2, 0, 1)) && is_successor(&fence, &create_register(2, 1, 2)));
         let recovered = |store_id| Register { generation: Generation(2), ..create_register(store_id, 1, 0) };
         assert!(is_successor(&fence, &recovered(2)) && !is_successor(&recovered(1), &create_register(2, 1, 9)));
@@ -345,10 +362,8 @@ mod tests {
             (node_id, Ok(api::NodeStatus { info, replicas: vec![replica], ..Default::default() }))
         };
         let reports = replicas.iter().map(create_report).collect();
-        match build_awaited_registers(metadata, &reports).pop() {
-            Some((_, Register { replication_set: ReplicationSet::Both(pair), .. })) => {
-                pair.get_members().map(|id| id.node_id.0).into()
-            }
+        match build_awaited_registers(metadata, &reports).pop().map(|awaited| awaited.register.replication_set) {
+            Some(ReplicationSet::Both(pair)) => pair.get_members().map(|id| id.node_id.0).into(),
             _ => BTreeSet::new(),
         }
     }
