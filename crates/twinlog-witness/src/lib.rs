@@ -9,6 +9,7 @@ mod backend;
 mod codec;
 mod config;
 mod directory_record;
+mod identity_anchor;
 mod metadata;
 mod node_record;
 mod race_check;

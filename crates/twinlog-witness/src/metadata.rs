@@ -136,6 +136,7 @@ impl Witness {
     pub async fn revoke_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), WitnessError> {
         for store_id in store_ids {
             self.execute_with_retries(vec![(get_identity_key(store_id), Operation::Delete)]).await?;
+            self.delete_anchor(store_id).await?;
         }
         Ok(())
     }

@@ -22,7 +22,15 @@ impl Witness {
     /// Makes one attempt at `request`. Returns `None` if its outcome is unknown, or if it needs a read.
     pub async fn execute_record_call(&self, key: RecordKey, request: RecordRequest) -> Option<RecordReading> {
         let operations = list_record_operations(key, &request).into();
-        let result = timeout(CALL_TIMEOUT, self.get_store().execute(operations)).await.ok()?;
+        let execute_call = async {
+            let mut outcomes = self.get_store().execute(operations).await?;
+            if matches!((&request, outcomes.last()), (RecordRequest::RevokeStore, Some(Outcome::Absent))) {
+                self.delete_anchor(key.store_id).await?;
+            }
+            self.check_identity_outcome(key.store_id, &mut outcomes).await;
+            Ok(outcomes)
+        };
+        let result = timeout(CALL_TIMEOUT, execute_call).await.ok()?;
         let reading = result.and_then(|outcomes| convert_record_outcomes(key, request, outcomes));
         if reading.is_ok() {
             // A rebooted node stamps its first entry after this reading.
@@ -40,16 +48,17 @@ impl Witness {
     /// Gives the identity `store_id` a new version, if the store has it. Each node sees that in its next call on its
     /// record, and its solo leaders then read their registers before they answer (R12).
     pub async fn announce_recovery(&self, store_id: StoreId) -> Result<(), WitnessError> {
-        let Some(identity) = self.read_value(get_identity_key(store_id)).await? else { return Ok(()) };
+        let Some(identity) = self.read_identity(store_id).await? else { return Ok(()) };
+        let Some(value) = self.prepare_announcement(store_id, &identity).await? else { return Ok(()) };
         // After a conflict, another node has changed the version.
-        let operation = Operation::new_conditional_write(Some(identity.version), encode_value(&store_id));
+        let operation = Operation::new_conditional_write(Some(identity.version), value);
         self.execute_with_retries(vec![(get_identity_key(store_id), operation)]).await?;
         Ok(())
     }
 
     /// Returns whether the store has the identity `store_id`. A node deletes it when it detects a rollback.
     pub async fn has_identity(&self, store_id: StoreId) -> Result<bool, WitnessError> {
-        Ok(self.read_value(get_identity_key(store_id)).await?.is_some())
+        Ok(self.read_identity(store_id).await?.is_some())
     }
 }
 

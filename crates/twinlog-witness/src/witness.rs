@@ -117,7 +117,8 @@ impl Witness {
         key: RecordKey,
     ) -> (BatchResult, Option<RecordReading>) {
         let operations = list_record_operations(key, &RecordRequest::Read).into();
-        let (result, outcomes) = self.execute_batch_with(batch, operations).await;
+        let (result, mut outcomes) = self.execute_batch_with(batch, operations).await;
+        self.check_identity_outcome(key.store_id, &mut outcomes).await;
         (result, convert_record_outcomes(key, RecordRequest::Read, outcomes).ok())
     }
 
@@ -285,7 +286,7 @@ impl Witness {
         if self.store.refuses_cas_on_absent_key().await {
             return Ok(true);
         }
-        Ok(self.read_value(get_identity_key(store_id)).await?.is_some())
+        Ok(self.read_identity(store_id).await?.is_some())
     }
 
     pub(crate) async fn create_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), StoreError> {

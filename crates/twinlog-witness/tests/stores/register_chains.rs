@@ -2,7 +2,10 @@
 
 use async_trait::async_trait;
 use tokio::sync::Barrier;
-use twinlog_consensus::{GroupId, RegisterReply, RegisterRequest, RegisterVersion, Term};
+use twinlog_consensus::{
+    GroupId, NodeId, RecordKey, RecordRequest, RegisterReply, RegisterRequest, RegisterVersion, ReplicaId, StorageId,
+    StoreId, Term,
+};
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::{BatchId, Key, Operation, Outcome, RegisterBatch, Store};
 
@@ -227,4 +230,33 @@ async fn write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody(
     let (replies, ()) = tokio::join!(join_all(stores.iter().zip([7, 8]).map(write)), delete_keys);
     let written_count = replies.iter().filter(|reply| matches!(reply, RegisterReply::Written(_))).count();
     assert!(written_count <= 1, "expected failure: both writes count");
+}
+
+#[tokio::test]
+async fn delayed_announcement_of_a_recovery_does_not_restore_a_revoked_identity() {
+    let key =
+        RecordKey { store_id: StoreId(7), replica_id: ReplicaId { node_id: NodeId(0), storage_id: StorageId(1) } };
+    for (earlier_count, revoker) in [(0, None), (2, None), (0, Some("node")), (2, Some("node")), (2, Some("command"))] {
+        let inner = MemoryStore::default();
+        let witness = Witness::new(create_store(&inner, Delay::None));
+        witness.create_metadata(ClusterMetadata { store_id: 7, ..Default::default() }).await.unwrap();
+        for _ in 0..earlier_count {
+            witness.announce_recovery(key.store_id).await.unwrap();
+        }
+        let store = create_store(&inner, Delay::Request);
+        let revoke_identity = async {
+            store.barrier.wait().await;
+            match revoker {
+                Some("node") => drop(witness.execute_record_call(key, RecordRequest::RevokeStore).await.unwrap()),
+                Some(_) => witness.revoke_identities([key.store_id].into_iter()).await.unwrap(),
+                None => {}
+            }
+            store.barrier.wait().await;
+        };
+        let announcer = Witness::new(store.clone());
+        tokio::join!(announcer.announce_recovery(key.store_id), revoke_identity).0.unwrap();
+        let reading = witness.execute_record_call(key, RecordRequest::Read).await.unwrap();
+        let results = [reading.identity_version.is_some(), witness.has_identity(key.store_id).await.unwrap()];
+        assert_eq!(results, [revoker.is_none(); 2], "{earlier_count} earlier announcements, revoked by {revoker:?}");
+    }
 }
