@@ -4,6 +4,5 @@
 - **Symptom:** With a corrupt WAL record on the follower and a corrupt block in a later record on the leader, that record was lost.
 - **Cause:** The follower answered requests for lost entries only from its log, and not from the entries behind its damage.
 - **Fix:** It answers with the detached entries that have the requested epoch and generation. Those that still lie in a lost range
-  after the refill are archived. A follower without space keeps them while its leader reports damage.
+  after the refill are archived.
 - **Test:** `detached_entries_repair_a_later_block_of_the_leader`.
-- **Remainder:** A follower without space drops them before the refill, during which the leader may first find its damage.

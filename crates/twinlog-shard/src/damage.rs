@@ -178,13 +178,12 @@ impl Group {
     /// Restores the entries that followed damage in the WAL while no leader refills this replica.
     fn reattach_entries(&mut self, context: &mut ShardContext, sources: &[NodeId]) {
         let status = self.replica.get_status();
-        // The manifest holds the entries, and the refill may need that space.
+        // The manifest holds the entries twice, and an archive only once.
         let lacks_space =
             context.storage.get_pressure().is_disk_full || context.storage.lacks_space_for_snapshot(self.id);
-        let has_intact_leader = status.leader.is_some_and(|leader| {
-            !context.damage.peers.contains_key(&(self.id, leader.node_id, DamageEvidence::Reported))
-        });
-        if status.verification == Verification::Verified || (has_intact_leader && lacks_space) {
+        let is_superseded =
+            status.leader.is_some() && context.storage.get_detached_generation(self.id) != Some(status.generation);
+        if status.verification == Verification::Verified || (is_superseded && lacks_space) {
             return context.storage.release_detached_entries(self.id, Some(status.generation));
         }
         while self.replica.can_restore_entries()

@@ -115,6 +115,23 @@ fn detached_entries_repair_a_later_block_of_the_leader() {
 }
 
 #[test]
+fn full_follower_keeps_its_detached_entries_until_the_leader_has_compacted_them() {
+    let mut pair = NodePair::new(100, create_config());
+    let log = pair.log.clone();
+    write_damaged_log(&mut pair, 1, &log, &[10]);
+    let config = StorageConfig { min_free_disk_bytes: 1 << 30, ..create_config() };
+    pair.disks[1].set_capacity(Some(1 << 29));
+    pair.nodes[1] = TestNode::open_with_config(&pair.disks[1], config, 1);
+    for before_offset in [50, 100] {
+        pair.nodes[0].trim_group(GROUP, &mut pair.log, before_offset);
+        pair.nodes[0].run_for(Duration::from_secs(60));
+        pair.start_transfer();
+        pair.run_rounds(100);
+        assert_eq!(pair.nodes[1].storage.has_detached_entries(GROUP), before_offset == 50);
+    }
+}
+
+#[test]
 fn peer_that_lacks_the_next_term_closes_the_gap_before_it() {
     let mut pair = NodePair::new(0, create_config());
     let mut log = pair.log.clone();

@@ -79,6 +79,9 @@ impl Storage {
         if losses.get_last_index().max(losses.get_reference_index()) > offer.summary.get_last_index() {
             return Err(DecodeError("a lost range lies beyond its snapshot"));
         }
+        if losses.is_empty() {
+            self.release_compacted_detached_entries(group_id, &offer);
+        }
         self.record_leader_losses(group_id, LostEntries::new(&losses, &offer.summary));
         let Some(log) = self.replicas.get_log(group_id).ok().filter(|log| !has_lost_entries(log, &offer, &losses))
         else {

@@ -6,8 +6,9 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Generation, GroupId, LogPosition, NodeId};
+use twinlog_state_machine::get_entry_offsets;
 
-use super::message::{ChunkHeader, ChunkRequest, GapRequest, Message};
+use super::message::{ChunkHeader, ChunkRequest, GapRequest, Message, Offer};
 use crate::codec::{compute_checksum, decode_entries, get_payload_bytes, put_entry};
 use crate::disk::{Disk, ReadError, layout::Layout, segment::Scan};
 use crate::memory::detached_entries::{DetachedEntries, Fragment, get_last_generation};
@@ -86,6 +87,21 @@ impl Storage {
         self.replicas.garbage.push(Box::new(detached));
         // The manifest of a checkpoint does not wait for the rate limit of its large predecessor.
         self.request_checkpoint();
+    }
+
+    /// Frees the space of the detached entries for a refill, once the sender of `offer` has compacted their records. Before
+    /// that, it may not have noticed damage to its own copy.
+    pub(super) fn release_compacted_detached_entries(&mut self, group_id: GroupId, offer: &Offer) {
+        let Some(detached) = self.replicas.detached.get(&group_id).filter(|_| self.lacks_space()) else { return };
+        let is_needed = |entry: &Entry| {
+            entry.index > offer.prefix.compacted_index
+                && (offer.summary.contains(entry.get_position())
+                    || entry.get_position() > offer.summary.get_last_position())
+                && get_entry_offsets(entry).is_some()
+        };
+        if !detached.merge_fragments().iter().any(is_needed) {
+            self.release_detached_entries(group_id, Some(get_last_generation(&offer.summary)));
+        }
     }
 
     /// Drops the fragments that are in the log again. Returns `None` if the log has a later generation.
