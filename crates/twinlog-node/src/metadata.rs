@@ -33,8 +33,6 @@ const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A poll writes to the store if the node has not done so for this long.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
-/// etcd keeps overwritten values for at least this long, for its other clients.
-const MIN_HISTORY_AGE: Duration = Duration::from_secs(60);
 /// The shortest time between two polls, however often the shard asks for one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the reads of one check of the store.
@@ -372,14 +370,6 @@ impl MetadataCache {
             self.set_store_error(error.clone());
             if error.is_none() && self.may_write_store() {
                 self.repair_store(&witness).await;
-            }
-            // A node with wrong settings must not compact another cluster's store.
-            if error.is_none()
-                && self.get_current().is_some()
-                && let Ok(Err(error)) =
-                    timeout(STORE_CHECK_TIMEOUT, witness.get_store().compact_history(MIN_HISTORY_AGE)).await
-            {
-                tracing::warn!(%error, "cannot compact the history of the witness store, which grows until its quota");
             }
             last_error = error;
             let interval = match self.get_current() {

@@ -142,6 +142,7 @@ impl Node {
             "the node has started"
         );
         auxiliary_tasks.spawn(witness.clone().maintain_relay_connection());
+        auxiliary_tasks.spawn(witness.clone().compact_history_periodically());
         let replica_id = ReplicaId { node_id, storage_id: recovery.storage_id };
         let schedule = config.witness.get_record_schedule();
         auxiliary_tasks.spawn(revoke_former_identities(metadata.clone(), witness.clone(), replica_id, schedule));
