@@ -331,6 +331,9 @@ mod tests {
         match result {
             // Two such copies are the same as a power loss of both machines.
             Ok(_) if outdated_index == 0 || processes.iter().filter(is_hidden_copy).count() >= 2 => {}
+            Ok(admission) if processes.iter().all(|process| process.directory == DirectoryState::Empty) => {
+                assert!(admission.is_new_service, "{context}");
+            }
             Ok(admission) => {
                 assert_eq!(admission.required_log_id, Some(create_log_id(9)), "{context}");
                 assert_eq!(admission.highest_leader_id.unwrap().term, 7, "{context}");
