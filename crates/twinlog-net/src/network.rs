@@ -2,7 +2,7 @@
 
 use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::net::sockopt;
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -81,11 +81,9 @@ impl Network {
     /// Each DNS lookup takes a thread.
     pub const MAX_CONCURRENT_LOOKUPS: usize = 8;
 
-    /// Resolves those of `addresses` that have no result yet, so that no failover waits for DNS.
-    pub async fn resolve_new_addresses(&self, mut addresses: Vec<String>) {
-        addresses.retain(|address| !self.resolver.has_result(address));
-        let resolve_address = |address: String| async move { drop(self.resolve_address(&address).await) };
-        stream::iter(addresses).for_each_concurrent(Self::MAX_CONCURRENT_LOOKUPS, resolve_address).await;
+    /// Runs until each of `addresses` has been resolved once, so that no failover waits for DNS.
+    pub async fn resolve_new_addresses(&self, addresses: Vec<String>) {
+        self.resolver.resolve_new_addresses(addresses, Self::MAX_CONCURRENT_LOOKUPS).await;
     }
 
     /// Connects to `address` (`HOST:PORT`). The caller sets the timeout: across a cut, this never completes.

@@ -10,7 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::{sync::watch, time::timeout};
+use futures::{StreamExt, stream};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 /// How long a caller waits for a lookup before it uses the addresses of the previous one.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
@@ -18,6 +22,9 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 /// A result of this age needs no new lookup, so that a connection can directly follow [`Resolver::resolve_address`].
 const RESULT_LIFETIME: Duration = Duration::from_millis(100);
+/// The delay between advance lookups of a name that fails doubles from the first value to the second.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct LookupState {
@@ -62,7 +69,21 @@ impl Resolver {
         }
     }
 
-    pub fn has_result(&self, address: &str) -> bool {
+    pub async fn resolve_new_addresses(&self, mut addresses: Vec<String>, max_concurrent_lookups: usize) {
+        let mut delay = Duration::ZERO;
+        loop {
+            addresses.retain(|address| address.parse::<SocketAddr>().is_err() && !self.has_result(address));
+            if addresses.is_empty() {
+                return;
+            }
+            sleep(delay).await;
+            let resolve_address = |address: String| async move { drop(self.resolve_address(&address).await) };
+            stream::iter(addresses.clone()).for_each_concurrent(max_concurrent_lookups, resolve_address).await;
+            delay = (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        }
+    }
+
+    fn has_result(&self, address: &str) -> bool {
         let states = self.states.lock().unwrap_or_else(PoisonError::into_inner);
         states.get(address).is_some_and(|state| state.borrow().addresses.is_some())
     }
@@ -103,6 +124,18 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn failed_advance_lookup_is_repeated() {
+        static LOOKUP_COUNT: AtomicU8 = AtomicU8::new(0);
+        let look_up_address = |_: &str| match LOOKUP_COUNT.fetch_add(1, SeqCst) {
+            1 => Ok(vec![([127, 0, 0, 1], 7).into()]),
+            _ => Err(io::Error::other("server failure")),
+        };
+        let resolver = Resolver { look_up_address, ..Default::default() };
+        resolver.resolve_new_addresses(vec!["node:7".into(), "127.0.0.1:8".into()], 1).await;
+        assert_eq!(resolver.resolve_address("node:7").await.unwrap(), [([127, 0, 0, 1], 7).into()]);
+    }
 
     #[tokio::test]
     async fn failed_lookup_keeps_the_previous_addresses() {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use futures::{FutureExt, TryFutureExt};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 use twinlog_net::Network;
@@ -142,8 +142,11 @@ pub async fn resolve_node_addresses(driver: Arc<Driver>) {
     loop {
         let metadata = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata());
         let addresses = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
-        driver.config.network.resolve_new_addresses(addresses).await;
-        changes.changed().await.expect("the driver owns the sender");
+        let lookups = driver.config.network.resolve_new_addresses(addresses);
+        tokio::select! {
+            () = lookups.then(|()| std::future::pending()) => {}
+            result = changes.changed() => result.expect("the driver owns the sender"),
+        }
     }
 }
 

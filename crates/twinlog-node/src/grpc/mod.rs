@@ -20,7 +20,7 @@ mod writer;
 
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tonic::service::{Routes, interceptor::InterceptedService};
 use tonic_health::{
@@ -76,9 +76,12 @@ pub(crate) async fn serve_clients(context: Arc<NodeContext>, listener: Listener)
 
 async fn resolve_node_addresses(context: &NodeContext) {
     let mut changes = context.metadata.subscribe();
-    changes.mark_changed();
-    while changes.changed().await.is_ok() {
-        context.forwarder.resolve_addresses(&context.metadata.get_current().unwrap_or_default()).await;
+    loop {
+        let metadata = context.metadata.get_current().unwrap_or_default();
+        tokio::select! {
+            () = context.forwarder.resolve_addresses(&metadata).then(|()| std::future::pending()) => {}
+            result = changes.changed() => result.expect("the context owns the sender"),
+        }
     }
 }
 
