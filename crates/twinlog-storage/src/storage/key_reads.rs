@@ -10,7 +10,7 @@ use crate::disk::key_run::{KeyHash, Version, find_rows};
 use crate::disk::losses::{LossKey, Losses};
 use crate::disk::{Disk, ReadFailure, layout::Layout};
 use crate::memory::checkpoint_watch::CheckpointWatch;
-use crate::memory::key_cache::StoredKey;
+use crate::memory::key_cache::{CacheId, StoredKey};
 use crate::{Event, KeyDetail, LatestRecord, Lookup, ReadId, StorageError, WriteSequence};
 
 type IndexValues = Vec<Option<IndexValue>>;
@@ -24,6 +24,8 @@ pub(super) struct KeyRead {
     stored_version: (WriteSequence, LogIndex),
     /// The checkpoints after `stored_version`.
     checkpoint_watch: Option<CheckpointWatch>,
+    /// That of the group when the read was last evaluated. A repair or a salvage replaces it.
+    cache_id: CacheId,
     /// The trim point when the read was last evaluated.
     trim_point: TrimPoint,
 }
@@ -93,6 +95,7 @@ impl Storage {
             returns_records: false,
             stored_version: Default::default(),
             checkpoint_watch: None,
+            cache_id: CacheId::default(),
             trim_point: TrimPoint::default(),
         }
     }
@@ -121,6 +124,7 @@ impl Storage {
         // A full disk may have compacted up to a trim that is not applied yet.
         read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
         let cache = &self.disk.key_cache;
+        let is_same_cache = std::mem::replace(&mut read.cache_id, log.cache_id) == log.cache_id;
         let mut results = Vec::with_capacity(read.keys.len());
         for key in &mut read.keys {
             let keys = log.index_keys(&self.disk.key_hasher);
@@ -136,7 +140,9 @@ impl Storage {
                 continue;
             }
             match &key.stored {
-                Some(stored) if was_read && key.is_cacheable => cache.insert_key(log.cache_id, key.hash, stored),
+                Some(stored) if was_read && is_same_cache && key.is_cacheable => {
+                    cache.insert_key(log.cache_id, key.hash, stored)
+                }
                 Some(_) => {}
                 None => {
                     if key.is_cacheable {

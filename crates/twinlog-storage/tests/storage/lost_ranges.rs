@@ -980,3 +980,18 @@ fn expiry_that_was_lost_at_format_version_3_blocks_no_scan() {
     pair.run_rounds(500);
     assert_eq!(pair.try_scan(0), Ok(1));
 }
+
+#[test]
+fn lookup_that_spans_a_salvage_does_not_cache_the_lost_key() {
+    let mut pair = create_pair(100);
+    let node = &mut pair.nodes[0];
+    node.storage.read_keys(GROUP, &[format_key(50)], ALL_VALUES).unwrap();
+    node.storage.poll_jobs(node.now, &mut node.jobs);
+    let results: Vec<_> = node.jobs.drain(..).map(|job| job.run()).collect();
+    assert_eq!(results.len(), 1);
+    pair.damage_record(0, 50);
+    pair.salvage_and_transfer();
+    results.into_iter().for_each(|result| pair.nodes[0].storage.complete_job(result));
+    pair.run_rounds(1);
+    pair.nodes.iter_mut().for_each(|node| assert_key_is_lost(node, 50, 50));
+}

@@ -1,0 +1,7 @@
+# A lost key was readable on one replica until its cache evicted it
+
+- **Found by:** Seed 902783 of the storage test at `c3ab9ee1`, in pass 3.
+- **Symptom:** Both replicas had the same lost ranges. One returned the right value of a lost key for a while, and the other `DATA_DAMAGED`.
+- **Cause:** A salvage clears the group's key cache, but a lookup that had read the record before inserted it afterwards.
+- **Fix:** A lookup inserts its result only into the cache with which it started.
+- **Test:** `lookup_that_spans_a_salvage_does_not_cache_the_lost_key`.
