@@ -1,8 +1,8 @@
 //! An output file that has its final name only when it is complete and durable.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, Metadata, Permissions, TryLockError};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -26,11 +26,13 @@ impl OutputFile {
             ensure!(path.is_file(), "--output {} is not a regular file", path.display());
             ensure!(may_replace, "--output {} exists: pass --force to replace it", path.display());
         }
+        let target = if path.is_symlink() { path.canonicalize() } else { Ok(path.to_owned()) };
+        let path = target.with_context(|| format!("cannot follow the symbolic link {}", path.display()))?;
         let partial_path = path.with_added_extension("partial");
-        let file = open_exclusively(&partial_path)
+        let file = open_exclusively(&partial_path, path.metadata().ok())
             .with_context(|| format!("cannot write {}", partial_path.display()))?
             .with_context(|| format!("another process is writing {}", partial_path.display()))?;
-        Ok(Self { partial_path: TempPath::try_from_path(partial_path)?, file, path: path.to_owned(), may_replace })
+        Ok(Self { partial_path: TempPath::try_from_path(partial_path)?, file, path, may_replace })
     }
 
     /// Returns a buffered writer, which the caller flushes.
@@ -56,13 +58,25 @@ impl OutputFile {
     }
 }
 
-/// Opens, locks and empties `path`. Returns `None` if another process uses it.
-fn open_exclusively(path: &Path) -> io::Result<Option<File>> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+/// Opens, locks and empties `path`, with the access rights of `replaced`. Returns `None` if another process uses it.
+fn open_exclusively(path: &Path, replaced: Option<Metadata>) -> io::Result<Option<File>> {
+    let mode = if replaced.is_some() { 0o600 } else { 0o666 };
+    let file = File::options().write(true).create(true).truncate(false).mode(mode).open(path)?;
     if !lock_existing_file(&file, path)? {
         return Ok(None);
     }
     file.set_len(0)?;
+    if let Some(replaced) = replaced {
+        let has_group = fchown(&file, None, Some(replaced.gid())).is_ok();
+        let mode = replaced.mode() & if has_group { 0o777 } else { 0o707 };
+        // Some file systems have one mode for all files, and refuse these calls.
+        if let Err(error) = file.set_permissions(Permissions::from_mode(mode))
+            && file.metadata()?.mode() != replaced.mode()
+        {
+            return Err(error);
+        }
+        let _needs_root = fchown(&file, Some(replaced.uid()), None);
+    }
     Ok(Some(file))
 }
 
