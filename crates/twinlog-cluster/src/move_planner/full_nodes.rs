@@ -43,7 +43,12 @@ impl Planner<'_> {
             if self.space.is_sufficient(node_id) {
                 return;
             }
-            if !self.has_copy_in_other_rack(group, rack) || self.plan.groups[group].leaving_node_id.is_some() {
+            // A leaving node that leads alone waits for `node_id`, so that move is replaced.
+            let has_advancing_move = self.plan.groups[group].leaving_node_id.is_some_and(|leaving_node_id| {
+                self.leaders[group]
+                    .is_none_or(|(id, leader)| id != leaving_node_id || leader.state() == GroupState::Paired)
+            });
+            if !self.has_copy_in_other_rack(group, rack) || has_advancing_move {
                 continue;
             }
             if !destinations.iter().any(|destination_id| self.space.can_add_group(*destination_id, group)) {

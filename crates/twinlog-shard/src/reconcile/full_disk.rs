@@ -41,7 +41,7 @@ impl Group {
     /// Refuses an append that the disks or the memory have no space for.
     pub fn check_capacity(&mut self, context: &mut ShardContext, min_copies: u32) -> Result<(), api::Error> {
         let (pressure, node_id) = (context.storage.get_pressure(), context.get_node_id());
-        if pressure.is_disk_full {
+        if pressure.is_disk_full && min_copies < 2 {
             self.full_peer_fence.handover_deadline = context.now.monotonic + context.config.campaign_timeout;
         }
         if pressure.is_disk_full && self.can_leave_full_disk(context) {
