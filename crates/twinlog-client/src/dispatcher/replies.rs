@@ -200,6 +200,10 @@ impl Dispatcher {
             self.switch_target(group, leader_node_id);
             return true;
         }
+        // The third replica of a move can be elected without the knowledge of this one.
+        if error.leader_unreachable && self.switch_to_next_replica(group) {
+            return true;
+        }
         // A leader that is not in the metadata becomes reachable with the next refresh.
         let can_forward =
             self.allow_forwarding && !error.leader_unreachable && self.metadata.find_node(leader_node_id).is_some();
