@@ -11,4 +11,4 @@
   hidden losses and unreachable processes. It assumes that the gap is noticed, and does not model Raft or `--trust-directory`.
 - **Cost:** While one process is down, a second needs `--trust-directory` if it restarts during a cut, or after a hang of 3 s.
 - **Remains:** An image that resumes without a restart, and two restored directories, with the proofs in the parent's file. A cut, a write and a restore
-  that together take under about 1 s, or fall into a pause of the reporter of under 3 s. A firewall that rejects connections looks like a process that is down.
+  that together take under about 1 s, or fall into a pause of the reporter of under 3 s. A firewall or [proxy](bug-cas-restart-behind-proxy-needs-operator.md) that rejects connections looks like a process that is down.

@@ -11,6 +11,8 @@
   decayed after it was confirmed, this would undo a fence.
 - **Tests:** `flipped_bit_with_a_lost_reply_damages_no_key_on_etcd` flips each bit of two requests. `edit_with_a_corrupt_chunk_leaves_the_metadata_unchanged`.
 - **Cost:** A batch has 121 calls instead of 123. Without TLS, requests are larger, a batch of reads passes through etcd's log, and reading a record takes two requests.
+  In alternating runs, `many-nodes.toml` on etcd stalled for 2.4, 3.7 and over 5 s without the unused branch, and for 2.8, 4.2 and over 5 s with it. The last pair had CPU steal.
+  A separate request for every read was worse: 4.3 s, and twice over 5 s.
 - **Remains:** One bit can turn the prefix into that of another cluster in the same etcd. etcd then receives a request that a client could have meant, and
   a guard outside the prefix would need a permission that the user lacks. `flipped_bit_with_a_lost_reply_damages_no_cluster_with_a_similar_prefix` is
   expected to fail. A value also stays invalid if a corrupt length cuts off 8 or more bytes that happen to be valid protobuf fields. TLS prevents both.

@@ -63,8 +63,13 @@ A `*` marks a run with over 5% of CPU steal. No run that finished had a violatio
 | 600, etcd | 0, 0, 0* | 0, 1,936*, 0 |
 
 So the p99 on one copy now misses the target of 10 ms on every store. The healthy phase is unchanged in the runs without steal.
-The figures precede the [fix for the writes in flight](bug-fence-commits-without-record.md). The faults `witness_delay` and `witness_limit` of the CAS service
-spare calls on records, so only the simulator tests those on a slow store.
+The figures precede the [fix for the writes in flight](bug-fence-commits-without-record.md).
+
+Since pass 3, the faults `witness_delay` and `witness_limit` of the CAS service apply to calls on records too. One run of each workload then had no violation:
+
+| `rack-cut-NAME-witness.toml` | `slow` | `limited` | `late` | `saturated` |
+|---|---|---|---|---|
+| Stall | 1.5 s | 8.2 s | 13.1 s | Over 20 s, with 91 failed calls |
 
 MinIO looked like a storm that does not settle, so the 8 nodes ran again on the final code with a cut of 25 s, three times each:
 
@@ -76,4 +81,4 @@ MinIO looked like a storm that does not settle, so the 8 nodes ran again on the 
 | p99 in the catch-up, with its register writes | 22, 18, 19 ms | 1,168, 634, 539 ms |
 | Failed calls, of 4.6 million | 160,805, 186,628, 212,398 | 666,168, 882,180, 817,626 |
 
-It settles, so the fix stays. The likely cause is that groups which have fenced now wait behind the other groups' register calls. That was not traced.
+It settles, so the fix stays. Pass 3 has [traced and fixed](bug-minio-rack-cut-settles-late.md) most of the difference.

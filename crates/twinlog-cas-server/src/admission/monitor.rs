@@ -7,6 +7,7 @@ use std::{convert::Infallible, io, time::Duration};
 
 use futures::future::join_all;
 use tokio::{
+    io::AsyncReadExt,
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
@@ -132,8 +133,14 @@ impl PeerMonitor {
         loop {
             sleep(MAX_ROUND_TRIP).await;
             let start_time = Instant::now();
-            match timeout(PORT_CHECK_TIMEOUT, self.peers.get_peer(index as u64).check_port()).await {
-                Ok(Ok(())) => sleep(POLL_INTERVAL).await,
+            match timeout(PORT_CHECK_TIMEOUT, self.peers.get_peer(index as u64).connect_to_port()).await {
+                Ok(Ok(mut connection)) => {
+                    // A proxy closes a connection that the machine refuses, and a process listens before it can report.
+                    let is_closed = timeout(PORT_CHECK_TIMEOUT, connection.read_u8()).await.is_ok();
+                    if is_closed || self.state.borrow().observations[index].is_restarting {
+                        self.state.send_modify(|state| state.observations[index].record_answer(start_time, None));
+                    }
+                }
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
                     self.state.send_modify(|state| state.observations[index].record_answer(start_time, None));
                 }

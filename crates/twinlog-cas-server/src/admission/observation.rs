@@ -17,22 +17,25 @@ const MAX_OBSERVATION_INTERVAL: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub(super) struct Observation {
     pub has_gap: bool,
+    /// Whether a connection was refused.
+    pub is_restarting: bool,
     last_start_time: Instant,
     last_log_id: Option<LogId>,
 }
 
 impl Observation {
     pub fn new() -> Self {
-        Self { has_gap: false, last_start_time: Instant::now(), last_log_id: None }
+        Self { has_gap: false, is_restarting: false, last_start_time: Instant::now(), last_log_id: None }
     }
 
     /// Takes the answer to a request that was sent at `start_time`: a report, or `None` for a refused connection.
     pub fn record_answer(&mut self, start_time: Instant, report: Option<&ProcessReport>) {
         self.has_gap |= self.last_start_time.elapsed() > MAX_OBSERVATION_INTERVAL;
         self.last_start_time = self.last_start_time.max(start_time);
+        self.is_restarting |= report.is_none();
         let Some(report) = report else { return };
         if report.get_directory_state() == DirectoryState::Admitted {
-            (self.has_gap, self.last_log_id) = (false, report.position.last_log_id);
+            (self.has_gap, self.is_restarting, self.last_log_id) = (false, false, report.position.last_log_id);
         }
         self.has_gap |= report.position.last_log_id < self.last_log_id;
     }

@@ -17,7 +17,7 @@ use openraft::{
     raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
 };
 use tokio::time::timeout;
-use twinlog_net::Network;
+use twinlog_net::{Connection, Network};
 use twinlog_proto::v1::{WitnessEmpty, witness_reply, witness_request};
 use twinlog_witness::cas::{HealthCheck, Session, get_transfer_timeout};
 
@@ -82,9 +82,9 @@ impl Peer {
         Ok(ProcessReport { position, details, unobserved_mask, failed_forwarding_term })
     }
 
-    /// Opens and closes a TCP connection to the process.
-    pub async fn check_port(&self) -> io::Result<()> {
-        self.network.connect_without_tls(&self.address).await.map(drop)
+    /// Opens a TCP connection to the process, on which it sends nothing.
+    pub async fn connect_to_port(&self) -> io::Result<Connection> {
+        self.network.connect_without_tls(&self.address).await
     }
 
     pub async fn send_ping(&self) -> io::Result<()> {
