@@ -4,8 +4,9 @@ Steps:
 1. Start 4 nodes with 4,000 groups and default settings. Send about 50 payments/s to one group of each node.
 2. Limit the CAS service to 1,000 register operations/s, and delay its register replies by 1 s. No reply is lost.
 3. Cut the rack link. The store needs about 5 s for the 4,000 fences.
+4. Once they are done, lose every reply for 12 s.
 
-Expected: all 4,000 groups commit on one copy within 60 s.
+Expected: all 4,000 groups commit on one copy within 60 s, and their state stays `solo`.
 With --control the replies are delayed, but there is no rate limit.
 Duration: about 70 s.
 """
@@ -79,6 +80,10 @@ with WitnessFaultCluster() as cluster, contextlib.ExitStack() as loads:
     duration_s, solo_count = time.monotonic() - cut_time, cluster.sum_metric('led_groups{state="solo"}')
     cas_count, unknown_count = cluster.sum_metric("witness_cas_total"), cluster.sum_metric("witness_unknown_total")
     read_count = cluster.sum_metric("witness_reads_total") - initial_read_count
+    cluster.set_witness_faults({"reply_loss": 1})
+    end_time = time.monotonic() + 12
+    while time.monotonic() < end_time:
+        solo_count = min(solo_count, cluster.sum_metric('led_groups{state="solo"}'))
 
 report_result(
     f"{GROUP_COUNT} of {GROUP_COUNT} groups commit within {TIMEOUT_S} s of the cut",

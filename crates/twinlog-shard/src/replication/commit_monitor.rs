@@ -19,12 +19,18 @@ pub(crate) struct CommitMonitor {
 impl Group {
     pub fn observe_commits(&mut self, now: MonotonicTime) {
         let commit_index = self.replica.get_commit_index();
+        let is_waiting_for_store = self.is_waiting_for_store();
         let waiting = &mut self.commit_monitor.waiting;
-        if self.tail.is_none() || commit_index == self.replica.get_log().get_last_index() {
+        if self.tail.is_none() || is_waiting_for_store || commit_index == self.replica.get_log().get_last_index() {
             *waiting = None;
         } else if waiting.is_none_or(|(previous_index, _)| previous_index != commit_index) {
             *waiting = Some((commit_index, now));
         }
+    }
+
+    /// Flushed solo entries wait for the witness store, whose failure the node's status reports. That time is no stall.
+    fn is_waiting_for_store(&self) -> bool {
+        self.replica.get_unrecorded_position().is_some() && !self.replica.has_pending_writes()
     }
 
     /// Returns whether this paired leader has had an uncommitted entry, and no commit, since `start_time`.
@@ -51,8 +57,7 @@ impl Group {
         {
             return Some(format!("the disk of node {node_id} has stalled for {MAX_STALL_DURATION:?}"));
         }
-        // Flushed solo entries wait for the witness store, whose failure the node's status reports.
-        if self.replica.get_unrecorded_position().is_some() && !self.replica.has_pending_writes() {
+        if self.is_waiting_for_store() {
             return None;
         }
         let (_, since) = self.commit_monitor.waiting?;

@@ -1,0 +1,7 @@
+# On a slow store, the status showed some solo groups as unavailable
+
+- **Found by:** The script `storm_discards_successful_fences` in pass 3, once its faults applied to node records.
+- **Symptom:** Of 4,000 solo groups, up to 40 at a time were reported as unavailable for a moment.
+- **Cause:** The time in which entries waited for the node's record counted as a stalled commit as soon as the replica had a write in progress.
+- **Fix:** That wait resets the timer.
+- **Test:** The last step of that script.
