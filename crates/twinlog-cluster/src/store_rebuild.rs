@@ -14,7 +14,7 @@ use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, RebuildSource, ReplicaRole, ReplicaStatus};
 use twinlog_witness::{StoredMetadata, Witness};
 
-use crate::status::{GroupReplicas, NodeReports, index_replicas};
+use crate::status::{GroupReplicas, NodeReports, index_replicas, list_possible_holders, lists_replicas};
 use crate::upgrade::{check_editable, find_format_version, get_node_info};
 use crate::{ClusterEditor, ClusterError, editor::list_active_nodes};
 
@@ -244,11 +244,31 @@ fn build_awaited_registers(metadata: &ClusterMetadata, reports: &NodeReports) ->
         if best.generation.0 < metadata.get_generation(group) || replicas.values().any(has_later_epoch) {
             return None;
         }
+        if best.is_move && !is_every_log_reported(metadata, reports, group, &replicas) {
+            return None;
+        }
         let pair = [get_report(&best.peer.node_id.0)?, best];
         let is_epoch_shared = pair[0].last_position.epoch == best.last_position.epoch;
         Some(AwaitedRegister { group_id: GroupId(group), register: Register::from_log_reports(pair)?, is_epoch_shared })
     };
     (0..).zip(index_replicas(metadata, reports)).filter_map(build_register).collect()
+}
+
+/// Returns whether the reports include the log of the learner of a move, which the lost store may have elected (R11).
+/// No other log names that learner, and a later edit may have removed it from the placement.
+fn is_every_log_reported(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    group: u32,
+    replicas: &GroupReplicas,
+) -> bool {
+    let has_switched = |node: &NodeDescriptor| {
+        matches!(reports.get(&node.node_id), Some(Ok(status)) if lists_replicas(status))
+            && get_node_info(node.node_id, reports).is_some_and(|info| info.metadata_version >= metadata.version)
+    };
+    let is_intact = |node_id| replicas.get(&node_id).is_some_and(|replica| !replica.old);
+    metadata.nodes.iter().all(has_switched)
+        && list_possible_holders(metadata, group, replicas).into_iter().all(is_intact)
 }
 
 fn get_replica_id(info: &NodeInfo) -> ReplicaId {
@@ -266,6 +286,7 @@ fn decode_log_report(info: &NodeInfo, replica: &ReplicaStatus) -> Option<LogRepo
         term: Term(replica.term),
         last_position: LogPosition { epoch, index: LogIndex(replica.last_index) },
         is_solo: report.solo,
+        is_move: report.moving,
         is_leader: replica.role() == ReplicaRole::Leader,
         is_verified: !replica.unverified,
     })
@@ -375,6 +396,23 @@ mod tests {
         assert_eq!(list_resumed_nodes(&metadata, &[(0, 2, 1), (2, 0, 1), (3, 1, 2)]), [].into());
         metadata.generations.insert(0, 2);
         assert_eq!(list_resumed_nodes(&metadata, &[(0, 3, 2), (3, 0, 2)]), [].into());
+    }
+
+    #[test]
+    fn log_in_a_move_epoch_resumes_only_if_every_node_answers() {
+        let metadata = create_metadata(2, 1);
+        let create_report = |node_id| {
+            let log_report =
+                Some(api::LogReport { peer_node_id: node_id ^ 2, solo: true, moving: true, ..Default::default() });
+            let replica = ReplicaStatus { generation: 1, unverified: true, log_report, ..Default::default() };
+            let info = Some(NodeInfo { node_id, metadata_version: metadata.version, ..Default::default() });
+            let replicas = Vec::from_iter((node_id % 2 == 0).then_some(replica));
+            (node_id, Ok(api::NodeStatus { info, replicas, ..Default::default() }))
+        };
+        for (node_count, expected_count) in [(4, 1), (3, 0)] {
+            let reports = (0..node_count).map(create_report).collect();
+            assert_eq!(build_awaited_registers(&metadata, &reports).len(), expected_count);
+        }
     }
 
     #[tokio::test]

@@ -16,6 +16,8 @@ pub struct LogReport {
     pub last_position: LogPosition,
     /// Whether the epoch of `last_position` is solo.
     pub is_solo: bool,
+    /// Whether it is a move epoch (R11).
+    pub is_move: bool,
     pub is_leader: bool,
     pub is_verified: bool,
 }
@@ -23,6 +25,8 @@ pub struct LogReport {
 impl Register {
     /// Returns the register for the last epoch of the better log, if `reports` are those of one pair and
     /// a replica is unverified, and so waits for the register. Neither disk may be an undetected old copy.
+    ///
+    /// After a move epoch the lost store may have elected the learner, so the caller must know that no log has a later one.
     pub fn from_log_reports(reports: [LogReport; 2]) -> Option<Self> {
         let [first, second] = reports;
         let is_one_pair = (first.peer, second.peer) == (second.replica_id, first.replica_id)

@@ -85,7 +85,7 @@ impl LogSummary {
     }
 
     /// Returns whether the log ends before the committed `position`, or has another entry at its index.
-    pub(crate) fn contradicts_committed(&self, position: LogPosition) -> bool {
+    pub fn contradicts_committed(&self, position: LogPosition) -> bool {
         position.index > self.last_index || self.get_epoch(position.index).is_some_and(|epoch| epoch != position.epoch)
     }
 

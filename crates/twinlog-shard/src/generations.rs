@@ -14,6 +14,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct GenerationCheck {
     next_check_at: MonotonicTime,
     next_refresh_at: MonotonicTime,
+    /// Whether a leader committed alone at the last comparison.
+    pub has_solo_leader: bool,
 }
 
 impl GenerationCheck {
@@ -55,6 +57,7 @@ impl Shard {
         if !unrecorded_generations.is_empty() && self.node_record.get_writer().get_store_loss().is_none() {
             context.outputs.push(Output::RecordGenerations(unrecorded_generations));
         }
+        check.has_solo_leader = has_solo_leader;
         if has_solo_leader && now >= check.next_refresh_at {
             check.next_refresh_at = now + self.node_record.get_period(context);
             context.outputs.push(Output::RefreshMetadata);

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use rand::RngCore;
-use twinlog_consensus::{Epoch, Generation, GroupId, GroupState, NodeId, Replica, Role};
+use twinlog_consensus::{Epoch, Generation, GroupId, GroupState, LogPosition, NodeId, Replica, Role};
+use twinlog_storage::FormatVersion;
 
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::group::Group;
 use crate::peers::frame::Item;
 
@@ -20,8 +22,13 @@ impl Shard {
     }
 
     /// Approves the removal of the replica on `node_id` if this node leads the group and is paired without it,
-    /// and no damage may need it.
-    pub(crate) fn answer_removal_query(&mut self, node_id: NodeId, group_id: GroupId) {
+    /// and no damage may need it. The replica is quarantined if this log lacks its `commit_position`.
+    pub(crate) fn answer_removal_query(
+        &mut self,
+        node_id: NodeId,
+        group_id: GroupId,
+        commit_position: Option<LogPosition>,
+    ) {
         let Some(group) = self.groups.get(group_id) else { return };
         let status = group.replica.get_status();
         if status.role == Role::Leader
@@ -30,20 +37,30 @@ impl Shard {
             && !self.context.storage.may_need_replica(group_id, node_id)
             && group.is_pair_known_intact(&self.context)
         {
-            self.context.peers.send_to_node(
-                node_id,
-                &Item::RemovalApproval { group_id, generation: status.generation, epoch: status.epoch },
-            );
+            let (generation, epoch) = (status.generation, status.epoch);
+            let approval = match commit_position {
+                Some(position) if group.replica.get_log().contradicts_committed(position) => {
+                    Item::QuarantineApproval { group_id, generation, epoch }
+                }
+                _ => Item::RemovalApproval { group_id, generation, epoch },
+            };
+            self.context.peers.send_to_node(node_id, &approval);
         }
     }
 
     /// Removes the replica, unless the approval comes from a leader that its own log shows to be outdated.
-    pub(crate) fn handle_removal_approval(&mut self, group_id: GroupId, generation: Generation, epoch: Epoch) {
+    pub(crate) fn handle_removal_approval(
+        &mut self,
+        group_id: GroupId,
+        generation: Generation,
+        epoch: Epoch,
+        has_conflict: bool,
+    ) {
         let is_removable = self.groups.get(group_id).is_some_and(|group| {
             (group.replica.get_generation(), group.replica.get_log().get_last_position().epoch) <= (generation, epoch)
         });
         if is_removable && !self.context.is_placed_here(group_id) {
-            self.remove_replica(group_id, generation);
+            self.remove_or_quarantine_replica(group_id, generation, has_conflict);
         }
     }
 
@@ -64,14 +81,25 @@ impl Shard {
     /// Removes the node's replica of a group that is now in `current_generation`. The data of an older generation
     /// may hold the only copy of acknowledged writes, so it is quarantined (R12).
     pub(crate) fn remove_replica(&mut self, group_id: GroupId, current_generation: Generation) {
+        self.remove_or_quarantine_replica(group_id, current_generation, false);
+    }
+
+    /// With `has_conflict`, the group's log lacks an entry that has committed on this replica.
+    fn remove_or_quarantine_replica(&mut self, group_id: GroupId, current_generation: Generation, has_conflict: bool) {
         let Some(mut group) = self.groups.remove(group_id) else { return };
         // Storage would answer them from a later replica of the group, which may be behind or of another generation.
         self.refuse_disk_reads(|read_group_id, _| read_group_id == group_id);
         let context = &mut self.context;
         group.end_leadership(context);
         group.refuse_parked_calls(context);
-        let is_quarantined =
-            group.replica.get_generation() < current_generation && group.replica.get_log().get_last_index().0 > 0;
+        let is_superseded = group.replica.get_generation() < current_generation;
+        if has_conflict && !is_superseded {
+            tracing::error!(
+                group = group_id.0,
+                "the group's log lacks entries that have committed on this replica, so it is archived"
+            );
+        }
+        let is_quarantined = (is_superseded || has_conflict) && group.replica.get_log().get_last_index().0 > 0;
         tracing::info!(group = group_id.0, is_quarantined, "removing replica");
         let result = if is_quarantined {
             context.storage.quarantine_replica(group_id)
@@ -80,5 +108,15 @@ impl Shard {
         };
         context.require_success(group_id, result);
         context.peers.is_outdated = true;
+    }
+}
+
+impl Group {
+    pub(crate) fn create_removal_query(&self, context: &ShardContext) -> Item {
+        let position = self.replica.get_log().get_position(self.replica.get_commit_index());
+        match position.filter(|_| context.get_format_version() >= FormatVersion::V4) {
+            Some(commit_position) => Item::RemovalQueryWithPosition { group_id: self.id, commit_position },
+            None => Item::RemovalQuery { group_id: self.id },
+        }
     }
 }

@@ -19,6 +19,9 @@ use crate::{Output, Shard};
 /// The first byte of the saved state.
 const STATE_FORMAT_VERSION: u8 = 2;
 
+/// A node with a solo leader reads its record this often per period, so that it revokes a restored store soon also if it is idle.
+const SOLO_READS_PER_PERIOD: u32 = 4;
+
 /// The writer, and what the shard tracks for it.
 pub(crate) struct NodeRecordDriver {
     writer: CounterWriter,
@@ -31,6 +34,7 @@ pub(crate) struct NodeRecordDriver {
     is_startup_check_due: bool,
     /// When the node reports that it waits for that reading.
     startup_check_deadline: Option<MonotonicTime>,
+    next_solo_read_at: MonotonicTime,
     /// The version of the store's identity in the last reading.
     identity_version: Option<RegisterVersion>,
     /// The state on which the shard has acted.
@@ -66,6 +70,7 @@ impl NodeRecordDriver {
             // New replicas, and those of a disk without a matching marker, wait for their registers (R10.1).
             is_startup_check_due: is_intact && !replicas.is_empty(),
             startup_check_deadline: Some(context.now.monotonic + Shard::STARTUP_CHECK_TIMEOUT),
+            next_solo_read_at: context.now.monotonic,
             identity_version: None,
         }
     }
@@ -135,6 +140,10 @@ impl Shard {
             driver.writer.handle_saves_durable();
         }
         driver.check_startup_timeout(context);
+        if self.generation_check.has_solo_leader && now >= driver.next_solo_read_at {
+            driver.next_solo_read_at = now + driver.get_period(context) / SOLO_READS_PER_PERIOD;
+            driver.writer.request_round(driver.writer.get_next_round());
+        }
         context.record_waits.submit_requests(now, &mut driver.writer);
         driver.writer.set_disk_full(context.storage.get_pressure().is_disk_full);
         driver.writer.handle_timeout(now);

@@ -21,7 +21,6 @@ use crate::Shard;
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::peers::Suspicion;
-use crate::peers::frame::Item;
 use crate::shutdown::Lifecycle;
 
 /// Each transfer holds the calls of its group for three flushes, so only this many start per tick.
@@ -173,7 +172,7 @@ impl Group {
             }
         }
         for node_id in placement.list_node_ids().filter(|_| is_misplaced) {
-            context.peers.send_to_node(NodeId(node_id), &Item::RemovalQuery { group_id: self.id });
+            context.peers.send_to_node(NodeId(node_id), &self.create_removal_query(context));
         }
         true
     }

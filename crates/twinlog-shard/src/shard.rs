@@ -98,7 +98,7 @@ impl Shard {
             context.replica_deadlines.first().map(|(deadline, _)| *deadline),
             (!self.status_requests.is_empty()).then_some(context.now.monotonic),
             context.storage.get_next_deadline(),
-            if self.get_counter_writer().may_call_registers() { context.registers.get_next_deadline() } else { None },
+            if self.may_call_registers() { context.registers.get_next_deadline() } else { None },
             context.probes.get_next_deadline(),
             self.get_counter_writer().get_next_deadline(),
             Some(self.detection_deadline),
@@ -230,15 +230,19 @@ impl Shard {
     }
 
     fn output_witness_calls(&mut self) {
+        let awaited_probe = self.get_awaited_probe();
+        self.context.registers.set_held(self.context.now.monotonic, awaited_probe.is_some());
+        if let Some(sequence) = awaited_probe {
+            self.context.probes.request_contact(sequence);
+        }
+        let may_call_registers = self.may_call_registers();
         let context = &mut self.context;
         while let Some(probe_id) = context.probes.poll_probe(context.now.monotonic) {
             context.counters.witness_probes += 1;
             context.outputs.push(Output::Probe(probe_id));
         }
         let writer = self.node_record.get_writer();
-        while writer.may_call_registers()
-            && let Some(batch) = context.registers.poll_batch(context.now.monotonic)
-        {
+        while may_call_registers && let Some(batch) = context.registers.poll_batch(context.now.monotonic) {
             context
                 .outputs
                 .push(Output::RegisterBatch { batch, call_id: writer.create_call_id(context.now.monotonic) });

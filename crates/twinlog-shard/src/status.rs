@@ -142,6 +142,7 @@ impl Group {
                 last_term: report.last_position.epoch.term.0,
                 last_subterm: report.last_position.epoch.subterm.0,
                 solo: report.is_solo,
+                moving: report.is_move,
                 peer_node_id: report.peer.node_id.0,
                 peer_storage_id: report.peer.storage_id.0,
             }),

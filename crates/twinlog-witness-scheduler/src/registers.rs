@@ -118,6 +118,7 @@ pub struct RegisterScheduler {
     last_latency: Duration,
     /// When the first batch was sent after a moment without any queued or unanswered call.
     busy_since: Option<MonotonicTime>,
+    is_held: bool,
     last_send_time: MonotonicTime,
     last_reply_time: MonotonicTime,
     /// Loss checks sent since the last reply.
@@ -151,6 +152,7 @@ impl RegisterScheduler {
             round_trip: RoundTripEstimate::default(),
             last_latency: Duration::ZERO,
             busy_since: None,
+            is_held: false,
             last_send_time: MonotonicTime::default(),
             last_reply_time: MonotonicTime::default(),
             loss_check_count: 0,
@@ -236,6 +238,15 @@ impl RegisterScheduler {
     /// Returns the measured latency of a batch, with the queueing in the store but without outages (R6).
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip.get_value()
+    }
+
+    /// Reports whether the caller sends no batch because the store has not answered a probe. Queued calls then count as
+    /// outstanding, and start again at their release.
+    pub fn set_held(&mut self, now: MonotonicTime, is_held: bool) {
+        let was_held = std::mem::replace(&mut self.is_held, is_held);
+        if (is_held || was_held) && self.batches_in_flight.is_empty() {
+            self.busy_since = (is_held && self.queue.count_queued_groups() > 0).then(|| self.busy_since.unwrap_or(now));
+        }
     }
 
     /// Returns for how long calls have been outstanding without interruption. This shows a slow

@@ -146,13 +146,15 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         Scenario::new("refused-snapshot", PAIRED, &[(Append, 2), (Campaign, 1), (RefusedSnapshot, 1), (Pair, 1)]),
         Scenario::new("old-voter", LEADERLESS, &[(Campaign, 2), (DiskBackup, 1), (OldDisk, 1)]),
         Scenario::new("replacement", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
-        Scenario::new("move-withdrawal", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Campaign, 1), (Crash, 1)])
+        Scenario::new("move-withdrawal", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Campaign, 1)]).with_liveness(),
+        Scenario::new("move-withdrawal-reboot", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Reboot, 1)])
             .with_liveness(),
-        Scenario::new("move-duel", WITH_LEARNER, &[(Pair, 2), (Campaign, 2)]),
-        Scenario::new("move-fence", WITH_LEARNER, &[(Pair, 2), (Fence, 1), (Campaign, 1)]).with_liveness(),
-        Scenario::new("move-reboots", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Reboot, 2)]).with_liveness(),
-        Scenario::new("move-old-disk", WITH_LEARNER, &[(Pair, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)])
-            .with_liveness(),
+        Scenario::new("move-duel", WITH_LEARNER, &[(Pair, 1), (Campaign, 2)]),
+        Scenario::new("move-fence", WITH_LEARNER, &[(Pair, 1), (Fence, 1), (Campaign, 1)]).with_liveness(),
+        Scenario::new("move-cancellation", WITH_LEARNER, &[(Pair, 2), (Fence, 1), (Crash, 1)]).with_liveness(),
+        Scenario::new("move-reboots", WITH_LEARNER, &[(Pair, 1), (Reboot, 2)]).with_liveness(),
+        Scenario::new("move-old-disk", WITH_LEARNER, &[(Pair, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)]),
+        Scenario::new("move-rebuild", WITH_LEARNER, &[(Pair, 1), (NewStore, 1), (Reboot, 1), (LogReport, 2)]),
         Scenario::new(
             "wiped-peer",
             SOLO,

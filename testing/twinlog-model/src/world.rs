@@ -275,7 +275,18 @@ impl World {
     }
 
     pub(crate) fn build_reported_register(&self, first: NodeIndex, second: NodeIndex) -> Option<Register> {
-        Register::from_log_reports([self.nodes[first].log_report?, self.nodes[second].log_report?])
+        let reports = [self.nodes[first].log_report?, self.nodes[second].log_report?];
+        let register = Register::from_log_reports(reports)?;
+        let is_move = reports.iter().any(|report| report.is_move && report.last_position.epoch == register.last_epoch);
+        let has_no_later_epoch = |node: &Arc<Node>| {
+            node.config.store_id == register.store_id
+                && !node.is_rolled_back
+                && node.replica.as_ref().is_some_and(|replica| {
+                    replica.get_hard_state().verification != Verification::RolledBack
+                        && replica.get_log().get_last_position().epoch <= register.last_epoch
+                })
+        };
+        (!is_move || self.nodes.iter().all(has_no_later_epoch)).then_some(register)
     }
 
     fn flush(&mut self, index: NodeIndex) -> Result<(), String> {

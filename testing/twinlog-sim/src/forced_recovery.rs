@@ -168,7 +168,13 @@ impl Simulation {
     fn can_create_register(&self, group: u32) -> bool {
         self.list_replicas(group).filter_map(|(_, replica)| replica.get_status().pair).any(|pair| {
             let [first, second] = pair.get_members();
+            let members = [first, second].into_iter().filter_map(|member| self.find_member(member, group));
+            let best_member = members.max_by_key(|replica| replica.get_log().get_last_position());
             first != second
+                && !best_member.is_some_and(|replica| {
+                    replica.is_in_move_epoch()
+                        && replica.get_commit_mode() != Some(twinlog_consensus::CommitMode::Moving)
+                })
                 && [first, second].into_iter().all(|member| {
                     !self.lacks_space_to_catch_up(member, group)
                         && self.find_member(member, group).is_some_and(|replica| {

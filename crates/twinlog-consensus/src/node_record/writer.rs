@@ -186,6 +186,11 @@ impl CounterWriter {
         self.last_read_at.is_some()
     }
 
+    /// Returns whether the store has answered a reading that was requested at `time` or later.
+    pub fn has_read_record_since(&self, time: MonotonicTime) -> bool {
+        self.last_read_at >= Some(time)
+    }
+
     /// Returns whether the process has read the record, and has written it if [`Self::require_claim`] asks for that.
     pub fn is_disk_checked(&self) -> bool {
         let awaits_claim = self.is_claim_required && self.standing != Standing::Claimed && self.store_loss.is_none();

@@ -43,6 +43,12 @@ impl Replica {
         self.get_pair()?.get_peer(self.get_replica_id())
     }
 
+    /// Returns the other replicas that the last register which this one has read names.
+    pub fn list_registered_replicas(&self) -> impl Iterator<Item = ReplicaId> {
+        let pair = self.witness.get_last_register().map(|register| register.replication_set.to_pair());
+        pair.into_iter().flat_map(|pair| pair.get_members()).filter(|member| *member != self.get_replica_id())
+    }
+
     /// Returns a leader's learner.
     pub fn get_learner(&self) -> Option<ReplicaId> {
         Some(self.leadership.as_ref()?.learner.as_ref()?.replica_id)

@@ -20,7 +20,7 @@ pub(super) struct Leadership {
     pub must_verify_fence: bool,
     /// The last entry that the node's record in the store covers (R9).
     recorded_index: LogIndex,
-    /// The last entry of this term that names a new pair, or 0. It is not sent until it is durable (R11).
+    /// The last entry of this term that names a new pair or withdraws a move, or 0. It is not sent until it is durable (R11).
     pub pair_change_index: LogIndex,
     /// The register names both replicas, and no fence of an earlier epoch can still land (R7).
     pub is_register_paired: bool,
@@ -28,7 +28,7 @@ pub(super) struct Leadership {
     pub two_copy_limit: Option<LogIndex>,
     /// When the current subterm has completed or cancelled a planned move (R11).
     pub move_ended_at: Option<MonotonicTime>,
-    /// When the current subterm has replaced a fence that had not succeeded.
+    /// When the first fence was cancelled since a fence or R7's write last succeeded.
     pub fence_cancelled_at: Option<MonotonicTime>,
     /// Set in a move epoch (R11).
     pub move_phase: Option<MovePhase>,

@@ -53,6 +53,8 @@ impl Replica {
             }
             Some(MovePhase::Proposed { learner }) => {
                 leadership.move_phase = Some(MovePhase::Withdrawing { learner: Some(learner) });
+                // If this disk has stalled, the learner must stay electable.
+                leadership.pair_change_index = self.log.get_last_index().get_next();
                 self.start_subterm(context, waiting_mode);
             }
             Some(MovePhase::Withdrawing { .. }) => leadership.mode = waiting_mode,

@@ -28,8 +28,7 @@ impl Replica {
 
     /// Returns the replica's log, if it is a member that is not known to be old, and has seen no register in its store.
     pub fn create_log_report(&self) -> Option<LogReport> {
-        // After a move epoch, the lost store may have elected a learner that no log of the pair names (R11).
-        let store_id = self.get_new_store_id().filter(|_| !self.is_in_move_epoch())?;
+        let store_id = self.get_new_store_id()?;
         // A register that names the replica in an epoch that a crash removes would make it old (R10.1).
         let is_epoch_durable = self.log.get_runs().last().is_none_or(|run| run.first_index <= self.disk.durable_index);
         if !is_epoch_durable || self.is_suspended() || self.hard_state.verification == Verification::RolledBack {
@@ -43,6 +42,7 @@ impl Replica {
             term: self.hard_state.term,
             last_position: self.log.get_last_position(),
             is_solo: self.log.get_last_epoch_start().is_some_and(|start| start.is_solo),
+            is_move: self.is_in_move_epoch(),
             is_leader: self.is_leader(),
             is_verified: self.hard_state.verification == Verification::Verified,
         })

@@ -85,7 +85,9 @@ impl Replica {
         let subterm = if last.epoch.term == term { Subterm(last.epoch.subterm.0 + 1) } else { Subterm(0) };
         let index = last.index.get_next();
         leadership.move_ended_at = (leadership.mode == CommitMode::Moving).then_some(context.now);
-        leadership.fence_cancelled_at = (leadership.mode == CommitMode::Fencing).then_some(context.now);
+        let first_cancelled_at = leadership.two_copy_limit.and(leadership.fence_cancelled_at);
+        let is_cancelled = (leadership.mode, mode) == (CommitMode::Fencing, CommitMode::Paired);
+        leadership.fence_cancelled_at = first_cancelled_at.or(is_cancelled.then_some(context.now));
         leadership.mode = mode;
         leadership.epoch_start_index = index;
         leadership.is_register_paired = false;
@@ -151,7 +153,7 @@ impl Replica {
         if is_move_epoch {
             return self.start_subterm(context, CommitMode::Fencing);
         }
-        leadership.mode = CommitMode::Solo;
+        (leadership.mode, leadership.fence_cancelled_at) = (CommitMode::Solo, None);
         let epoch_start_index = leadership.epoch_start_index;
         self.set_two_copy_limit(context, Some(epoch_start_index));
         self.advance_leader_commit(context);

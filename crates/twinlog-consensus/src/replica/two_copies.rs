@@ -15,7 +15,7 @@ pub enum TwoCopyStatus {
     AwaitingRegister {
         /// When the subterm has completed or cancelled a planned move.
         move_ended_at: Option<MonotonicTime>,
-        /// When the subterm has replaced a fence that had not succeeded.
+        /// When the first fence was cancelled since a fence or R7's write last succeeded.
         fence_cancelled_at: Option<MonotonicTime>,
     },
     /// The replica does not lead a paired subterm.

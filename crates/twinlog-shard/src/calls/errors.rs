@@ -1,6 +1,6 @@
 //! The errors that several kinds of call share.
 
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{GroupId, ReplicaId};
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_storage::StorageError;
 
@@ -33,6 +33,10 @@ impl Group {
             message = format!("{message}: {reason}");
         }
         let other_replica = status.leader.filter(|_| !self.replica.is_leader()).or(self.replica.get_peer());
+        // If the leader fails during a move, its successor is neither the peer nor the leader that this replica knows.
+        let is_healthy = |other: &ReplicaId| context.peers.get_healthy_replica(other.node_id) == Some(*other);
+        let successor = self.replica.list_registered_replicas().find(is_healthy).filter(|_| !self.replica.is_leader());
+        let other_replica = other_replica.filter(is_healthy).or(successor).or(other_replica);
         let hint =
             other_replica.map(|replica| replica.node_id.0).or(context.create_no_replica_error(self.id).leader_node_id);
         let leader_unreachable =

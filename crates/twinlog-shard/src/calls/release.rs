@@ -12,7 +12,7 @@ use crate::context::ShardContext;
 use crate::group::Group;
 use crate::stages::WriteTimes;
 
-/// How long held replies wait for R7's write, beyond four round trips. It outlasts an election in the store.
+/// How long held replies wait for R7's write, after a move beyond four round trips. It outlasts an election in the store.
 const MOVE_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a reply is derived from.
@@ -81,9 +81,8 @@ impl Group {
             return false;
         };
         let (now, call_duration) = (context.now.monotonic, context.registers.get_round_trip() * 4);
-        let is_recent = |time| now < time + MOVE_REPLY_TIMEOUT + call_duration;
-        move_ended_at.is_some_and(is_recent)
-            || (fence_cancelled_at.is_some_and(is_recent)
+        move_ended_at.is_some_and(|time| now < time + MOVE_REPLY_TIMEOUT + call_duration)
+            || (fence_cancelled_at.is_some_and(|time| now < time + MOVE_REPLY_TIMEOUT)
                 && context.registers.is_store_answering(now, context.config.link_timeout + call_duration)
                 && self.replica.get_status().register_error.is_none())
     }
@@ -197,7 +196,9 @@ impl Group {
             && !self.calls.awaiting_proof.is_empty()
         {
             context.registers.raise_priority(self.id, self.get_register_priority());
-            // Held replies stop waiting at their timeout.
+        }
+        if !self.calls.awaiting_proof.is_empty() {
+            // Held replies stop waiting at their timeout, and at the next fence.
             self.release_proven_replies(context);
         }
         let is_expired = |pending: &PendingReply| expiry.ends_call(&pending.caller);

@@ -6,7 +6,7 @@
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{EntryPayload, Epoch, Generation, GroupId, Message, MessageBody};
+use twinlog_consensus::{EntryPayload, Epoch, Generation, GroupId, LogPosition, Message, MessageBody};
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
 use twinlog_state_machine::Command;
 use twinlog_storage::{DecodeError, LostEntries, compute_checksum};
@@ -45,6 +45,17 @@ pub(crate) enum Item {
         group_id: GroupId,
         is_paired: bool,
         lost_entries: Option<LostEntries>,
+    },
+    /// From version 4: a `RemovalQuery` with the last entry that the sender knows to be committed.
+    RemovalQueryWithPosition {
+        group_id: GroupId,
+        commit_position: LogPosition,
+    },
+    /// From version 4: a `RemovalApproval` of a leader whose log lacks that entry.
+    QuarantineApproval {
+        group_id: GroupId,
+        generation: Generation,
+        epoch: Epoch,
     },
 }
 

@@ -9,6 +9,7 @@ mod link;
 mod monitor;
 mod ping;
 mod rack_cut;
+mod reception;
 pub(crate) mod report;
 mod short_connections;
 mod suspicion;
@@ -68,6 +69,7 @@ pub(crate) struct PeerTable {
     pub is_outdated: bool,
     own_health: OwnHealth,
     rack_cut: RackCutDetector,
+    reception_check: Option<reception::ReceptionCheck>,
     /// Until then the event loop is busy with a failover or a recovery, so its delays are no jitter.
     storm_end_time: MonotonicTime,
     /// The duration of the last `Input::DiskStall`.

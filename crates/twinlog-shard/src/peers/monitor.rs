@@ -156,6 +156,7 @@ impl Shard {
         if std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline {
             self.context.peers.activate_all_peers();
             self.context.detect_rack_cut();
+            self.update_reception_check();
         }
         self.update_full_disks();
         let own_health = self.context.peers.own_health;

@@ -3,10 +3,15 @@
 //! A pair needs no witness, so the store is asked before the rejoin. The leader's record shows the copy, and so does the
 //! term in the register. If neither replica reaches the store, the rejoin goes ahead.
 
+use std::time::Duration;
+
 use twinlog_consensus::{Epoch, MonotonicTime, RecordRound, ReplicaId};
 
 use crate::context::ShardContext;
 use crate::group::Group;
+
+/// A follower whose store has not answered within this time counts as cut off from it.
+const FOLLOWER_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The call on its node's record for which the leader of `epoch` waits.
 pub(super) struct RejoinCheck {
@@ -38,7 +43,7 @@ impl Group {
             return true;
         }
         if now >= check.deadline {
-            (check.has_asked_follower, check.deadline) = (true, now + context.config.campaign_timeout);
+            (check.has_asked_follower, check.deadline) = (true, now + FOLLOWER_READ_TIMEOUT);
             self.step_replica(context, |replica, step_context| replica.request_register_check(step_context, follower));
         }
         false

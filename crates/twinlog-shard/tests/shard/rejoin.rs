@@ -21,6 +21,7 @@ fn isolated_survivor_pairs_only_if_the_register_shows_its_follower_no_later_term
         }
         pair.is_link_cut = false;
         pair.replace_links();
+        pair.run_for(Duration::from_secs(3));
         let read_id = pair.start_call(LEADER, api::GetRequest::new(["account"]));
         pair.run_for(Duration::from_secs(3));
         assert_eq!(matches!(pair.find_reply(read_id), Some(Reply::Get(_))), !has_copy_taken_over);

@@ -113,3 +113,23 @@ fn group_resumes_after_a_power_loss_of_all_three_nodes() {
         group.assert_solo(A);
     }
 }
+
+#[test]
+fn learner_takes_over_from_a_leader_that_cannot_flush_its_withdrawal() {
+    let mut group = start_move(Hold::Replies(A));
+    group.hold(Hold::Flushes(A));
+    group.run(Action::PairWith { leader: A, follower: B });
+    group.campaign_alone(C);
+    group.assert_solo(C);
+}
+
+#[test]
+#[ignore = "expected failure: the remainder of withdrawn_move_waits_for_leader"]
+fn learner_takes_over_from_a_leader_that_crashes_just_after_its_withdrawal() {
+    let mut group = start_move(Hold::Replies(A));
+    group.hold(Hold::AcknowledgementsFrom(C));
+    group.run(Action::PairWith { leader: A, follower: B });
+    group.restart(A, RestartKind::Crash);
+    group.campaign_alone(C);
+    group.assert_solo(C);
+}

@@ -216,3 +216,19 @@ fn survivor_on_a_copy_from_within_its_solo_epoch_is_not_detected() {
     let violation = group.world.settle(|_, _| true).unwrap_err();
     assert!(violation.starts_with("leader completeness"), "{violation}");
 }
+
+#[test]
+#[ignore = "expected failure: survivor_reverted_after_unrecorded_rejoin"]
+fn survivor_on_a_copy_from_before_its_vote_does_not_win_the_same_term() {
+    let mut group = TestGroup::start_solo();
+    group.run(Action::Connect(A, B));
+    group.run(Action::BackUpDisk(A));
+    group.restart(A, RestartKind::Crash);
+    group.hold(Hold::Requests(B));
+    group.run(Action::Connect(A, B));
+    group.run(Action::Campaign(B, PeerHealth::Healthy));
+    group.assert_commits(B);
+    group.restart(A, RestartKind::OldDisk);
+    group.campaign_alone(A);
+    assert!(!group.is_leader(A));
+}

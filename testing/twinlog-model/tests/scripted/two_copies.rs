@@ -95,3 +95,20 @@ fn restarted_leader_remembers_that_its_peer_has_lost_entries() {
         }
     }
 }
+
+#[test]
+fn repeated_cancellations_do_not_prolong_the_wait_of_replies() {
+    let mut group = TestGroup::start_paired();
+    for first_time in [10, 20] {
+        group.hold(Hold::Requests(A));
+        for time in first_time..first_time + 2 {
+            group.world.now = MonotonicTime(time);
+            group.run(Action::Fence(A));
+            group.run(Action::PairWith { leader: A, follower: B });
+            let fence_cancelled_at = Some(MonotonicTime(first_time));
+            let expected_status = TwoCopyStatus::AwaitingRegister { move_ended_at: None, fence_cancelled_at };
+            assert_eq!(group.get_replica(A).get_two_copy_status(), expected_status);
+        }
+        group.release(Hold::Requests(A));
+    }
+}

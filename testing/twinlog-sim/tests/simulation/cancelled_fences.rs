@@ -64,3 +64,17 @@ fn leader_returns_in_one_term_despite_slow_flushes() {
         });
     }
 }
+
+#[test]
+fn leader_that_receives_nothing_does_not_fence_its_peer() {
+    for request_rate in [0.0, 200.0] {
+        run_script(|simulation| {
+            simulation.set_request_rate(request_rate);
+            simulation.run_for(SECOND * 3)?;
+            for from in [Target::Witness, Target::Node(NODE_B)] {
+                simulation.start_fault(Fault::OneWayCut { from, to: Target::Node(NODE_A) });
+            }
+            wait_until_solo(simulation, NODE_B)
+        });
+    }
+}

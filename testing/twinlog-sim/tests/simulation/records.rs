@@ -342,3 +342,20 @@ fn survivor_on_a_disk_from_before_its_forced_recovery_keeps_its_log_in_the_next(
     );
     Ok(())
 }
+
+#[test]
+fn idle_survivor_detects_a_restored_store_within_half_a_period() {
+    for delay_ms in [3000, 3500] {
+        run_script(|simulation| {
+            simulation.back_up_store();
+            simulation.start_fault(Fault::Kill { node_id: NODE_B });
+            wait_until_solo(simulation, NODE_A)?;
+            simulation.set_request_rate(0.0);
+            simulation.run_for(Duration::from_millis(delay_ms))?;
+            simulation.start_fault(Fault::RestoreStore);
+            simulation.run_for(SECOND * 4 / 10)?;
+            assert!(simulation.get_counter_writer(NODE_A).is_some_and(|writer| writer.get_store_loss().is_some()));
+            Ok(())
+        });
+    }
+}
