@@ -9,3 +9,5 @@
   treats it so, and prints the intact entries behind any WAL damage with `--archived`.
 - **Tests:** `unreadable_wal_page_is_skipped_by_the_offline_reader_and_on_an_old_disk`, and the reproduction of this name. Its
   operator now follows the advice of the error.
+- **Variant:** Without a checkpoint, as on a full disk, the next start failed again (a model tester's `bad_wal_sector_fails_every_start`).
+  Damage after which an earlier start has made the replicas old now fails no start.

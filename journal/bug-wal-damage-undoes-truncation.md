@@ -21,3 +21,5 @@
 - **Result:** The tester's driver reported such a loss in 6 of 30 runs before, and in 3 of 44 after. In one, the dump shows a gap of entries without
   records, at a place that was damaged on both disks (`bug-unique-wal-damage-archives-later-records.md`), and a second looks alike. In the third,
   both disks had lost the WAL file with the record. Where the driver had seen a further copy is not traced. A staged snapshot is a guess.
+- **Variant:** A peer of an earlier generation answered only from its log (a model tester's `superseded_peer_withholds_detached_entries`).
+  A fragment that has the link now counts too: `detached_entries_of_an_earlier_generation_close_a_gap`.

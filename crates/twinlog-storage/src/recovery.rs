@@ -130,9 +130,9 @@ pub(crate) fn recover_directory(
         (may_lack_writes || has_damaged_end).then(|| last_number.max(first_number + u64::from(reader.has_end_frame())));
     let (last_sequence, wal_tail) = reader.finish(manifest.durable_sequence, marker);
     replay.damaged_group_ids.clone().into_iter().for_each(|group_id| replay.finish_fragments(group_id));
-    let Replay { mut replicas, damaged_group_ids, detached_entries, has_damage, has_gap, .. } = replay;
+    let Replay { mut replicas, damaged_group_ids, detached_entries, has_damage, has_new_damage, has_gap, .. } = replay;
     if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
-        if !may_hide_last_frames && !has_damage {
+        if !may_hide_last_frames && !has_new_damage {
             tracing::warn!(%error, position, "ignoring unreadable pages of the WAL, which hold no needed write");
         } else if config.skips_unreadable_wal_pages {
             tracing::error!(%error, position, "treating unreadable pages of the WAL as corrupt");
@@ -230,6 +230,8 @@ pub(crate) struct Replay {
     /// The results of the finished collectors, in the order of the WAL.
     detached_entries: Vec<(GroupId, DetachedEntries)>,
     has_damage: bool,
+    /// True unless an earlier start has made the replicas old after all the damage.
+    has_new_damage: bool,
     has_gap: bool,
 }
 
@@ -241,6 +243,7 @@ impl Replay {
             collectors: BTreeMap::new(),
             detached_entries: Vec::new(),
             has_damage: false,
+            has_new_damage: false,
             has_gap: false,
         }
     }
@@ -252,7 +255,7 @@ impl Replay {
                 let affected = self.replicas.get_logs().filter(|log| log.stored.checkpoint.sequence < sequence);
                 self.damaged_group_ids.extend(affected.map(|log| log.get_group_id()));
                 self.collectors.values_mut().for_each(FragmentCollector::end_fragment);
-                (self.has_damage, self.has_gap) = (true, true);
+                (self.has_damage, self.has_new_damage, self.has_gap) = (true, true, true);
             }
             WalItem::Record(_, (_, Ok(WalRecord::Empty))) => {}
             WalItem::Record(_, (_, Ok(WalRecord::NodeState(state)))) => {
@@ -260,7 +263,7 @@ impl Replay {
             }
             WalItem::Record(sequence, (NO_GROUP, _)) => {
                 tracing::warn!(sequence = sequence.0, "one of the two copies of the node's state is damaged");
-                self.has_damage = true;
+                (self.has_damage, self.has_new_damage) = (true, true);
             }
             WalItem::Record(sequence, (group_id, record)) => {
                 match self.replicas.get_log(group_id) {
@@ -282,7 +285,7 @@ impl Replay {
                     tracing::warn!(%group_id, sequence = sequence.0, %error, "a WAL record is damaged");
                     self.collectors.entry(group_id).and_modify(FragmentCollector::end_fragment);
                     self.damaged_group_ids.insert(group_id);
-                    self.has_damage = true;
+                    (self.has_damage, self.has_new_damage) = (true, true);
                 }
             }
         }
@@ -338,6 +341,7 @@ impl Replay {
                     return Err(DecodeError("the log differs from the one that an earlier recovery found").into());
                 }
                 self.damaged_group_ids.remove(&group_id);
+                self.has_new_damage &= disk_status != DiskStatus::RolledBack || !self.damaged_group_ids.is_empty();
             }
             WalRecord::Replace(replica) => {
                 self.replicas.insert_replica(StoredReplica { group_id, ..replica })?;

@@ -68,7 +68,7 @@ impl Group {
     pub(crate) fn log_due_time_mark(&mut self, context: &mut ShardContext) {
         let (last_mark, confirmed_unix_ms) =
             (self.get_last_time_mark(context), context.clock.get_confirmed_unix_ms(context.now));
-        let interval_ms = match (last_mark, confirmed_unix_ms) {
+        let mut interval_ms = match (last_mark, confirmed_unix_ms) {
             (Some(mark), Some(unix_ms)) if mark.has_accurate_timestamps(unix_ms) => ACCURATE_MARK_INTERVAL_MS,
             (Some(mark), _) if mark.is_confirmed() == confirmed_unix_ms.is_some() => {
                 get_shortest_age_ms(context) / MARKS_PER_AGE
@@ -79,12 +79,12 @@ impl Group {
         let is_last_committed = last_mark == context.get_log(self.id).get_state().get_time_marks().get_last();
         // Periodic marks would use up the space that a trim needs. The replicas measure the time since the last one.
         let is_last_entry = last_mark.is_some_and(|mark| mark.index == self.replica.get_log().get_last_index());
-        let is_disk_full = || {
-            context.storage.get_pressure().is_disk_full
+        let lacks_space = || {
+            context.storage.is_free_space_nearly_used()
                 || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
         };
-        if interval_ms > 0 && is_last_entry && is_disk_full() {
-            return;
+        if interval_ms > 0 && is_last_entry && lacks_space() {
+            interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
         if is_last_committed && self.get_time_since_mark_ms(context) >= interval_ms {
             self.log_time_mark(context);

@@ -75,6 +75,24 @@ impl Fragment {
         Some(EntryId { generation: started_generation.unwrap_or(self.previous_generation), position })
     }
 
+    pub fn contains_entry(&self, EntryId { generation, position }: EntryId) -> bool {
+        let entries = &self.entries[..self.entries.partition_point(|entry| entry.index <= position.index)];
+        entries.last().is_some_and(|entry| entry.get_position() == position)
+            && entries.iter().rev().find_map(get_started_generation).unwrap_or(self.previous_generation) == generation
+    }
+
+    /// Returns the entries that are known to follow the one at `previous`.
+    pub fn find_successors(&self, previous: LogPosition) -> Option<&[Entry]> {
+        let (earlier, later) =
+            self.entries.split_at(self.entries.partition_point(|entry| entry.index <= previous.index));
+        let epoch =
+            later.first().filter(|entry| entry.index.get_previous() == previous.index && !is_placeholder(entry))?.epoch;
+        // The leader of a term has each of its entries, so its next entry follows `previous` in its log.
+        let is_from_same_leader = epoch.term == previous.epoch.term
+            && matches!(epoch.subterm.0.checked_sub(previous.epoch.subterm.0), Some(0 | 1));
+        earlier.last().map_or(is_from_same_leader, |entry| entry.epoch == previous.epoch).then_some(later)
+    }
+
     fn get_last_generation(&self) -> Generation {
         self.entries.iter().rev().find_map(get_started_generation).unwrap_or(self.previous_generation)
     }
@@ -83,17 +101,7 @@ impl Fragment {
 impl DetachedEntries {
     /// Returns entries that are known to follow the one at `previous`, from the fragment that reaches furthest.
     pub fn find_successors(&self, previous: LogPosition) -> &[Entry] {
-        let candidates = self.fragments.iter().filter_map(|Fragment { entries, .. }| {
-            let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.index <= previous.index));
-            let epoch = later
-                .first()
-                .filter(|entry| entry.index.get_previous() == previous.index && !is_placeholder(entry))?
-                .epoch;
-            // The leader of a term has each of its entries, so its next entry follows `previous` in its log.
-            let is_from_same_leader = epoch.term == previous.epoch.term
-                && matches!(epoch.subterm.0.checked_sub(previous.epoch.subterm.0), Some(0 | 1));
-            earlier.last().map_or(is_from_same_leader, |entry| entry.epoch == previous.epoch).then_some(later)
-        });
+        let candidates = self.fragments.iter().filter_map(|fragment| fragment.find_successors(previous));
         candidates.max_by_key(|entries| entries.last().map(Entry::get_position)).unwrap_or_default()
     }
 

@@ -57,9 +57,15 @@ fn write_damaged_log(pair: &mut NodePair, node: usize, log: &ModelLog, offsets: 
 
 /// Acts as the shards of two old replicas do.
 fn restore_logs(pair: &mut NodePair) {
+    restore_logs_of(pair, &[0, 1]);
+}
+
+fn restore_logs_of(pair: &mut NodePair, restoring_nodes: &[usize]) {
     for node in [0, 1].repeat(100) {
         let storage = &mut pair.nodes[node].storage;
-        if let Some(step) = storage.take_restoration_step(GROUP, &[NodeId(1 - node as u32)]) {
+        if restoring_nodes.contains(&node)
+            && let Some(step) = storage.take_restoration_step(GROUP, &[NodeId(1 - node as u32)])
+        {
             let last_index = storage.get_log(GROUP).unwrap().get_last_index();
             match step {
                 RestorationStep::Append(entries) => storage.append_entries(GROUP, &entries).unwrap(),
@@ -195,6 +201,21 @@ fn gap_before_or_around_a_forced_recovery_is_closed() {
 }
 
 #[test]
+fn detached_entries_of_an_earlier_generation_close_a_gap() {
+    let mut pair = NodePair::new(0, create_config());
+    let mut log = pair.log.clone();
+    push_records(&mut log, 10);
+    write_damaged_log(&mut pair, 1, &log, &[2]);
+    push_generation_start(&mut log, 2, 2);
+    push_records(&mut log, 10);
+    write_damaged_log(&mut pair, 0, &log, &[6]);
+    // The superseded peer restores nothing itself.
+    restore_logs_of(&mut pair, &[0]);
+    assert_eq!(pair.nodes[0].get_last_index(GROUP), log.get_last_index());
+    pair.nodes[0].verify_group(GROUP, &log);
+}
+
+#[test]
 fn retired_log_with_the_same_positions_closes_no_gap() {
     let mut pair = NodePair::new(3, create_config());
     let [mut log, mut retired_log] = [pair.log.clone(), pair.log.clone()];
@@ -251,6 +272,11 @@ fn unreadable_wal_page_is_skipped_by_the_offline_reader_and_on_an_old_disk() {
 
     let config = StorageConfig { skips_unreadable_wal_pages: true, ..create_config() };
     pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], config, 0);
+    // Only the first flush is durable, and no checkpoint.
+    let TestNode { storage, now, jobs, .. } = &mut pair.nodes[0];
+    storage.poll_jobs(*now, jobs);
+    jobs.drain(..).for_each(|job| drop(job.run()));
+    pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
     assert_log_is_restored(&mut pair, 0, &log);
     pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
     assert_log_is_restored(&mut pair, 0, &log);

@@ -185,6 +185,9 @@ fn idle_group_logs_no_time_marks_on_a_full_disk_and_its_records_still_expire() {
         simulation.start_fault(Fault::WrongClock { node_id: NODE_B, error_ms: -3_600_000 });
         wait_until_full(simulation, &[NODE_A, NODE_B])?;
         stop_load(simulation)?;
+        for node_id in [NODE_A, NODE_B] {
+            simulation.inject_fault(Fault::FullDisk { node_id, free_bytes: 32 << 10 }, SECOND * 100);
+        }
         simulation.run_for(SECOND * 50)?;
         let get_last_indexes = |simulation: &Simulation| {
             [NODE_A, NODE_B].map(|node_id| simulation.get_replica(node_id, 0).unwrap().get_log().get_last_index())

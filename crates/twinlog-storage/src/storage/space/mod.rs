@@ -35,6 +35,11 @@ impl Storage {
         self.space.get_usable_bytes()
     }
 
+    /// Returns whether so little of `min_free_disk_bytes` is left that further writes would soon take the reserve file.
+    pub fn is_free_space_nearly_used(&self) -> bool {
+        self.space.get_available_bytes() <= self.disk.config.min_free_disk_bytes / 4
+    }
+
     /// Returns the disk space of a replica, with its entries in memory and what it has received of a snapshot.
     pub fn get_stored_bytes(&self, log: &GroupLog) -> u64 {
         let layout = &log.stored.layout;

@@ -150,7 +150,8 @@ impl Storage {
     fn can_stage_bytes(&mut self, size: SnapshotSize, added_bytes: u64) -> bool {
         let class = if size.new_bytes < size.replaced_bytes { SpaceClass::Replacement } else { SpaceClass::Growth };
         // If `min_free_disk_bytes` is less than chunks take, a disk that is not full would wait for space in silence.
-        self.has_disk_space_for_chunks() && self.space.reserve_space(class, added_bytes, size.replaced_bytes)
+        self.has_disk_space_for_bytes(self.disk.config.segment_bytes)
+            && self.space.reserve_space(class, added_bytes, size.replaced_bytes)
     }
 
     /// Drops data that is staged for a later transfer to continue, if the disk is full.

@@ -185,6 +185,10 @@ impl Storage {
             entries = self.collect_chunk(log.memtable.get_entries_after(previous.index).take_while(is_requested));
         } else if let Some(detached) = detached {
             entries = self.collect_chunk(detached.find_successors(previous).iter().take_while(is_requested));
+        } else if let Some(detached) = self.replicas.detached.get(&group_id) {
+            let mut fragments = detached.fragments.iter().filter(|fragment| fragment.contains_entry(link));
+            let successors = fragments.find_map(|fragment| fragment.find_successors(previous)).unwrap_or_default();
+            entries = self.collect_chunk(successors.iter().take_while(is_requested));
         }
         let read = move |disk: &Disk| {
             let mut bytes = Vec::new();

@@ -18,6 +18,7 @@ use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::layout::{Layout, LayoutExtension, LayoutWriter};
 use crate::disk::splice::RepairMethod;
 use crate::disk::{manifest::StagedData, pacing::PacedDisk};
+use crate::file_system::is_disk_full_error;
 use crate::memory::key_cache::CacheId;
 use crate::storage::scheduler::IoClass;
 use crate::storage::space::{SpaceClass, finish_data_files};
@@ -546,7 +547,8 @@ impl Storage {
         if self.space.is_full() || is_blocked {
             for group_id in self.transfers.receiver.downloads.keys().copied().collect::<Vec<_>>() {
                 self.enforce_space_limit(group_id);
-                if is_blocked {
+                // The chunks of a running job can count twice, as buffered and as written.
+                if is_blocked && self.transfers.receiver.staging_file_ids.is_empty() {
                     self.free_space_for_repair(group_id);
                 }
             }
@@ -584,9 +586,13 @@ impl Storage {
         while self.transfers.receiver.staging_file_ids.len() < MAX_STAGING_JOB_COUNT && self.start_staging() {}
     }
 
-    /// Returns whether the buffered chunks and one more segment can be written and listed in a manifest.
-    pub(super) fn has_disk_space_for_chunks(&mut self) -> bool {
-        let needed_bytes = self.transfers.receiver.buffered_bytes + self.disk.config.segment_bytes;
+    fn has_disk_space_for_chunks(&mut self) -> bool {
+        self.has_disk_space_for_bytes(self.disk.config.transfer_chunk_bytes.min(self.disk.config.segment_bytes))
+    }
+
+    /// Returns whether the buffered chunks and `byte_count` more can be written and listed in a manifest.
+    pub(super) fn has_disk_space_for_bytes(&mut self, byte_count: u64) -> bool {
+        let needed_bytes = self.transfers.receiver.buffered_bytes + byte_count;
         self.space.reserve_space(SpaceClass::Repair, needed_bytes + self.space.get_metadata_bytes(&self.disk.config), 0)
     }
 
@@ -652,6 +658,9 @@ impl Storage {
             // With key runs and padding, the files can take several times as much.
             storage.space.request_check();
             storage.publisher.is_dirty = true;
+            if result.as_ref().is_err_and(is_disk_full_error) {
+                downloads.iter().for_each(|(group_id, _)| storage.free_space_for_repair(*group_id));
+            }
             let mut outputs = result
                 .inspect_err(|error| storage.report_write_error("staging a transfer", error))
                 .unwrap_or_default()

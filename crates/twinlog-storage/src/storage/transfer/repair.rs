@@ -171,12 +171,8 @@ impl SegmentRepair {
         self.record_answer();
         match self.requested_extents[..] {
             [extent] => drop(self.refused_extents.insert(extent)),
-            _ => self.halve_requests(),
+            _ => self.halving_count = (self.halving_count + 1).min(MAX_SEGMENTS_PER_REQUEST.ilog2()),
         }
-    }
-
-    fn halve_requests(&mut self) {
-        self.halving_count = (self.halving_count + 1).min(MAX_SEGMENTS_PER_REQUEST.ilog2());
     }
 }
 
@@ -294,7 +290,8 @@ impl Storage {
         } else if let Some(damage) = self.damage.get_mut(group_id) {
             // The trim of another group needs the space that the staged chunks have taken from the reserve file.
             damage.repair.pause_tick_count = MAX_PAUSE_TICK_COUNT;
-            damage.repair.halve_requests();
+            // That halves the request. If one segment does not fit, a salvage lets compaction run.
+            damage.repair.record_refusal();
             self.discard_snapshot(group_id);
         }
     }
