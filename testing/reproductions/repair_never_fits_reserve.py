@@ -6,6 +6,7 @@ Steps (needs root, for a tmpfs):
 3. Trim the whole log, as docs/runbook.md#full-disk says.
 """
 
+import contextlib
 import os
 import sys
 import time
@@ -28,7 +29,7 @@ with StorageCluster(settings=SETTINGS) as cluster:
         cluster.append_records(0, [{"value": b"<%04d-%03d>" % (number, index) + b"v" * 10_000} for index in range(100)])
     cluster.wait_until_files_are_stable(2)
     for _ in range(4):  # The node first deletes its unused WAL files.
-        if cluster.get_free_bytes(1):
+        with contextlib.suppress(OSError):
             cluster.fill_disk(1, 0)
         time.sleep(0.8)
     if "--control" not in sys.argv:

@@ -146,7 +146,9 @@ pub(crate) fn recover_directory(
         let _ = replicas.raise_disk_status(group_id, DiskStatus::RolledBack);
     }
     if node_file.get_format_version() >= FormatVersion::V4 {
-        detached_entries.into_iter().for_each(|(group_id, entries)| replicas.add_detached_entries(group_id, entries));
+        detached_entries
+            .into_iter()
+            .for_each(|(group_id, entries, sequence)| replicas.add_detached_entries(group_id, entries, sequence));
     }
 
     // A file that is referred to but missing keeps its ID, so that no new file is mistaken for it.
@@ -227,8 +229,8 @@ pub(crate) struct Replay {
     damaged_group_ids: BTreeSet<GroupId>,
     /// The entries that such a group has appended since.
     collectors: BTreeMap<GroupId, FragmentCollector>,
-    /// The results of the finished collectors, in the order of the WAL.
-    detached_entries: Vec<(GroupId, DetachedEntries)>,
+    /// The results of the finished collectors, in the order of the WAL, each with the sequence of its checkpoint.
+    detached_entries: Vec<(GroupId, DetachedEntries, WriteSequence)>,
     has_damage: bool,
     /// True unless an earlier start has made the replicas old after all the damage.
     has_new_damage: bool,
@@ -295,7 +297,9 @@ impl Replay {
         if let Some(collector) = self.collectors.remove(&group_id)
             && let Ok(log) = self.replicas.get_log(group_id)
         {
-            self.detached_entries.extend(collector.finish(log.get_summary()).map(|entries| (group_id, entries)));
+            self.detached_entries.extend(
+                collector.finish(log.get_summary()).map(|entries| (group_id, entries, log.stored.checkpoint.sequence)),
+            );
         }
     }
 
@@ -312,7 +316,7 @@ impl Replay {
             // The group also counts as damaged if the manifest has this removal already.
             WalRecord::Remove | WalRecord::Quarantine => {
                 self.collectors.remove(&group_id);
-                self.detached_entries.retain(|(other_id, _)| *other_id != group_id);
+                self.detached_entries.retain(|(other_id, ..)| *other_id != group_id);
             }
             _ => {}
         }

@@ -25,6 +25,8 @@ pub(crate) struct ReplicaTable {
     logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
     pub quarantined: Vec<Arc<QuarantinedReplica>>,
     pub detached: BTreeMap<GroupId, Arc<DetachedEntries>>,
+    /// The groups whose detached entries a replay finds again for as long as their checkpoint has this sequence.
+    replayable_detached: BTreeMap<GroupId, WriteSequence>,
     /// The state that belongs to no replica.
     pub node_state: Bytes,
     /// The groups that the next checkpoint must capture. A removed group can remain.
@@ -58,6 +60,7 @@ impl ReplicaTable {
             logs: HashMap::default(),
             quarantined: Vec::new(),
             detached: BTreeMap::new(),
+            replayable_detached: BTreeMap::new(),
             node_state: Bytes::new(),
             dirty_group_ids: Vec::new(),
             garbage: Vec::new(),
@@ -156,8 +159,11 @@ impl ReplicaTable {
     }
 
     /// Adds to the group's detached entries, which have `detached` already if a manifest followed an earlier replay.
-    pub fn add_detached_entries(&mut self, group_id: GroupId, mut detached: DetachedEntries) {
+    /// The WAL has them after the group's checkpoint of `sequence`.
+    pub fn add_detached_entries(&mut self, group_id: GroupId, mut detached: DetachedEntries, sequence: WriteSequence) {
+        self.replayable_detached.insert(group_id, sequence);
         if let Some(earlier) = self.detached.remove(&group_id) {
+            self.replayable_detached.remove(&group_id);
             if earlier.generation == detached.generation {
                 detached.fragments.retain(|fragment| !earlier.fragments.contains(fragment));
                 detached.fragments.splice(..0, earlier.fragments.iter().cloned());
@@ -166,6 +172,12 @@ impl ReplicaTable {
             }
         }
         self.detached.insert(group_id, Arc::new(detached));
+    }
+
+    /// Returns whether a manifest can omit the group's detached entries, for which a full disk may have no space.
+    pub fn are_detached_entries_replayable(&self, group_id: GroupId) -> bool {
+        let sequence = self.replayable_detached.get(&group_id);
+        self.get_log(group_id).is_ok_and(|log| Some(&log.stored.checkpoint.sequence) == sequence)
     }
 
     /// Keeps entries that no log will regain for export, as a quarantined replica.
@@ -309,13 +321,15 @@ impl ReplicaTable {
 
     pub fn create_manifest(&self, wal_start: WalStart, durable_sequence: WriteSequence) -> Manifest {
         let replicas = self.logs.values().map(|log| log.stored.clone()).collect();
+        let mut detached_entries = self.detached.clone();
+        detached_entries.retain(|group_id, _| !self.are_detached_entries_replayable(*group_id));
         Manifest {
             wal_start,
             durable_sequence,
             replicas,
             quarantined_replicas: self.quarantined.clone(),
             node_state: self.node_state.clone(),
-            detached_entries: self.detached.clone(),
+            detached_entries,
         }
     }
 }

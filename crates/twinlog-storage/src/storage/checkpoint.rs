@@ -221,7 +221,8 @@ impl Storage {
         let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
         let unapplied_bytes =
             count_entry_bytes(self.replicas.get_logs().flat_map(|log| &log.stored.checkpoint.unapplied_entries));
-        if self.space.prepare_manifest_growth(&self.disk.config, unapplied_bytes, growth_bytes)
+        if self.lacks_space_for_detached_entries()
+            || self.space.prepare_manifest_growth(&self.disk.config, unapplied_bytes, growth_bytes)
             || !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes)
         {
             return self.delay_checkpoint(captures, RETRY_DELAY);
@@ -252,6 +253,22 @@ impl Storage {
             };
         });
         Phase::Writing
+    }
+
+    /// Returns whether the detached entries that a checkpoint moves to the manifest would not fit, or would fill the disk.
+    fn lacks_space_for_detached_entries(&self) -> bool {
+        let groups = self
+            .replicas
+            .detached
+            .iter()
+            .filter(|(group_id, _)| self.replicas.are_detached_entries_replayable(**group_id));
+        let fragments = groups.flat_map(|(_, detached)| &detached.fragments);
+        let byte_count = count_entry_bytes(fragments.flat_map(|fragment| &fragment.entries));
+        // A manifest has two copies, and is written beside its predecessor. The reserve file grows by as much.
+        let needed_bytes = 4 * byte_count;
+        let fills_disk = u64::try_from(self.space.get_usable_bytes()).is_ok_and(|bytes| bytes < 2 * needed_bytes);
+        byte_count > self.disk.config.min_wal_file_bytes
+            && (fills_disk || self.space.get_available_bytes() < needed_bytes)
     }
 
     /// Schedules another attempt. Entries that were applied or truncated meanwhile then need no space in the manifest.

@@ -6,8 +6,9 @@ use twinlog_consensus::{Entry, EntryPayload, Generation, LogIndex, NodeId};
 use twinlog_storage::{OfflineReader, RestorationStep, StorageConfig};
 
 use crate::model::ModelLog;
-use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node::{GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
+use crate::space::set_free_bytes;
 
 fn create_config() -> StorageConfig {
     StorageConfig { checkpoint_bytes: 1 << 20, ..StorageConfig::new_for_simulation() }
@@ -279,5 +280,31 @@ fn unreadable_wal_page_is_skipped_by_the_offline_reader_and_on_an_old_disk() {
     pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
     assert_log_is_restored(&mut pair, 0, &log);
     pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
+    assert_log_is_restored(&mut pair, 0, &log);
+}
+
+#[test]
+fn trim_of_another_group_frees_a_full_disk_and_the_detached_entries_survive() {
+    let mut pair = NodePair::new(0, StorageConfig { checkpoint_bytes: 2 << 20, ..create_config() });
+    let mut other_log = pair.nodes[0].create_group(OTHER_GROUP);
+    pair.nodes[0].put_keys(OTHER_GROUP, &mut other_log, [0; 2000]);
+    pair.nodes[0].run_checkpoint();
+    let mut log = pair.log.clone();
+    push_records(&mut log, 10);
+    write_damaged_log(&mut pair, 1, &log, &[]);
+    push_records(&mut log, 800);
+    log.entries[1..].iter().for_each(|entry| pair.nodes[0].commit_entry(GROUP, entry.clone()));
+    let (name, position) = find_bytes(&pair.disks[0], "wal", &format_value(GROUP, 5));
+    pair.disks[0].flip_bit(&name, position);
+    for _ in 0..3 {
+        set_free_bytes(&pair.disks[0], 0);
+        pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
+        pair.nodes[0].run_for(Duration::from_secs(3));
+    }
+    pair.nodes[0].trim_group(OTHER_GROUP, &mut other_log, 2000);
+    assert!(!pair.nodes[0].storage.get_pressure().is_disk_full);
+
+    pair.disks[0].set_capacity(None);
+    write_damaged_log(&mut pair, 0, &ModelLog { entries: log.entries[..6].to_vec() }, &[]);
     assert_log_is_restored(&mut pair, 0, &log);
 }
