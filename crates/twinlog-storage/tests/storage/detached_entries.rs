@@ -123,7 +123,15 @@ fn detached_entries_repair_a_later_block_of_the_leader() {
 
 #[test]
 fn full_follower_keeps_its_detached_entries_until_the_leader_has_compacted_them() {
-    let mut pair = NodePair::new(100, create_config());
+    [Vec::new(), format_key(0)].into_iter().for_each(check_full_follower);
+}
+
+fn check_full_follower(key: Vec<u8>) {
+    let mut pair = NodePair::new(0, create_config());
+    for offset in 0..100 {
+        let entry = pair.log.push_records(&[(key.clone(), Some(format_value(GROUP, offset)))], None);
+        pair.nodes[0].commit_entry(GROUP, entry);
+    }
     let log = pair.log.clone();
     write_damaged_log(&mut pair, 1, &log, &[10]);
     let config = StorageConfig { min_free_disk_bytes: 1 << 30, ..create_config() };
@@ -134,7 +142,7 @@ fn full_follower_keeps_its_detached_entries_until_the_leader_has_compacted_them(
         pair.nodes[0].run_for(Duration::from_secs(60));
         pair.start_transfer();
         pair.run_rounds(100);
-        assert_eq!(pair.nodes[1].storage.has_detached_entries(GROUP), before_offset == 50);
+        assert_eq!(pair.nodes[1].storage.has_detached_entries(GROUP), before_offset == 50 || !key.is_empty());
     }
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Generation, GroupId, LogPosition, NodeId};
-use twinlog_state_machine::get_entry_offsets;
+use twinlog_state_machine::{get_entry_offsets, visit_index_rows};
 
 use super::message::{ChunkHeader, ChunkRequest, GapRequest, Message, Offer};
 use crate::codec::{compute_checksum, decode_entries, get_payload_bytes, put_entry};
@@ -89,15 +89,14 @@ impl Storage {
         self.request_checkpoint();
     }
 
-    /// Frees the space of the detached entries for a refill, once the sender of `offer` has compacted their records. Before
-    /// that, it may not have noticed damage to its own copy.
+    /// Frees the space of the detached entries for a refill, once the compaction of `offer` leaves nothing of them. Its
+    /// sender may not have noticed damage to its own copy, and keys outlive a compaction.
     pub(super) fn release_compacted_detached_entries(&mut self, group_id: GroupId, offer: &Offer) {
         let Some(detached) = self.replicas.detached.get(&group_id).filter(|_| self.lacks_space()) else { return };
         let is_needed = |entry: &Entry| {
-            entry.index > offer.prefix.compacted_index
-                && (offer.summary.contains(entry.get_position())
-                    || entry.get_position() > offer.summary.get_last_position())
-                && get_entry_offsets(entry).is_some()
+            let mut has_data = entry.index > offer.prefix.compacted_index && get_entry_offsets(entry).is_some();
+            visit_index_rows(entry, |_, _| has_data = true);
+            has_data
         };
         if !detached.merge_fragments().iter().any(is_needed) {
             self.release_detached_entries(group_id, Some(get_last_generation(&offer.summary)));
