@@ -332,7 +332,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             inactive_reason: status.map(|status| status.inactive_reason.clone()).unwrap_or_default(),
             is_disk_full: status.is_some_and(is_short_of_space),
             spare_disk_bytes: disk_space.map(|space| space.spare_bytes),
-            archived_groups: status.iter().flat_map(|status| status.archive_counts.keys().copied()).collect(),
+            archived_groups: status.iter().flat_map(|status| status.archive_hashes.keys().copied()).collect(),
             archived_bytes: disk_space.map_or(0, |space| space.archived_bytes),
             orphaned_bytes: disk_space.map_or(0, |space| space.orphaned_bytes),
             stored_bytes: status.iter().flat_map(|status| &status.replicas).map(|replica| replica.stored_bytes).sum(),

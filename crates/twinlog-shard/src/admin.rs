@@ -54,14 +54,13 @@ impl Shard {
 
     fn delete_archives(&mut self, request: api::DeleteArchivesRequest) -> Result<AdminReply, api::Error> {
         let (storage, group_id) = (&mut self.context.storage, GroupId(request.group));
-        let archive_count = storage.count_quarantined_replicas().get(&group_id).copied().unwrap_or(0);
-        if archive_count != request.archive_count {
+        if storage.hash_quarantined_replicas().get(&group_id) != Some(&request.archive_hash) {
             return Err(api::Error::invalid_argument(format!(
-                "archive_count is {}, but group {group_id} has {archive_count} archived replicas on this node",
-                request.archive_count
+                "archive_hash {} does not identify the archived replicas that group {group_id} has on this node now",
+                request.archive_hash
             )));
         }
-        tracing::warn!(group = group_id.0, archive_count, "deleting archived replicas at an operator's request");
+        tracing::warn!(group = group_id.0, "deleting archived replicas at an operator's request");
         storage.delete_quarantined_replicas(group_id);
         Ok(AdminReply::ArchivesDeleted)
     }

@@ -42,7 +42,7 @@ impl Shard {
             let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
         };
-        let archive_counts = context.storage.count_quarantined_replicas();
+        let archive_hashes = context.storage.hash_quarantined_replicas();
         let mut status = api::NodeStatus {
             replicas,
             peers: peers.collect(),
@@ -62,7 +62,7 @@ impl Shard {
                 archived_bytes: context.storage.get_quarantined_bytes(),
                 orphaned_bytes: context.storage.get_orphaned_bytes(),
             }),
-            archive_counts: archive_counts.into_iter().map(|(group_id, count)| (group_id.0, count)).collect(),
+            archive_hashes: archive_hashes.into_iter().map(|(group_id, hash)| (group_id.0, hash)).collect(),
             counters: collect_metrics(MetricKind::Counter, &mut context.counters.list_values().chain(witness_counters)),
             gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter().chain(context.clock.list_gauges())),
             ..Default::default()

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use twinlog_consensus::GroupId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::scheduler::IoClass;
 use super::space::{SpaceClass, finish_data_files};
@@ -27,11 +28,15 @@ impl QuarantineWriter {
 }
 
 impl Storage {
-    /// Returns the number of quarantined replicas of each group that has any.
-    pub fn count_quarantined_replicas(&self) -> BTreeMap<GroupId, u32> {
-        let mut counts = BTreeMap::new();
-        self.replicas.quarantined.iter().for_each(|replica| *counts.entry(replica.group_id).or_default() += 1);
-        counts
+    /// Returns a hash that identifies the quarantined replicas of each group that has any.
+    pub fn hash_quarantined_replicas(&self) -> BTreeMap<GroupId, u64> {
+        let mut hashes = BTreeMap::new();
+        for replica in &self.replicas.quarantined {
+            let last_index = replica.entries.last().map_or(replica.layout.last_index, |entry| entry.index);
+            let hash = hashes.entry(replica.group_id).or_insert(self.identity.storage_id.0);
+            *hash = xxh3_64([*hash, replica.sequence.0, last_index.0].map(u64::to_le_bytes).as_flattened());
+        }
+        hashes
     }
 
     /// Returns the space that quarantined replicas take in data files.

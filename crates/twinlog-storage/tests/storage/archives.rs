@@ -19,12 +19,15 @@ fn deletion_of_an_archive_frees_a_full_disk_and_keeps_other_archives() {
     disk.set_capacity(Some(disk.get_used_bytes()));
     node.run_for(Duration::from_secs(5));
     assert!(node.storage.get_pressure().is_disk_full && node.storage.get_quarantined_bytes() > 200_000);
+    let hashes = node.storage.hash_quarantined_replicas();
     node.storage.delete_quarantined_replicas(GROUP);
     node.run_for(Duration::from_secs(5));
     assert!(!node.storage.get_pressure().is_disk_full);
     disk.lose_power(0);
     let mut node = TestNode::open(&disk);
-    assert_eq!(node.storage.count_quarantined_replicas(), [(OTHER_GROUP, 1)].into());
+    assert_eq!(node.storage.hash_quarantined_replicas(), [(OTHER_GROUP, hashes[&OTHER_GROUP])].into());
     node.storage.commit(GROUP, log.get_last_index()).unwrap();
     node.verify_group(GROUP, &log);
+    node.storage.quarantine_replica(GROUP).unwrap();
+    assert_ne!(node.storage.hash_quarantined_replicas()[&GROUP], hashes[&GROUP]);
 }

@@ -40,8 +40,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     for &group in &groups {
         let describe_error =
             || format!("nothing was deleted, because node {node_id} reports no archive of group {group}");
-        let archive_count = *status.archive_counts.get(&group).with_context(describe_error)?;
-        requests.push(DeleteArchivesRequest { group, archive_count });
+        let archive_hash = *status.archive_hashes.get(&group).with_context(describe_error)?;
+        requests.push(DeleteArchivesRequest { group, archive_hash });
     }
     for request in requests {
         let result = admin.delete_archives(&node.client_address, request).await;
