@@ -286,8 +286,8 @@ impl Group {
     fn fence_failed_peer(&mut self, context: &mut ShardContext) {
         let needs_space = self.full_peer_fence.take_request();
         // The fence of a node that stops makes the group wait for that node, so only a waiting call justifies it.
-        let may_fence =
-            context.lifecycle == Lifecycle::Running || (context.lifecycle.is_serving() && !self.calls.is_empty());
+        let may_fence = context.lifecycle == Lifecycle::Running
+            || (context.lifecycle.is_serving() && self.has_call_for_single_copy());
         if !may_fence || !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
             return;
         }

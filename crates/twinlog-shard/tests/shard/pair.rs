@@ -48,7 +48,11 @@ impl ShardPair {
     }
 
     pub fn start_with_contact_grace(group_count: u32, contact_grace: Duration) -> Self {
-        let mut pair = Self::new(group_count, contact_grace);
+        Self::start_with_storage_config(group_count, contact_grace, &StorageConfig::default())
+    }
+
+    pub fn start_with_storage_config(group_count: u32, contact_grace: Duration, config: &StorageConfig) -> Self {
+        let mut pair = Self::new(group_count, contact_grace, config, |_| {});
         pair.run_for(Duration::from_secs(2));
         for group_id in (0..group_count).map(GroupId) {
             assert_eq!(pair.get_commit_mode(0, group_id), Some(CommitMode::Paired), "group {group_id}");
@@ -56,12 +60,13 @@ impl ShardPair {
         pair
     }
 
-    /// Returns a pair that has not run yet.
-    pub fn new(group_count: u32, contact_grace: Duration) -> Self {
-        Self::start_with_storage_config(group_count, contact_grace, &StorageConfig::default())
-    }
-
-    pub fn start_with_storage_config(group_count: u32, contact_grace: Duration, config: &StorageConfig) -> Self {
+    /// Returns a pair that has not run yet, and starts with the result of `edit_metadata`.
+    pub fn new(
+        group_count: u32,
+        contact_grace: Duration,
+        config: &StorageConfig,
+        edit_metadata: impl Fn(&mut api::ClusterMetadata),
+    ) -> Self {
         let opened = [0, 1].map(|node_id| {
             let boot_id = BootId(u64::from(node_id) + 1);
             let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: [node_id as u8; 32] };
@@ -71,7 +76,9 @@ impl ShardPair {
             (ProcessId { replica_id, boot_id }, storage, recovery)
         });
         let process_ids = [opened[0].0, opened[1].0];
-        let metadata = Arc::new(create_metadata(process_ids, group_count));
+        let mut metadata = create_metadata(process_ids, group_count);
+        edit_metadata(&mut metadata);
+        let metadata = Arc::new(metadata);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let witness = Witness::new(Arc::new(MemoryStore::default()));
         runtime.block_on(async {

@@ -88,3 +88,15 @@ fn connection_stays_open_while_a_frame_keeps_arriving() {
     pair.run_for(Duration::from_secs(2));
     assert!(pair.closed_link_ids.contains(&LinkId(1)));
 }
+
+/// The hard state does not record that stop, so a restarted process has only the metadata.
+#[test]
+fn pair_that_starts_with_a_later_generation_in_its_metadata_commits_nothing() {
+    let mut pair =
+        ShardPair::new(2, Duration::ZERO, &Default::default(), |metadata| metadata.generations = [(GROUP.0, 2)].into());
+    pair.run_for(Duration::from_secs(5));
+    for node in &pair.nodes {
+        let has_committed = [GROUP, GroupId(1)].map(|id| node.shard.get_replica(id).unwrap().get_commit_index().0 > 0);
+        assert_eq!(has_committed, [false, true]);
+    }
+}

@@ -6,7 +6,7 @@ use crate::*;
 
 #[test]
 fn time_is_saved_before_the_tick_that_follows_its_confirmation() {
-    let mut pair = ShardPair::new(1, Duration::ZERO);
+    let mut pair = ShardPair::new(1, Duration::ZERO, &Default::default(), |_| {});
     let mut is_saved = [false; 2];
     // These 10 ms contain several round trips, and only the tick at the start.
     for node_index in [LEADER, FOLLOWER].repeat(50) {
