@@ -8,3 +8,4 @@
 - **Tests:** `generation_is_the_time_unless_the_kept_replica_rules_out_an_earlier_recovery`, and the script of this name.
 - **Remains** if that attestation is false, the attested node is kept in the next recovery, and the restore is neither detected nor
   declared (`attested_node_repeats_generation`, expected to fail).
+  Using the time in every recovery would close that. It was not tried, because many tests and scripts expect generation 2.

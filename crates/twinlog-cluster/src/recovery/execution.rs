@@ -200,7 +200,7 @@ impl Execution<'_> {
     async fn confirm_plans(&self, mut plans: Vec<RecoveryPlan>) -> Result<Vec<RecoveryPlan>, ClusterError> {
         let (metadata, reports) = self.inspect_cluster().await?;
         for (plan, current_plan) in plans.iter_mut().zip(plan_recovery(&metadata, &reports, self.request)?) {
-            if get_loss(plan) != get_loss(&current_plan) {
+            if get_loss(plan) != get_loss(&current_plan) || has_unaccepted_damage(plan, &current_plan) {
                 return Err(ClusterError::RecoveryPlanChanged { group: plan.group });
             }
             plan.previous_generation = current_plan.previous_generation;
@@ -304,6 +304,14 @@ fn get_identity(extent: &ReplicaExtent) -> (u32, u64) {
 /// Returns what determines the loss that the operator has accepted with `plan`.
 fn get_loss(plan: &RecoveryPlan) -> (Option<(u32, u64)>, Option<u32>) {
     (plan.kept_replica.as_ref().map(get_identity), plan.better_node_id)
+}
+
+/// Returns whether `current` has damage that `accepted` did not name, and that the disk of an attested node could repair.
+fn has_unaccepted_damage(accepted: &RecoveryPlan, current: &RecoveryPlan) -> bool {
+    let has_new_loss = current.lost_offsets.iter().any(|offsets| !accepted.lost_offsets.contains(offsets));
+    !current.stopped_node_ids.is_empty()
+        && !accepted.has_unrepaired_damage
+        && (current.has_unrepaired_damage || has_new_loss)
 }
 
 /// Returns the node of another replica that may have records which `kept` cannot read.
@@ -457,5 +465,17 @@ mod tests {
         let replicas = [0, 1].map(|_| ReplicaStatus { damaged: true, last_index: 1, ..Default::default() });
         assert_eq!(find_repair_source(&(0..).zip(&replicas).collect(), &replicas[0]), Some(1));
         assert_eq!(find_repair_source(&[(0, &replicas[0])].into(), &replicas[0]), None);
+    }
+
+    #[test]
+    fn damage_after_the_plan_needs_a_new_one_if_a_node_is_attested() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        reports.insert(1, Err("timeout".to_owned()));
+        let accepted = plan_group(&metadata, &reports, 0).unwrap();
+        get_node(&mut reports, 0).replicas[0].damaged = true;
+        let current = plan_group(&metadata, &reports, 0).unwrap();
+        assert!(has_unaccepted_damage(&accepted, &current));
+        assert!(!has_unaccepted_damage(&current, &current) && !has_unaccepted_damage(&accepted, &accepted));
     }
 }
