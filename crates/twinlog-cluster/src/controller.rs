@@ -11,7 +11,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
-use twinlog_proto::v1::{ClusterMetadata, NodeState};
+use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest, NodeState};
 
 use crate::{
     ClusterEditor, ClusterError, MoveGoal, MoveLimits, MovePlan, NodeReports,
@@ -56,7 +56,7 @@ impl Default for ControllerConfig {
 
 /// Runs the controller of node `node_id` until it is dropped, or returns at once if it is disabled.
 /// `cached_metadata` is the node's copy of the metadata. Each round calls `report_slow_nodes` with their number.
-/// `take_unserved_call` returns whether a client call at this node has reached no leader since it was last called.
+/// `take_remote_poll` returns whether another node's controller has polled this one since it was last called.
 ///
 /// Every node calls this, and only the first two nodes of each rack that hold replicas do any work.
 /// They need no election, because each edit is a compare-and-swap.
@@ -66,7 +66,7 @@ pub async fn run_controller(
     editor: ClusterEditor,
     cached_metadata: watch::Receiver<Arc<ClusterMetadata>>,
     report_slow_nodes: impl Fn(usize),
-    take_unserved_call: impl Fn() -> bool,
+    take_remote_poll: impl Fn() -> bool,
 ) {
     if !config.enabled {
         return;
@@ -76,7 +76,7 @@ pub async fn run_controller(
         // The jitter keeps the controllers from editing at the same moment.
         sleep(config.poll_interval.mul_f64(rand::random_range(0.75..1.25))).await;
         let metadata = Arc::clone(&cached_metadata.borrow());
-        let host = ControllerHost { node_id, has_unserved_call: take_unserved_call() };
+        let host = ControllerHost { node_id, has_remote_poll: take_remote_poll() };
         if let Err(error) = run_round(&config, host, &editor, &metadata, &mut detectors, &report_slow_nodes).await {
             tracing::warn!(%error, "a round of the controller failed");
         }
@@ -122,7 +122,9 @@ async fn run_round(
     for node in nodes.iter().skip(detectors.round_count % ROUNDS_PER_CONNECTION).step_by(ROUNDS_PER_CONNECTION) {
         editor.admin.close_connection(&node.client_address);
     }
-    let mut reports = editor.admin.collect_health_reports(metadata.cluster_id, &nodes).await;
+    let request =
+        GetNodeStatusRequest { controller_node_id: Some(host.node_id), ..GetNodeStatusRequest::new_without_replicas() };
+    let mut reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &request).await;
     let (now, timeout) = (Instant::now(), config.dead_node_timeout);
     let failed_node_ids = list_failed_nodes(metadata, &reports, &mut detectors.dead_nodes);
     let dead_node_ids = detectors.dead_nodes.record_poll(&racks, &failed_node_ids, now, timeout);

@@ -339,7 +339,7 @@ fn plan_group_recovery(
     let last_generation = (superseding_generations.filter(|_| !may_complete_recovery))
         .fold(generation.max(metadata.get_generation(group)), u64::max);
     let kept_status = kept_replica.map(|_| replicas[&keep_node_id]);
-    // An earlier recovery has retired every other replica, or had it attested as stopped for good.
+    // An earlier recovery has retired every other replica whose disk was in use.
     let may_miss_recovery = is_store_rebuilt(metadata)
         || kept_status.is_none_or(|replica| replica.old || replica.role() == ReplicaRole::Stopped);
     let lost_ranges = kept_status.into_iter().flat_map(|replica| &replica.lost_ranges);

@@ -137,7 +137,7 @@ pub fn restore_dropped_limits(
 }
 
 /// Returns `policy` with each limit of `other` that keeps more.
-fn select_higher_limits(policy: RetentionPolicy, other: RetentionPolicy) -> RetentionPolicy {
+pub(crate) fn select_higher_limits(policy: RetentionPolicy, other: RetentionPolicy) -> RetentionPolicy {
     // 0 is no limit.
     let select_higher = |first: u64, second: u64| if first == 0 || second == 0 { 0 } else { first.max(second) };
     let has_longer_window = other.get_idempotency_window() > policy.get_idempotency_window();

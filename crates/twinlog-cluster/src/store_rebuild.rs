@@ -12,7 +12,7 @@ use twinlog_consensus::{
 };
 use twinlog_proto::format::FormatVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, RebuildSource, ReplicaRole, ReplicaStatus};
-use twinlog_witness::{StoredMetadata, Witness};
+use twinlog_witness::{StoredMetadata, Witness, WitnessError};
 
 use crate::status::{GroupReplicas, NodeReports, index_replicas, list_possible_holders, lists_replicas};
 use crate::upgrade::{check_editable, find_format_version, get_node_info};
@@ -26,7 +26,10 @@ const VERSION_STEP: u64 = 1_000_000;
 pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> ClusterMetadata {
     let version = (metadata.version + VERSION_STEP / 2).next_multiple_of(VERSION_STEP);
     let mut rebuilt = ClusterMetadata { store_id, version, ..metadata.clone() };
-    copy_placement(&mut rebuilt, metadata);
+    // A repeated rebuild keeps the source of the first.
+    if metadata.rebuild_source.is_none_or(|source| source.checksum != compute_placement_checksum(metadata)) {
+        copy_placement(&mut rebuilt, metadata);
+    }
     rebuilt
 }
 
@@ -209,6 +212,13 @@ impl ClusterEditor {
         self.witness.revoke_identities(revoked_store_ids.iter().copied().map(StoreId)).await?;
         if metadata.allows_format_version(FormatVersion::V4) {
             metadata.revoked_store_ids = revoked_store_ids.into_iter().collect();
+        }
+        // The record of a former mount in a backup would take precedence over the metadata.
+        for stored_node in stored_metadata.iter().flat_map(|stored| &stored.nodes) {
+            let mount = metadata.find_node(stored_node.node_id).and_then(|node| node.mount);
+            if mount.is_some() && mount != stored_node.mount {
+                self.witness.delete_directory_record(stored_node.node_id).await.map_err(WitnessError::from)?;
+            }
         }
         let written = match &stored {
             None => self.witness.create_metadata(metadata).await?,
@@ -429,7 +439,7 @@ mod tests {
         let outdated = ClusterMetadata { format_version: 4, ..create_metadata(2, 1) };
         let mut cached = ClusterMetadata { version: outdated.version + 1, ..outdated.clone() };
         cached.groups[0].secondary_node_id = 3;
-        let rebuilt = build_rebuilt_metadata(&outdated, 7);
+        let rebuilt = build_rebuilt_metadata(&build_rebuilt_metadata(&outdated, 6), 7);
         let restored = restore_dropped_placement(&cached, &rebuilt).unwrap();
         assert_eq!((restored.store_id, &restored.groups), (7, &cached.groups));
         assert_eq!(restore_dropped_placement(&outdated, &restored), None);

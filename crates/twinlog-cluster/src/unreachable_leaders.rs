@@ -22,8 +22,8 @@ const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(300);
 #[derive(Clone, Copy)]
 pub(crate) struct ControllerHost {
     pub node_id: u32,
-    /// Whether a client call at this node has reached no leader since the previous round.
-    pub has_unserved_call: bool,
+    /// Whether another node's controller has polled this one since the previous round.
+    pub has_remote_poll: bool,
 }
 
 /// Forgets the displaced leaders that a move or a rebalance has removed or made preferred again.
@@ -63,8 +63,8 @@ impl UnreachableLeaderDetector {
         let failed_ids: BTreeSet<u32> =
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
         let has_common_cause = racks.iter().any(|rack| is_rack_failure(rack, &failed_ids));
-        // A controller that reaches no majority may be on the unreachable node, unless clients reach it.
-        let is_host_reachable = failed_ids.len() * 2 < reports.len() || host.has_unserved_call;
+        // A controller that reaches no majority may be on the unreachable node, unless another node reaches it.
+        let is_host_reachable = failed_ids.len() * 2 < reports.len() || host.has_remote_poll;
         let first_change_time = now + dead_node_timeout.min(MAX_SILENCE);
         for &node_id in &silent_ids {
             self.silent_nodes
@@ -124,7 +124,7 @@ mod tests {
     /// Returns the number of groups that prefer node 0 after each poll, at a time in seconds with some silent nodes.
     fn count_leaders_after_polls(rack_size: u32, polls: &[(u64, &[u32])]) -> Vec<usize> {
         let metadata = ClusterMetadata { format_version: 3, ..create_metadata(rack_size, 4 * rack_size) };
-        run_polls(metadata, polls, |_, _| ControllerHost { node_id: 1, has_unserved_call: false })
+        run_polls(metadata, polls, |_, _| ControllerHost { node_id: 1, has_remote_poll: false })
     }
 
     /// `prepare_poll` receives the time in seconds, and returns the node that polls.
@@ -161,11 +161,11 @@ mod tests {
     }
 
     #[test]
-    fn one_of_two_nodes_takes_the_leaders_while_it_cannot_serve_its_clients() {
+    fn one_of_two_nodes_takes_the_leaders_while_the_other_reaches_it() {
         let polls: [(u64, &[u32]); 5] = [(0, &[0]), (5, &[0]), (20, &[0]), (25, &[0]), (30, &[])];
         let counts = run_polls(create_metadata(1, 4), &polls, |time_s, _| ControllerHost {
             node_id: 1,
-            has_unserved_call: [5, 25].contains(&time_s),
+            has_remote_poll: [5, 25].contains(&time_s),
         });
         assert_eq!(counts, [2, 2, 2, 0, 2]);
     }
@@ -177,7 +177,7 @@ mod tests {
             if time_s > 20 {
                 *detector = UnreachableLeaderDetector::default();
             }
-            ControllerHost { node_id: if time_s == 25 { 2 } else { 1 }, has_unserved_call: false }
+            ControllerHost { node_id: if time_s == 25 { 2 } else { 1 }, has_remote_poll: false }
         });
         assert_eq!(counts, [2, 0, 0, 2]);
     }

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use twinlog_proto::format::{FormatVersion, UnsupportedFormatVersion};
 use twinlog_proto::v1::{ClusterMetadata, NodeInfo, NodeStatus};
 
-use crate::{ClusterEditor, ClusterError, NodeReports};
+use crate::{ClusterEditor, ClusterError, NodeReports, retention::select_higher_limits};
 
 /// The result of [`ClusterEditor::finalize_upgrade`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +60,8 @@ fn raise_format_version(metadata: &mut ClusterMetadata, reports: &NodeReports) -
     let (previous_version, format_version) = (metadata.format_version, FormatVersion::NEWEST.get_number());
     if previous_version < format_version {
         let node_ids = metadata.nodes.iter().map(|node| node.node_id);
-        let reasons: Vec<_> = node_ids.filter_map(|node_id| check_node(node_id, reports).err()).collect();
+        let check = |node_id| check_node(node_id, reports).and_then(|()| check_limits(metadata, node_id, reports));
+        let reasons: Vec<_> = node_ids.filter_map(|node_id| check(node_id).err()).collect();
         if !reasons.is_empty() {
             return Err(ClusterError::UpgradeBlocked { format_version, reasons });
         }
@@ -81,6 +82,18 @@ fn check_node(node_id: u32, reports: &NodeReports) -> Result<(), String> {
     }
     let info = get_node_info(node_id, reports).ok_or_else(|| format!("node {node_id} reports no release"))?;
     check_format_support(info, FormatVersion::NEWEST.get_number())
+}
+
+/// The upgrade gives every retention limit a new version, which would hide an edit that the store has lost.
+fn check_limits(metadata: &ClusterMetadata, node_id: u32, reports: &NodeReports) -> Result<(), String> {
+    let stored_policy = metadata.retention.unwrap_or_default();
+    match reports.get(&node_id).and_then(|report| report.as_ref().ok()?.retention) {
+        Some(policy) if select_higher_limits(stored_policy, policy) != stored_policy => Err(format!(
+            "node {node_id} has higher retention limits than the witness store, which needs `twinlog cluster \
+             rebuild-store` if it was restored"
+        )),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn get_node_info(node_id: u32, reports: &NodeReports) -> Option<&NodeInfo> {
@@ -162,5 +175,15 @@ mod tests {
     fn metadata_of_a_later_release_is_not_edited() {
         let message = check_editable(&create_metadata(99)).unwrap_err().to_string();
         assert!(message.contains("format version 99 is not supported"), "{message}");
+    }
+
+    #[test]
+    fn node_with_a_higher_limit_than_the_store_blocks_the_upgrade() {
+        let retention = Some(twinlog_proto::v1::RetentionPolicy { max_age_ms: 8, ..Default::default() });
+        let mut reports: NodeReports = (0..3).map(|node_id| (node_id, create_report(node_id, 4, 4))).collect();
+        crate::status::tests::get_node(&mut reports, 1).retention = Some(Default::default());
+        let error =
+            raise_format_version(&mut ClusterMetadata { retention, ..create_metadata(3) }, &reports).unwrap_err();
+        assert!(error.to_string().contains("node 1 has higher retention limits"), "{error}");
     }
 }

@@ -29,9 +29,8 @@ pub(crate) fn start_controller(
             Ok(witness) => {
                 let editor = ClusterEditor { admin: AdminClient::new(network), witness };
                 let report_slow_nodes = |node_count| context.metrics.set_slow_node_count(node_count);
-                let take_unserved_call = || context.metrics.take_unserved_call();
-                run_controller(controller_config, node_id, editor, metadata, report_slow_nodes, take_unserved_call)
-                    .await;
+                let take_remote_poll = || context.metrics.take_remote_poll();
+                run_controller(controller_config, node_id, editor, metadata, report_slow_nodes, take_remote_poll).await;
             }
             Err(error) => tracing::error!(%error, "the controller cannot start"),
         }

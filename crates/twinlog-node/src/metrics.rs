@@ -20,7 +20,7 @@ use prometheus_client::{
 use rustix::time::{ClockId, clock_gettime};
 use twinlog_proto::limits::LATENCY_BOUNDS_US;
 use twinlog_proto::v1::{
-    Error, ErrorCode, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
+    Error, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
 };
 
 /// The method of a call.
@@ -58,7 +58,7 @@ pub(crate) struct NodeMetrics {
     errors: Family<Labels<2>, Counter>,
     iterations: Histogram,
     slow_nodes: Gauge,
-    has_unserved_call: AtomicBool,
+    has_remote_poll: AtomicBool,
 }
 
 impl Default for NodeMetrics {
@@ -71,7 +71,7 @@ impl Default for NodeMetrics {
             errors: Family::default(),
             iterations: create_histogram(),
             slow_nodes: Gauge::default(),
-            has_unserved_call: AtomicBool::new(false),
+            has_remote_poll: AtomicBool::new(false),
         }
     }
 }
@@ -108,9 +108,14 @@ impl NodeMetrics {
         self.slow_nodes.set(node_count as i64);
     }
 
-    /// Returns whether a call has reached no leader since this was last asked.
-    pub fn take_unserved_call(&self) -> bool {
-        self.has_unserved_call.swap(false, Relaxed)
+    /// Records a poll by the controller of another node.
+    pub fn record_remote_poll(&self) {
+        self.has_remote_poll.store(true, Relaxed);
+    }
+
+    /// Returns whether there was such a poll since this was last asked.
+    pub fn take_remote_poll(&self) -> bool {
+        self.has_remote_poll.swap(false, Relaxed)
     }
 
     /// Records a call that was admitted.
@@ -128,9 +133,6 @@ impl NodeMetrics {
 
     /// Records a call that failed.
     pub fn record_error(&self, kind: CallKind, error: &Error) {
-        if matches!(error.code(), ErrorCode::Unavailable | ErrorCode::DeadlineExceeded | ErrorCode::NotLeader) {
-            self.has_unserved_call.store(true, Relaxed);
-        }
         let labels = [("method", CALL_KIND_NAMES[kind as usize]), ("code", error.code().get_short_name())];
         self.errors.get_or_create(&labels).inc();
     }

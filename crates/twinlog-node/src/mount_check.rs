@@ -89,6 +89,10 @@ impl MountCheck {
             };
             // Once the shard has used the store, the node's record no longer describes the directory at the start.
             let is_first_check = !self.passed.initialized();
+            // A node's former machine exits at this version, and must write neither its record nor its directory. A full
+            // disk may never save the version, and the node must still run.
+            let is_current = |metadata: &Arc<ClusterMetadata>| metadata.version >= summary.version;
+            let _is_overdue = tokio::time::timeout(METADATA_TIMEOUT, metadata.wait_for(is_current)).await.is_err();
             match &stored_record {
                 Some(stored) if self.has_other_mount(stored) => {
                     let is_other_directory = stored.storage_id != self.own_record.storage_id;
@@ -97,16 +101,12 @@ impl MountCheck {
                         return Err(self.create_mount_error(stored));
                     }
                 }
-                None if is_first_check && is_empty => {
+                None if is_first_check => {
                     let metadata = metadata.borrow().clone();
-                    self.check_unrecorded_directory(summary.store_id, &metadata).await?;
+                    self.check_unrecorded_directory(summary.store_id, &metadata, is_empty).await?;
                 }
                 _ => {}
             }
-            // A node's former machine exits at this version, and must write neither its record nor its directory. A full
-            // disk may never save the version, and the node must still run.
-            let is_current = |metadata: &Arc<ClusterMetadata>| metadata.version >= summary.version;
-            let _is_overdue = tokio::time::timeout(METADATA_TIMEOUT, metadata.wait_for(is_current)).await.is_err();
             let _has_passed_before = self.passed.set(());
             if metadata.wait_for(is_current).await.is_err() {
                 return Ok(());
@@ -139,9 +139,14 @@ impl MountCheck {
         !self.is_old_disk && record.and_then(|record| writer.check_disk(&record)) == Some(DiskCheckResult::RolledBack)
     }
 
-    /// Refuses an empty directory without a record, if the node may have run on another mount. Release 0.2.0 records none,
+    /// Refuses a directory without a record, if the node may have run on another mount. Release 0.2.0 records none,
     /// and a rebuilt store has lost them.
-    async fn check_unrecorded_directory(&self, store_id: StoreId, metadata: &ClusterMetadata) -> Result<(), NodeError> {
+    async fn check_unrecorded_directory(
+        &self,
+        store_id: StoreId,
+        metadata: &ClusterMetadata,
+        is_empty: bool,
+    ) -> Result<(), NodeError> {
         let storage_id = self.own_record.storage_id;
         let Some(node) = metadata.find_node(self.node_id) else { return Ok(()) };
         let digest = self.compute_digest();
@@ -149,16 +154,25 @@ impl MountCheck {
             node.mount.is_some_and(|mount| mount.configured_path == digest.configured_path && mount != digest);
         // Every group of a node that has just been added is still moving to it.
         let mut settled_groups = metadata.groups.iter().filter(|placement| placement.leaving_node_id.is_none());
-        let may_have_run_unrecorded = metadata.format_version == FormatVersion::V2.get_number()
+        let may_have_run_unrecorded = is_empty
+            && metadata.format_version == FormatVersion::V2.get_number()
             && (node.initial_storage_id != 0
                 || node.state() == NodeState::Draining
                 || settled_groups.any(|placement| placement.list_node_ids().any(|id| id == self.node_id)));
         if node.initial_storage_id == storage_id.0
             || !(has_other_mount || may_have_run_unrecorded)
+            || (self.is_old_disk && !is_empty)
             || self.abandoned_storage_id == Some(storage_id)
             || self.read_node_record(store_id, storage_id).await.is_some()
         {
             return Ok(());
+        }
+        if !is_empty {
+            return Err(NodeError::Fatal(format!(
+                "data_dir {} is on another mount than the cluster metadata lists, so it may be an outdated copy. Mount \
+                 the disk that has the data. To run on this directory instead, start with --abandon-storage {:016x}",
+                self.own_record.configured_path, storage_id.0
+            )));
         }
         Err(NodeError::Fatal(format!(
             "data_dir {} is empty, and the store has no record of the directory on which this node has run, so the node \
@@ -326,9 +340,11 @@ mod tests {
         ];
         for (format_version, node, path, is_refusal_expected) in cases {
             let metadata = ClusterMetadata { format_version, nodes: vec![node], groups: vec![], ..create_metadata(1) };
-            let result =
-                create_check(&witness, StorageId(6), path).check_unrecorded_directory(StoreId(4), &metadata).await;
+            let check = create_check(&witness, StorageId(6), path);
+            let result = check.check_unrecorded_directory(StoreId(4), &metadata, true).await;
             assert_eq!(result.is_err(), is_refusal_expected, "{path}, {metadata:?}");
+            let result = check.check_unrecorded_directory(StoreId(4), &metadata, false).await;
+            assert_eq!(result.is_err(), is_refusal_expected && format_version == 4, "copy at {path}, {metadata:?}");
         }
     }
 

@@ -36,6 +36,11 @@ impl Witness {
         self.replace_value(key.clone(), encode_bound_value(&key, record)).await
     }
 
+    /// Deletes the record of `node_id`.
+    pub async fn delete_directory_record(&self, node_id: u32) -> Result<(), StoreError> {
+        self.execute_with_retries(vec![(get_directory_key(node_id), Operation::Delete)]).await.map(drop)
+    }
+
     /// Returns a client of the same store whose requests wait until `permission` is set.
     pub fn delay_requests_until(&self, permission: Arc<SetOnce<()>>) -> Self {
         Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission })).with_relays(self.get_relays())

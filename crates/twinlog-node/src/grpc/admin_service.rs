@@ -33,6 +33,9 @@ impl Admin for AdminService {
     }
 
     async fn get_node_status(&self, request: Request<api::GetNodeStatusRequest>) -> Reply<api::NodeStatus> {
+        if request.get_ref().controller_node_id.is_some_and(|node_id| node_id != self.context.info.node_id) {
+            self.context.metrics.record_remote_poll();
+        }
         Ok(self.context.get_node_status(request.into_inner()).await?.into())
     }
 

@@ -1,0 +1,7 @@
+# A repeated rebuild kept silent nodes from restoring their placement
+
+- **Found by:** A model tester of pass 3, in a fix of that pass.
+- **Symptom:** An added node was dropped.
+- **Cause:** The second rebuild named the first as its source.
+- **Fix:** It keeps the source while nodes and groups are unchanged.
+- **Tests:** The script of this name, and the unit test of `bug-rebuild-reverts-added-node.md`.
