@@ -6,4 +6,4 @@
 - **Cause:** By reading: a peer's report confirms the time at once, but only a tick saved it, and only while it was still
   confirmed.
 - **Fix:** Each iteration of the shard saves it.
-- **Test:** That test, which reaches the window only rarely. No deterministic test shows it.
+- **Test:** `time_is_saved_before_the_tick_that_follows_its_confirmation`.

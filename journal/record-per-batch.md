@@ -82,3 +82,14 @@ MinIO looked like a storm that does not settle, so the 8 nodes ran again on the 
 | Failed calls, of 4.6 million | 160,805, 186,628, 212,398 | 666,168, 882,180, 817,626 |
 
 It settles, so the fix stays. Pass 3 has [traced and fixed](bug-minio-rack-cut-settles-late.md) most of the difference.
+
+## Each guard removed alone (pass 3)
+
+| Removed | A test that fails |
+|---|---|
+| The record before a solo commit | `solo_leader_without_the_witness_acknowledges_neither_a_write_nor_a_repeat`, `record_shows_every_backup_that_lacks_a_write_on_one_copy` |
+| The record before a solo read | `survivor_serves_nothing_while_no_call_on_its_record_is_answered` |
+| The check of the identity's version | `solo_leader_answers_nothing_after_a_forced_recovery_without_it` |
+| The wait for the store at a start | `old_disk_with_its_own_restart_marker_waits_through_a_witness_outage` |
+| The bound on unconfirmed entries | `survivor_serves_nothing_while_no_call_on_its_record_is_answered` |
+| `require_claim` | None of the shard's tests, and none of the quick ones in the simulator's `records.rs` |
