@@ -37,6 +37,8 @@ pub(crate) struct NodeRecordDriver {
     next_solo_read_at: MonotonicTime,
     /// The version of the store's identity in the last reading.
     identity_version: Option<RegisterVersion>,
+    /// The calls on the record since the last one was answered.
+    sent_call_count: u8,
     /// The state on which the shard has acted.
     reported_inactive_reason: Option<InactiveReason>,
     reported_store_loss: Option<StoreLoss>,
@@ -72,12 +74,18 @@ impl NodeRecordDriver {
             startup_check_deadline: Some(context.now.monotonic + Shard::STARTUP_CHECK_TIMEOUT),
             next_solo_read_at: context.now.monotonic,
             identity_version: None,
+            sent_call_count: 0,
         }
     }
 
     /// Returns the writer, for its queries.
     pub fn get_writer(&self) -> &CounterWriter {
         &self.writer
+    }
+
+    /// See [`CounterWriter::count_unanswered_calls`].
+    pub fn count_unanswered_calls(&self) -> u8 {
+        self.writer.count_unanswered_calls(self.sent_call_count)
     }
 
     /// Returns the time between two writes of the record.
@@ -151,6 +159,9 @@ impl Shard {
     }
 
     pub(crate) fn handle_record_reply(&mut self, call_id: CounterCallId, reading: Option<RecordReading>) {
+        if reading.is_some() {
+            self.node_record.sent_call_count = 0;
+        }
         self.check_identity_version(reading.as_ref());
         self.step_writer(|writer, step_context| writer.handle_reply(step_context, call_id, reading));
     }
@@ -206,6 +217,7 @@ impl Shard {
                 }
                 RecordOutput::Call { call_id, request } => {
                     self.context.counters.witness_record_calls += 1;
+                    self.node_record.sent_call_count = self.node_record.sent_call_count.saturating_add(1);
                     self.context.outputs.push(Output::RecordCall { call_id, request })
                 }
                 RecordOutput::ReportOutdatedReading { stored_counter, expected_counter } => tracing::warn!(

@@ -177,8 +177,10 @@ impl CounterWriter {
     }
 
     /// Returns the number of recently failed calls, up to 2, or 0 if the store has answered since the last of them.
-    pub fn count_unanswered_calls(&self) -> u8 {
-        if self.is_observation_current || self.store_loss.is_some() { 0 } else { self.failure_count }
+    /// `sent_count` calls have been made since its last answer.
+    pub fn count_unanswered_calls(&self, sent_count: u8) -> u8 {
+        let failure_count = self.failure_count.min(sent_count.saturating_sub(self.call.is_some().into()));
+        if self.is_observation_current || self.store_loss.is_some() { 0 } else { failure_count }
     }
 
     /// Returns whether the current store has answered a reading, and so has shown whether the disk is old.
