@@ -3,21 +3,23 @@
 use std::{fs, ops::ControlFlow, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
+use twinlog_consensus::{EntryPayload, Generation, GroupId, LogIndex, MonotonicTime};
 use twinlog_state_machine::{
     CommandEncoder, Fingerprint, LoggedChange, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
 };
 use twinlog_storage::{
-    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, PAGE_BYTES, RealFileSystem, SimulatedFileSystem,
-    StorageConfig, compute_checksum,
+    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, PAGE_BYTES, RealFileSystem, RestorationStep,
+    SimulatedFileSystem, StorageConfig, compute_checksum,
 };
 
 use crate::model::{ModelLog, create_header, create_result};
-use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
+use crate::node::{GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
 
 const ARCHIVED_GROUP: GroupId = GroupId(2);
 const PAYMENT_GROUP: GroupId = GroupId(3);
 const SEGMENTED_GROUP: GroupId = GroupId(4);
+const DAMAGED_GROUP: GroupId = GroupId(5);
+const RECOVERED_GROUP: GroupId = GroupId(6);
 
 pub fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
     let file_system = RealFileSystem::open(&directory.join("data"), &directory.join("run/marker"))?;
@@ -70,6 +72,17 @@ fn write_sample_payments(node: &mut TestNode) -> ModelLog {
 fn write_sample_segments(node: &mut TestNode) -> ModelLog {
     let mut log = node.create_group(SEGMENTED_GROUP);
     node.put_keys(SEGMENTED_GROUP, &mut log, 0..300);
+    log
+}
+
+/// Writes a log of two generations, whose WAL records are new in format version 4.
+fn write_sample_generations(node: &mut TestNode, group_id: GroupId) -> ModelLog {
+    let mut log = node.create_group(group_id);
+    log.push_epoch_start(2);
+    let EntryPayload::EpochStart(start) = &mut log.entries[1].payload else { unreachable!() };
+    (start.generation, start.is_solo, start.is_move) = (Generation(2), true, true);
+    node.commit_entry(group_id, log.entries[1].clone());
+    node.put_keys(group_id, &mut log, 0..3);
     log
 }
 
@@ -131,17 +144,36 @@ fn fixture_of_format_version_2_opens() {
     verify_fixture(copy_fixture(FormatVersion::V2).path());
 }
 
-#[test]
-fn fixture_of_format_version_3_opens() {
-    let directory = copy_fixture(FormatVersion::V3);
-    let has_base = |number| directory.path().join(format!("data/manifest-base-{number}")).exists();
+/// Like [`verify_fixture`], from format version 3 on.
+fn verify_fixture_with_base(directory: &Path) -> TestNode {
+    let has_base = |number| directory.join(format!("data/manifest-base-{number}")).exists();
     assert!(has_base(0) || has_base(1));
-    let mut node = verify_fixture(directory.path());
+    let mut node = verify_fixture(directory);
     let log = write_sample_segments(&mut TestNode::open(&SimulatedFileSystem::default()));
     node.storage.commit(SEGMENTED_GROUP, log.get_last_index()).unwrap();
     node.verify_group(SEGMENTED_GROUP, &log);
     node.run_for(Duration::from_secs(10));
     assert!(node.get_metric("scrubbed_bytes") > 0 && node.get_metric("detected_damage") == 0);
+    node
+}
+
+#[test]
+fn fixture_of_format_version_3_opens() {
+    verify_fixture_with_base(copy_fixture(FormatVersion::V3).path());
+}
+
+#[test]
+fn fixture_of_format_version_4_opens() {
+    let directory = copy_fixture(FormatVersion::V4);
+    let mut node = verify_fixture_with_base(directory.path());
+    let mut model_node = TestNode::open(&SimulatedFileSystem::default());
+    let logs = [DAMAGED_GROUP, RECOVERED_GROUP].map(|group_id| write_sample_generations(&mut model_node, group_id));
+    let (destroyed_entries, detached_entries) = logs[0].entries[2..].split_at(1);
+    node.storage.append_entries(DAMAGED_GROUP, destroyed_entries).unwrap();
+    let step = node.storage.take_restoration_step(DAMAGED_GROUP, &[]);
+    assert_eq!(step, Some(RestorationStep::Append(detached_entries.to_vec())));
+    node.storage.commit(RECOVERED_GROUP, logs[1].get_last_index()).unwrap();
+    node.verify_group(RECOVERED_GROUP, &logs[1]);
 }
 
 #[test]
@@ -169,9 +201,14 @@ fn fixture_of_format_version_1_opens() {
 fn write_fixture_of_current_format_version() {
     let disk = SimulatedFileSystem::default();
     let mut node = TestNode::open(&disk);
+    write_sample_generations(&mut node, DAMAGED_GROUP);
+    let (name, position) = find_bytes(&disk, "wal", &format_value(DAMAGED_GROUP, 0));
+    disk.flip_bit(&name, position);
+    let mut node = TestNode::open(&disk);
     write_sample_segments(&mut node);
     write_sample_data(&mut node);
     write_sample_payments(&mut node);
+    write_sample_generations(&mut node, RECOVERED_GROUP);
     let version = FormatVersion::NEWEST;
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"));
     fs::create_dir(&directory).expect("the fixture does not exist yet");
