@@ -100,7 +100,7 @@ async fn forced_export_keeps_the_mode_and_the_symbolic_link_of_its_output() {
     shell.get_text("append --group 0 value");
     let [path, link_path] = ["archive", "link"].map(|name| shell.directory.path().join(name));
     symlink("archive", &link_path).unwrap();
-    for (name, mode) in [("archive", 0o600), ("link", 0o640)] {
+    for (name, mode) in [("archive", 0o600), ("link", 0o440)] {
         File::create(&path).unwrap().set_permissions(fs::Permissions::from_mode(mode)).unwrap();
         shell.get_text(&format!("export --group 0 --force --output {name}"));
         assert_eq!(fs::read_to_string(&path).unwrap(), shell.get_text("export --group 0"));

@@ -10,6 +10,8 @@ use tempfile::TempPath;
 
 use crate::output::OUTPUT_BUFFER_BYTES;
 
+const OWNER_WRITE_BIT: u32 = 0o200;
+
 /// The file `PATH.partial`, which is locked against other processes, and deleted unless it is finished.
 pub struct OutputFile {
     /// Declared before `file`, so that the path is deleted while the lock is held.
@@ -48,9 +50,14 @@ impl OutputFile {
     /// Flushes and renames the file, and returns its path. A trim may follow, so the name survives a power loss too.
     pub fn finish(self) -> anyhow::Result<PathBuf> {
         self.file.sync_all().map_err(|error| self.convert_error(error))?;
-        let Self { partial_path, path, may_replace, .. } = self;
+        let Self { file, partial_path, path, may_replace } = self;
+        let is_read_only = path.metadata().is_ok_and(|replaced| replaced.mode() & OWNER_WRITE_BIT == 0);
         let result = if may_replace { partial_path.persist(&path) } else { partial_path.persist_noclobber(&path) };
         result.map_err(io::Error::from).with_context(|| format!("cannot create {}", path.display()))?;
+        if is_read_only {
+            let result = file.set_permissions(Permissions::from_mode(file.metadata()?.mode() & !OWNER_WRITE_BIT));
+            result.with_context(|| format!("cannot make {} read-only", path.display()))?;
+        }
         File::open(std::path::absolute(&path)?.with_file_name("."))
             .and_then(|directory| directory.sync_all())
             .with_context(|| format!("cannot flush the directory of {}", path.display()))?;
@@ -68,7 +75,8 @@ fn open_exclusively(path: &Path, replaced: Option<Metadata>) -> io::Result<Optio
     file.set_len(0)?;
     if let Some(replaced) = replaced {
         let has_group = fchown(&file, None, Some(replaced.gid())).is_ok();
-        let mode = replaced.mode() & if has_group { 0o777 } else { 0o707 };
+        // The next run must be able to open the file that a killed one has left.
+        let mode = OWNER_WRITE_BIT | (replaced.mode() & if has_group { 0o777 } else { 0o707 });
         // Some file systems have one mode for all files, and refuse these calls.
         if let Err(error) = file.set_permissions(Permissions::from_mode(mode))
             && file.metadata()?.mode() != replaced.mode()
