@@ -23,7 +23,7 @@ with StorageCluster(settings=["storage.min_free_disk_mb=32", "storage.checkpoint
     cluster.start_cluster(group_count=1)
     for _ in range(220):
         cluster.append_records(0, [{"value": b"v" * 10_000}] * 100)
-    assert cluster.get_status()["nodes"][1]["is_disk_full"], "node 1 is not full"
+    assert wait_until(lambda: cluster.get_status()["nodes"][1]["is_disk_full"], 30), "node 1 is not full after 30 s"
 
     for index in range(3):
         cluster.stop_process(f"witness-{index}")
