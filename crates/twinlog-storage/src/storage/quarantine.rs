@@ -39,10 +39,11 @@ impl Storage {
         hashes
     }
 
-    /// Returns the space that quarantined replicas take in data files.
+    /// Returns the space that quarantined replicas take in data files, or in the WAL until they are written.
     pub fn get_quarantined_bytes(&self) -> u64 {
         let extents = self.replicas.quarantined.iter().flat_map(|replica| replica.layout.get_extents());
-        extents.map(Extent::estimate_disk_bytes).sum()
+        let entries = self.replicas.quarantined.iter().flat_map(|replica| &replica.entries);
+        extents.map(Extent::estimate_disk_bytes).chain(entries.map(|entry| get_payload_bytes(entry) as u64)).sum()
     }
 
     /// Returns whether any replica is quarantined.
