@@ -23,3 +23,5 @@
   both disks had lost the WAL file with the record. Where the driver had seen a further copy is not traced. A staged snapshot is a guess.
 - **Variant:** A peer of an earlier generation answered only from its log (a model tester's `superseded_peer_withholds_detached_entries`).
   A fragment that has the link now counts too: `detached_entries_of_an_earlier_generation_close_a_gap`.
+- **Variant:** By a model tester's reading, a crash between the archiving of the replica and the next manifest dropped its detached entries.
+  The replay now keeps them: `crash_between_a_quarantine_and_its_manifest_keeps_the_detached_entries`.

@@ -313,6 +313,12 @@ impl Replay {
         match record {
             // The later records can belong to another generation.
             WalRecord::Resume { .. } | WalRecord::Replace(_) => self.finish_fragments(group_id),
+            // No manifest has this archive yet, so none may have the group's detached entries.
+            WalRecord::Quarantine
+                if self.has_damage && self.replicas.quarantined.iter().all(|replica| replica.sequence != sequence) =>
+            {
+                self.finish_fragments(group_id)
+            }
             // The group also counts as damaged if the manifest has this removal already.
             WalRecord::Remove | WalRecord::Quarantine => {
                 self.collectors.remove(&group_id);

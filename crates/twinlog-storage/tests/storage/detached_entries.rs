@@ -316,3 +316,20 @@ fn trim_of_another_group_frees_a_full_disk_and_the_detached_entries_survive() {
     write_damaged_log(&mut pair, 0, &ModelLog { entries: log.entries[..6].to_vec() }, &[]);
     assert_log_is_restored(&mut pair, 0, &log);
 }
+
+#[test]
+fn crash_between_a_quarantine_and_its_manifest_keeps_the_detached_entries() {
+    let mut pair = NodePair::new(0, create_config());
+    let mut log = pair.log.clone();
+    pair.nodes[0].put_keys(GROUP, &mut log, 0..10);
+    let (name, position) = find_bytes(&pair.disks[0], "wal", &format_value(GROUP, 5));
+    pair.disks[0].flip_bit(&name, position);
+    let mut node = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
+    node.storage.quarantine_replica(GROUP).unwrap();
+    node.storage.poll_jobs(node.now, &mut node.jobs);
+    node.jobs.drain(..).for_each(|job| drop(job.run()));
+    pair.nodes[0] = TestNode::open_with_config(&pair.disks[0], create_config(), 0);
+    assert!(pair.nodes[0].storage.get_log(GROUP).is_none());
+    pair.nodes[0].run_checkpoint();
+    assert!(read_archived_entries(&pair, 0).ends_with(&log.entries[7..]));
+}
