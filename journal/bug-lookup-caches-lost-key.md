@@ -5,3 +5,5 @@
 - **Cause:** A salvage clears the group's key cache, but a lookup that had read the record before inserted it afterwards.
 - **Fix:** A lookup inserts its result only into the cache with which it started.
 - **Test:** `lookup_that_spans_a_salvage_does_not_cache_the_lost_key`.
+- **Another seed:** 912044 at `cbd4b7a3` fails because the test's check is too strict, and is not changed. The snapshot lacks only entry 242,
+  which the receiver had not applied. The offsets of that lost range also span six trimmed records that compaction had dropped before it.
