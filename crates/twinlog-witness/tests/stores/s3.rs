@@ -32,6 +32,14 @@ enum ProxyAction {
     Forward(String),
 }
 
+async fn read_request_head(mut socket: TcpStream) -> std::io::Result<(TcpStream, String)> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(socket.read_u8().await?.into());
+    }
+    Ok((socket, head))
+}
+
 struct Proxy {
     config: WitnessConfig,
     _task: AbortOnDropHandle<()>,
@@ -43,12 +51,19 @@ impl Proxy {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
         let task = tokio::spawn(async move {
+            // The client's pool can open a connection, and leave it idle or close it without a request.
+            let mut connections = futures::stream::FuturesUnordered::new();
             loop {
-                let (mut socket, _) = listener.accept().await.unwrap();
-                let mut head = String::new();
-                while !head.ends_with("\r\n\r\n") {
-                    head.push(socket.read_u8().await.unwrap().into());
-                }
+                let (mut socket, head) = tokio::select! {
+                    connection = listener.accept() => {
+                        connections.push(read_request_head(connection.unwrap().0));
+                        continue;
+                    }
+                    Some(result) = futures::StreamExt::next(&mut connections) => match result {
+                        Ok(request) => request,
+                        Err(_) => continue,
+                    },
+                };
                 match select_action(&head) {
                     ProxyAction::RespondWithBody(status, body) => {
                         let head =
