@@ -5,6 +5,7 @@
 - **Cause:** A marker and the report of any admitted process replaced the second report, even if that process had seen nothing of the other two.
 - **Fix:** The reporter must have observed the restart: since the process last took part, it has answered or its machine has refused connections,
   without a gap of 3 s or an attempt that timed out, and its log has not become shorter. Reports carry that in an extension which earlier releases ignore.
+  In the first version, a report that the cut had delayed ended the gap. The script failed in 2 of 7 runs on a busy machine.
 - **Rejected:** Both reports at every start. Any crash while one process is down would then need an operator.
 - **Tests:** `old_copy_with_its_marker_does_not_serve_with_a_process_that_was_cut_off`, and the script of this name.
   `every_start_adopts_what_the_process_has_confirmed_and_only_a_double_fault_blocks_it` tries the rule for one start on every combination of directories,

@@ -34,3 +34,8 @@ a small head, which is the only value that a poll reads and an update swaps.
 
 The first version of "create replaces an invalid register" used the value that came back with the conflict. S3 returns none,
 which only the run on MinIO showed.
+
+## Other releases of etcd
+
+On etcd 3.4.23, 14 of the 16 store tests pass. The two that fill the quota never reach it, because that release does not count the puts of nested
+transactions. The sources of 3.5.21 and 3.6.4 do not either. No release from 3.5 on has been run.

@@ -98,7 +98,13 @@ pub async fn run_watchdog(
     current_reason: &watch::Sender<Option<SuspensionReason>>,
 ) -> Infallible {
     let mut watchdog = Watchdog::default();
+    let mut had_leader = false;
     loop {
+        // This may be the start of a cut, which the monitor must notice before the others can be restored.
+        let has_leader = executor.member.get_leader(CHECK_INTERVAL * 2).is_some();
+        if std::mem::replace(&mut had_leader, has_leader) && !has_leader {
+            monitor.request_reports();
+        }
         let term = executor.member.get_term();
         if executor.find_forwarding_problem().is_some() {
             monitor.record_failed_forwarding(term);

@@ -147,7 +147,7 @@ impl PeerMonitor {
                 // A process that exits resets the connections that it has not accepted yet.
                 Ok(Err(error))
                     if matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::NotConnected) => {}
-                _ => self.state.send_modify(|state| state.observations[index].has_gap = true),
+                _ => self.state.send_modify(|state| state.observations[index].gap_time = Some(Instant::now())),
             }
         }
     }
@@ -155,9 +155,17 @@ impl PeerMonitor {
     /// Returns [`ProcessReport::unobserved_mask`] and [`ProcessReport::failed_forwarding_term`].
     pub fn get_report_extension(&self) -> (u64, Option<u64>) {
         let state = self.state.borrow();
-        let mask = self.list_other_indexes().map(|index| u64::from(state.observations[index].has_gap) << index).sum();
+        let mask = self
+            .list_other_indexes()
+            .map(|index| u64::from(state.observations[index].gap_time.is_some()) << index)
+            .sum();
         let failure = state.failed_forwarding.filter(|(_, time)| time.elapsed() < FORWARDING_REPORT_DURATION);
         (mask, failure.map(|(term, _)| term))
+    }
+
+    /// Ends the wait for the next poll of each other process.
+    pub fn request_reports(&self) {
+        self.poll_requests.iter().for_each(Notify::notify_one);
     }
 
     pub fn record_failed_forwarding(&self, term: u64) {
@@ -179,7 +187,7 @@ impl PeerMonitor {
         // In this order, the position of an admitted process includes what it has adopted.
         let details = self.get_own_details();
         if sender_boot_id.is_some() && !details.known_boot_ids.contains(&sender_boot_id) {
-            self.poll_requests.iter().for_each(Notify::notify_one);
+            self.request_reports();
         }
         let is_sender_admitted = self.state.borrow().last_reports.iter().flatten().any(|report| {
             report.get_boot_id() == sender_boot_id && report.get_directory_state() == DirectoryState::Admitted
