@@ -78,7 +78,7 @@ impl ReconcileState {
     /// Prolongs the current transfer no further, and repeats the check before a rejoin, because messages may be lost.
     pub fn handle_link_change(&mut self) {
         self.max_transfer_deadline = MonotonicTime::default();
-        self.rejoin_check = None;
+        self.rejoin_check.iter_mut().for_each(|check| check.is_link_new = true);
     }
 
     pub fn is_transferring_leadership(&self) -> bool {
@@ -363,7 +363,9 @@ impl Group {
             && self.replica.get_status().register_error.is_none();
         let uses_move_epochs = !is_peer && context.get_format_version() >= FormatVersion::V4;
         let start_pairing = if uses_move_epochs { Replica::replace_peer } else { Replica::pair_with };
-        (is_rejoin_allowed || (mode == Some(CommitMode::Fencing) && !is_fence_preferred))
+        (is_rejoin_allowed
+            || (mode == Some(CommitMode::Fencing) && !is_fence_preferred)
+            || self.is_rejoin_check_unanswered(context))
             && self.may_leave_solo_mode(context, follower)
             && self
                 .step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower))

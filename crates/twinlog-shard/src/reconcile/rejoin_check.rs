@@ -12,6 +12,8 @@ use crate::group::Group;
 
 /// A follower whose store has not answered within this time counts as cut off from it.
 const FOLLOWER_READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// An unanswered check continues on a new link within this time of its deadline, so that a flapping link completes it.
+const MAX_INTERRUPTION: Duration = Duration::from_secs(10);
 
 /// The call on its node's record for which the leader of `epoch` waits.
 pub(super) struct RejoinCheck {
@@ -19,9 +21,19 @@ pub(super) struct RejoinCheck {
     round: RecordRound,
     deadline: MonotonicTime,
     has_asked_follower: bool,
+    pub is_link_new: bool,
 }
 
 impl Group {
+    /// Returns whether a solo leader has recently waited for its record in vain. It then commits nothing without a peer.
+    pub(super) fn is_rejoin_check_unanswered(&self, context: &mut ShardContext) -> bool {
+        self.reconcile.rejoin_check.as_ref().is_some_and(|check| {
+            check.epoch == self.replica.get_epoch()
+                && context.now.monotonic < check.deadline + MAX_INTERRUPTION
+                && !context.record_waits.require_round(self.id, check.round)
+        })
+    }
+
     /// Returns whether a solo leader has read its record since `follower` caught up, or has left `follower` the time to
     /// read the register instead. Otherwise requests the next of these reads. Other leaders may always pair.
     pub(super) fn may_leave_solo_mode(&mut self, context: &mut ShardContext, follower: ReplicaId) -> bool {
@@ -30,20 +42,23 @@ impl Group {
         }
         let (now, epoch, round) = (context.now.monotonic, self.replica.get_epoch(), context.record_waits.next_round);
         let deadline = now + context.config.link_timeout + context.registers.get_round_trip() * 4;
-        self.reconcile.rejoin_check.take_if(|check| check.epoch != epoch);
+        let is_unanswered = self.is_rejoin_check_unanswered(context);
+        self.reconcile.rejoin_check.take_if(|check| check.epoch != epoch || (check.is_link_new && !is_unanswered));
         let check = self.reconcile.rejoin_check.get_or_insert(RejoinCheck {
             epoch,
             round,
             deadline,
             has_asked_follower: false,
+            is_link_new: false,
         });
-        if context.record_waits.require_round(self.id, check.round)
-            || (check.has_asked_follower && now >= check.deadline)
-        {
+        let must_ask_again = std::mem::take(&mut check.is_link_new) && check.has_asked_follower;
+        let has_follower_had_time = check.has_asked_follower && !must_ask_again && now >= check.deadline;
+        if context.record_waits.require_round(self.id, check.round) || has_follower_had_time {
             return true;
         }
-        if now >= check.deadline {
-            (check.has_asked_follower, check.deadline) = (true, now + FOLLOWER_READ_TIMEOUT);
+        if must_ask_again || now >= check.deadline {
+            let timeout = if must_ask_again { context.config.campaign_timeout } else { FOLLOWER_READ_TIMEOUT };
+            (check.has_asked_follower, check.deadline) = (true, check.deadline.max(now + timeout));
             self.step_replica(context, |replica, step_context| replica.request_register_check(step_context, follower));
         }
         false
