@@ -7,3 +7,4 @@
   the fence's reply still stops its groups, like one that crashes then.
 - **Cost:** In a rack cut, a store whose round trip exceeds the time to a suspicion delays the first fence by the difference.
 - **Test:** `leader_that_receives_nothing_does_not_fence_its_peer`, and the reproduction.
+  `inbound_cut_fences_before_last_peer_is_late` showed that the first version could fence one of several peers before its check started.

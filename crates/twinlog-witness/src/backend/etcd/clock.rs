@@ -19,7 +19,7 @@ use twinlog_net::{Network, ServerIdentity};
 use crate::{WitnessConfig, store_clock::StoreClock};
 
 /// A proxy that forwards only gRPC delays the start of a node by this time at most.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct EtcdClock {
     network: Network,
