@@ -26,10 +26,7 @@ const VERSION_STEP: u64 = 1_000_000;
 pub fn build_rebuilt_metadata(metadata: &ClusterMetadata, store_id: u64) -> ClusterMetadata {
     let version = (metadata.version + VERSION_STEP / 2).next_multiple_of(VERSION_STEP);
     let mut rebuilt = ClusterMetadata { store_id, version, ..metadata.clone() };
-    // A repeated rebuild keeps the source of the first.
-    if metadata.rebuild_source.is_none_or(|source| source.checksum != compute_placement_checksum(metadata)) {
-        copy_placement(&mut rebuilt, metadata);
-    }
+    copy_placement(&mut rebuilt, metadata);
     rebuilt
 }
 
@@ -40,7 +37,8 @@ fn copy_placement(rebuilt: &mut ClusterMetadata, source: &ClusterMetadata) {
     rebuilt.nodes.iter_mut().for_each(|node| node.initial_storage_id = 0);
     if rebuilt.allows_format_version(FormatVersion::V4) {
         let checksum = compute_placement_checksum(rebuilt);
-        rebuilt.rebuild_source = Some(RebuildSource { store_id: source.store_id, version: source.version, checksum });
+        rebuilt.rebuild_sources.retain(|earlier| earlier.checksum == checksum);
+        rebuilt.rebuild_sources.push(RebuildSource { store_id: source.store_id, version: source.version, checksum });
     }
 }
 
@@ -52,7 +50,7 @@ fn compute_placement_checksum(metadata: &ClusterMetadata) -> u64 {
 /// Returns the successor of `stored` with the nodes and groups of `cached`, if the rebuild would have used that copy, had
 /// its node answered. A later edit of those, or a later forced recovery, takes precedence.
 pub fn restore_dropped_placement(cached: &ClusterMetadata, stored: &ClusterMetadata) -> Option<ClusterMetadata> {
-    let source = stored.rebuild_source.filter(|source| source.store_id == cached.store_id)?;
+    let source = stored.rebuild_sources.iter().find(|source| source.store_id == cached.store_id)?;
     // A copy of the cluster has the same identities, and must not replace the original's nodes.
     let has_same_addresses = |node: &NodeDescriptor| {
         stored.find_node(node.node_id).is_none_or(|listed| {
@@ -443,10 +441,14 @@ mod tests {
         let restored = restore_dropped_placement(&cached, &rebuilt).unwrap();
         assert_eq!((restored.store_id, &restored.groups), (7, &cached.groups));
         assert_eq!(restore_dropped_placement(&outdated, &restored), None);
+        let mut intermediate =
+            ClusterMetadata { groups: cached.groups.clone(), ..build_rebuilt_metadata(&outdated, 6) };
+        intermediate.version += 1;
+        assert_eq!(restore_dropped_placement(&intermediate, &rebuilt).unwrap().groups, cached.groups);
         let edits: [fn(&mut ClusterMetadata); 3] = [
             |metadata| metadata.groups[0].primary_node_id = 1,
             |metadata| metadata.generations = [(0, 2)].into(),
-            |metadata| metadata.rebuild_source.as_mut().unwrap().store_id += 1,
+            |metadata| metadata.rebuild_sources[0].store_id += 1,
         ];
         for edit in edits {
             let mut stored = rebuilt.clone();

@@ -249,7 +249,7 @@ impl MetadataCache {
         let Some(metadata) = self.add_dropped_edits(&stored.metadata) else { return Ok(stored.metadata) };
         tracing::warn!(
             policy = ?metadata.retention.unwrap_or_default(),
-            restores_placement = metadata.rebuild_source != stored.metadata.rebuild_source,
+            restores_placement = metadata.rebuild_sources != stored.metadata.rebuild_sources,
             "the store was rebuilt or has lost an edit, and has lower retention limits or an earlier placement, so this \
              node restores its own"
         );
