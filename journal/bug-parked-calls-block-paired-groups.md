@@ -6,4 +6,5 @@
 - **Cause:** The fix of `held_solo_calls_block_paired_groups` limited one of five queues, and to more than the buffer of a stream.
 - **Fix:** One rule replaces it. While three quarters of `max_pending_call_bytes` are in use, or one with a silent store, a group
   with a call that has waited for 1 s admits none, and refuses its newest unlogged ones.
-- **Test:** The scripts of the three names.
+- **Test:** The scripts of the three names, and `many_stalled_groups_block_paired_groups`, which a tester of the fix wrote: a group's
+  last call was never refused, whatever its size.

@@ -13,6 +13,7 @@ use crate::{ClientId, Shard};
 
 /// A group counts as stalled while a call has waited this long for a leader, a commit or a proof.
 const STALL_DURATION: Duration = Duration::from_secs(1);
+const MAX_KEPT_CALL_BYTES: usize = 4 << 10;
 
 impl Shard {
     pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
@@ -77,12 +78,15 @@ impl Group {
             calls.awaiting_commit.front().map(|reply| reply.caller),
             calls.awaiting_proof.first().map(|reply| reply.caller),
         ];
-        oldest_callers.iter().flatten().any(|caller| caller.arrived_at + STALL_DURATION <= context.now.monotonic)
+        self.is_cut_off(context)
+            || oldest_callers.iter().flatten().any(|caller| caller.arrived_at + STALL_DURATION <= context.now.monotonic)
     }
 
-    /// Refuses the newest calls that were admitted before the stall showed. The oldest keeps the group stalled.
+    /// Refuses the newest calls that were admitted before the stall showed. The oldest keeps the group stalled, unless it is large.
     pub(super) fn shed_stalled_calls(&mut self, context: &mut ShardContext) {
-        while self.calls.parked.len() + self.calls.awaiting_store.len() > 1
+        let is_large = |call: &Call| call.caller.charged_bytes > MAX_KEPT_CALL_BYTES;
+        while (self.calls.parked.len() + self.calls.awaiting_store.len() > 1
+            || self.calls.parked.iter().chain(&self.calls.awaiting_store).any(is_large))
             && let Err(error) = self.check_stalled_call_limit(context)
             && let Some(call) = self.calls.parked.pop_back().or_else(|| self.calls.awaiting_store.pop_back())
         {
