@@ -57,6 +57,11 @@ async fn find_former_identity(
     let reading = witness.execute_record_call(key, RecordRequest::Read).await?;
     reading.stored.and(reading.identity_version)?;
     let former = witness.get_metadata().await.ok()??.metadata;
+    // A copy of the site has other addresses, and the nodes of its original may only be cut off from their store.
+    let [former_node, own_node] = [&former, current].map(|metadata| metadata.find_node(replica_id.node_id.0));
+    if former_node?.peer_address != own_node?.peer_address {
+        return None;
+    }
     let node_ids: Vec<u32> = former.nodes.iter().map(|node| node.node_id).collect();
     let first_counters = read_record_counters(witness, &former, &node_ids).await.ok()?;
     sleep(schedule.get_period(node_ids.len()) * WATCH_PERIOD_COUNT).await;
