@@ -63,8 +63,8 @@ impl UnreachableLeaderDetector {
         let failed_ids: BTreeSet<u32> =
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
         let has_common_cause = racks.iter().any(|rack| is_rack_failure(rack, &failed_ids));
-        // A controller that reaches no majority may be on the unreachable node, unless another node reaches it.
-        let is_host_reachable = failed_ids.len() * 2 < reports.len() || host.has_remote_poll;
+        // A controller that reaches no majority may be on the unreachable node, unless the only other node reaches it.
+        let is_host_reachable = failed_ids.len() * 2 < reports.len() || (reports.len() == 2 && host.has_remote_poll);
         let first_change_time = now + dead_node_timeout.min(MAX_SILENCE);
         for &node_id in &silent_ids {
             self.silent_nodes

@@ -93,19 +93,20 @@ impl MountCheck {
             // disk may never save the version, and the node must still run.
             let is_current = |metadata: &Arc<ClusterMetadata>| metadata.version >= summary.version;
             let _is_overdue = tokio::time::timeout(METADATA_TIMEOUT, metadata.wait_for(is_current)).await.is_err();
-            match &stored_record {
-                Some(stored) if self.has_other_mount(stored) => {
-                    let is_other_directory = stored.storage_id != self.own_record.storage_id;
-                    if is_other_directory || (is_first_check && self.is_outdated_copy(summary.store_id, &writer).await)
-                    {
-                        return Err(self.create_mount_error(stored));
-                    }
+            let other_record = stored_record.as_ref().filter(|stored| self.has_other_mount(stored));
+            if let Some(stored) = other_record {
+                let is_other_directory = stored.storage_id != self.own_record.storage_id;
+                if is_other_directory || (is_first_check && self.is_outdated_copy(summary.store_id, &writer).await) {
+                    return Err(self.create_mount_error(stored));
                 }
-                None if is_first_check => {
-                    let metadata = metadata.borrow().clone();
-                    self.check_unrecorded_directory(summary.store_id, &metadata, is_empty).await?;
+            }
+            if is_first_check && (stored_record.is_none() || other_record.is_some()) {
+                let mut current = metadata.borrow().clone();
+                // The cache of an outdated copy lists that copy's mount.
+                if !is_current(&current) {
+                    current = self.read_stored_metadata().await.map_or(current, Arc::new);
                 }
-                _ => {}
+                self.check_unrecorded_directory(summary.store_id, &current, is_empty).await?;
             }
             let _has_passed_before = self.passed.set(());
             if metadata.wait_for(is_current).await.is_err() {
@@ -180,6 +181,17 @@ impl MountCheck {
              start with --abandon-storage {:016x}",
             self.own_record.configured_path, storage_id.0
         )))
+    }
+
+    /// Returns `None` if the store's metadata is missing or invalid.
+    async fn read_stored_metadata(&self) -> Option<ClusterMetadata> {
+        let read_metadata = || async {
+            match self.witness.get_metadata().await {
+                Err(WitnessError::Store(error)) => Err(error),
+                result => Ok(result.ok().flatten()),
+            }
+        };
+        retry_request(read_metadata).await.map(|stored| stored.metadata)
     }
 
     async fn read_node_record(&self, store_id: StoreId, storage_id: StorageId) -> Option<NodeRecord> {
