@@ -41,9 +41,9 @@ impl Shard {
             let message = format!("the unanswered calls of the node have reached the limit of {limit} bytes");
             return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
         }
-        group.check_stalled_call_limit(context)?;
         caller.charged_bytes = request.estimate_memory_bytes();
         caller.is_redirectable = !request.get_no_forward();
+        group.check_stalled_call_limit(context, caller)?;
         context.calls.pending_bytes += caller.charged_bytes;
         group.accept_call(context, Call { caller, request });
         Ok(())
@@ -53,7 +53,7 @@ impl Shard {
 impl Group {
     /// Leaves memory for calls to the groups that are not stalled. While the store is silent, the limit is below the
     /// default buffer of one `Batch` stream, which those groups share.
-    fn check_stalled_call_limit(&self, context: &mut ShardContext) -> Result<(), api::Error> {
+    fn check_stalled_call_limit(&self, context: &mut ShardContext, caller: Caller) -> Result<(), api::Error> {
         let (now, quarter_bytes) = (context.now.monotonic, context.config.max_pending_call_bytes / 4);
         if context.calls.pending_bytes < quarter_bytes || !self.is_stalled(context) {
             return Ok(());
@@ -66,7 +66,9 @@ impl Group {
         }
         context.counters.overloaded_calls += 1;
         let cause = "has too many calls that wait for a peer or the witness store, among them those of";
-        Err(self.create_leader_error(context, ErrorCode::Overloaded, cause))
+        // A forwarding node looks for a successor only after UNAVAILABLE.
+        let code = if caller.is_redirectable { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
+        Err(self.create_leader_error(context, code, cause))
     }
 
     fn is_stalled(&self, context: &ShardContext) -> bool {
@@ -87,7 +89,8 @@ impl Group {
         let is_large = |call: &Call| call.caller.charged_bytes > MAX_KEPT_CALL_BYTES;
         while (self.calls.parked.len() + self.calls.awaiting_store.len() > 1
             || self.calls.parked.iter().chain(&self.calls.awaiting_store).any(is_large))
-            && let Err(error) = self.check_stalled_call_limit(context)
+            && let Some(newest_call) = self.calls.parked.back().or(self.calls.awaiting_store.back())
+            && let Err(error) = self.check_stalled_call_limit(context, newest_call.caller)
             && let Some(call) = self.calls.parked.pop_back().or_else(|| self.calls.awaiting_store.pop_back())
         {
             context.refuse_call(call.caller, error);
