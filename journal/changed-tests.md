@@ -6,7 +6,6 @@ as far as they were read.
 | Test | Change | Reason |
 |---|---|---|
 | `cas_service/random_faults.rs`, and several tests of the service's starts | After a directory fault, the test attests as an operator would. | The service now refuses those starts. |
-| `simulation/relays.rs` | No longer requires that probes leave a failed relay and return to it. The latency bound stays. | Writes send no probes. |
 | `contact_grace_removes_the_wait_and_expires` | Deleted. | The grace moved from probes to node records. |
 | `stores/records.rs` | No longer checks the shorter period on one copy. | Each batch writes a record. |
 | `api/damage.rs` | Has longer failure timeouts, and reads a range in several pages. | It failed now and then. |
@@ -16,3 +15,13 @@ as far as they were read.
 | `link_with_jitter...`, `transfer_that_outlasts...`, `unconfirmed_results...` | Other workloads or expectations. | They depended on their seeds (`bug-tests-depend-on-seeds.md`). |
 | The model's new `solo-copy` and `solo-late-replies` | Smaller budgets than first written. | They did not finish. |
 | The simulator's new check of losses | Waits for a fill, after it had failed on one. This form was not seen to fail. | The first form was too early. |
+
+Changes of pass 3:
+
+| Test | Change | Reason |
+|---|---|---|
+| Three tests of forced recoveries | Require a higher generation, not 2 or 3. | More recoveries use the time. |
+| `archive_keeps_disk_full`, `bad_wal_sector_loses_directory`, `archive_recipe_cannot_be_imported` | Gained a documented step of the operator. | That step is the fix. |
+| The simulator's `can_create_register` | Allows a forced recovery if the store is lost in a move epoch. No second reader has checked it. | A cost of the fix of `crash_during_move`. |
+| Two scripted model tests of moves | One runs without move epochs, and one holds messages later. | The protocol changed. |
+| `connect_error_names_each_endpoint_and_its_cause` | Has two cases instead of one. | A malformed endpoint is refused before any is dialled. |

@@ -1,96 +1,81 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure. This is the state in **pass 3** of the four passes on correctness.
-Format version 4 is in use and unreleased. Pass 3 is the last that may change it or the protocol. Its storage fixture is not written yet.
+Every known fault, failing seed and missed target, with its figure. This is the state after **pass 3** of the four passes on correctness.
+Format version 4 is final, and has its storage fixture. Pass 4 changes neither a format nor the protocol.
 
 ## Open bugs with a failing test
 
-The scripts are in `testing/reproductions/expected-failures.txt`. Each bug is in the README, and has a file `bug-NAME.md` or is in that of its parent.
+The scripts are in `testing/reproductions/expected-failures.txt`, and * marks a Rust test that is ignored or expects its panic. Each bug is in
+the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is two executions that no process can tell apart.
 
 | Bug | Harm | State |
 |---|---|---|
-| `lost_edit_hidden_by_later_limit` | Loss | Not tried. Design: a version for each limit, in format version 4. |
-| `paused_pair_trims_by_old_limit` | Loss | Not tried. Design: wait for a poll after a pause. |
-| `restored_store_elects_fenced_replica` | Loss | Proof, with a second reader. The window could be narrower: an idle survivor checks only once per period. |
-| `cas_service_accepts_memory_image` | Loss | Proof, with a second reader. The script restarts a copy, which could be refused at a cost in availability. |
-| `old_command_expires_idempotency_key` | Wrong answer | Proof, with a second reader. Narrowed, and the script does not measure by how much. |
-| `trimmed_old_result_hides_other_amount` | Wrong answer | Proof, with a second reader. |
-| `distant_old_result_hides_other_amount` | Wrong answer | A search of 1,024 single reads stalled a node. A paged one is not tried. |
-| `rebooted_solo_leader_on_etcd_stamps_wrong_time` | Wrong answer | etcd sends no time. |
-| `large_records_hide_other_amount` | Wrong answer | Not tried. |
-| `old_client_reorders_refused_append` | Wrong answer | From the fix of `recovery_applies_declined_payment`. Design: an unknown outcome for that refusal. |
-| `recovery_applies_refused_fallback` | Wrong answer | Not tried. |
-| `crash_during_move` | Outage | Three designs, none built. The third needs a flag in format version 4. |
-| `full_etcd_stops_solo_reads` | Outage | From the record per batch. Design: read without a transaction. |
-| `client_port_blocked_with_two_nodes` | Outage | A one-way block could be told apart. Not tried. |
-| `late_mount_after_disk_change` | Outage | Not tried. Design: the controller edits the metadata when a mount differs. |
-| `archive_keeps_disk_full` | Outage | Deleting an archive could lose data. No status shows it. |
-| `follower_refuses_snapshot_under_load` (an ignored Rust test) | One copy | 3 of 400 seeds, not traced. |
-| `forwarding_refused_without_common_name` | Refusal | Proof, with a second reader. |
-| `controller_restart_forgets_leaders` | Small | Not tried. |
-| `losing_candidate_deposes_leader` (an ignored Rust test) | Stall of 45 ms | The fix in the refused work changes two rules, and is not ported. |
+| `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
+| `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, without a second reader. |
+| `removal_deletes_last_conflicting_write` | Loss | Not tried. Its script shows it in some runs only. |
+| `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
+| A write that counts twice on MinIO* | Loss | Proof. A further read would probably refuse the tested order. |
+| `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
+| `attested_node_repeats_generation`, `replaced_disk_repeats_generation` | Wrong answer | Not tried. Design: always use the time. Many tests expect generation 2. |
+| `edited_rebuild_reverts_added_node`, `removed_node_restores_itself` | Wrong answer | Remainders of a fix. The second is not tried. |
+| `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
+| `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
+| `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
+| `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
+| `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
+| `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
+| `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
+| `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
+| `losing_candidate_deposes_leader`* | Stall of 45 ms | Not tried. The known fix changes the order of votes. |
 
 ## Remainders that no test shows
 
-- The windows in `docs/guarantees.md` other than the restored store, a forgotten vote after such a revert, and a former directory on a lost store.
-- A fully isolated pair keeps its retention limits. A rebuild from an outdated cache reverts edits of nodes and placement. A generation can repeat
-  if a restored store is never rebuilt. With the same block corrupt on both replicas, `recover` does not name the lost offsets.
-- Nothing behind a corrupt WAL record is kept if the log's first entry is destroyed. A sector that returns to its earlier contents looks torn. A stale
-  first copy of `manifest` or `node` is used.
-- `restart_forgets_damage` for a crash during one manifest write. A bad sector that takes a small key run's page and its filter. Orphans of a group
-  that moved before any offer. An expiry that was lost before `finalize-upgrade` blocks scans.
-- Without TLS, a flipped bit and a lost reply leave an etcd key missing, and one in a second metadata chunk can delete a range. On MinIO a write
-  counts twice if both its requests are delayed and both keys deleted.
-- An import can take another writer's equal append for its own, and an idle client can get an unknown outcome, in the cases that their files name.
-- Only one CA per cluster keeps a generated client from a reused address. Without TLS, a removed node of 0.1.0 can drop the headers of a producer's append.
-- `import_applies_partial_transfer` for exports of 0.3.0, `signal_drops_subscription_reply` for 6 of 4,200 signals, `blocked_log_pipe` for a file
-  on a stalled disk, and `name_server_down_fails_failover` for a new client.
+- The windows of an attested node, and of a replaced survivor while neither replica reaches the store. The CAS service misses a restore within
+  about 1 s of a cut, or behind a firewall that rejects connections.
+- A node that starts on a leftover copy while the store is empty is not checked against its mount. A node that missed a lowered limit and the rebuild
+  after it raises that limit. On MinIO, two delayed announcements of recoveries can restore a revoked identity.
+- A stale copy in `manifest` or `node` from an earlier data directory can win. A leftover `--old-disk` with a transient read error can make replicas old.
+- The fixes that store something protect only after `finalize-upgrade`, among them `crash_during_move`. If the store is lost while a crash has
+  interrupted a move, the group can need `recover`.
+- A repair without space counts as refused after 60 s. `export` fails if a trim overtakes it after its first MiB. The plan of `recover` omits restored
+  and detached entries.
+- A client of 0.3.0 can reorder appends if its producer expires for memory. `signal_drops_subscription_reply` for 6 of 4,200 signals,
+  `blocked_log_pipe` for a file on a stalled disk, and `name_server_down_fails_failover` for a new client.
 - Over about 5,000 subscriptions per node and client poll instead of waiting. Four consumers of 4,000 groups on one host had 38 of 50 `Subscribe` calls refused.
-- Shedding gave 43 to 174% of the measured capacity in three runs of `unary_retries_collapse_node`, the lowest on the final code. Its limit is 40%.
+- Shedding gave 43 to 174% of the measured capacity in three runs of `unary_retries_collapse_node`. Its limit is 40%.
 
-## Simulation seeds
+## Failing seeds
 
-- 7009651 at `852f9453` is not paired after 30 s, and is not traced. The other 29,999 seeds from 7000000 on pass.
-- 111613 at `f072172`: a download leaves a full follower no space for a manifest. Not traced.
-- 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound, so such a seed can recur.
-- 5002260 and 14029 were not traced. A scripted test of their symptom failed, and passes now. `wal_writes_exhaust_reserve` got no fix, and did not show in 34,000 seeds.
+- Simulator 8401989 at `cf662f09`: both replicas stay damaged. By its log, read errors postpone a salvage beyond the bound. No later pairing was seen.
+- Simulator 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound.
+- Storage 912044 still fails. Two readers take its check for too strict, and left it unchanged.
 
 ## Leads
 
-Read or seen once, and not reproduced. The first four could lose data or give a wrong answer.
+Read or seen once, and not reproduced. The first three could lose data or give a wrong answer.
 
-- In 7 of 39 runs with WAL damage, a forced recovery lost records that one disk had. None is minimized, and one later fix may cover some.
-- `GENERATION_MISMATCH` needs no proof of leadership.
-- `find_repair_source` ignores lost keys below the trim point, and the verification of `recover` ignores transient read errors. A repair that waits 60 s
-  behind other downloads counts toward a salvage. An import ignores a scan's `key_count`, and does not check `--min-copies` for earlier batches.
-- A restored backup from before a rebuild, or a delayed `announce_recovery` on MinIO, could make a revoked identity valid. A step back to 0.3.0 can overstate two copies.
-- Each solo batch adds a version in a versioned bucket (10 to 34 ms within 80 s), and a revision with `keep_etcd_history`. etcd's compaction in a long cut
-  is untested. `/readyz` stays 200 with only a relay or a lost store. An isolated solo leader holds reads until their timeout.
-- The rack cut on MinIO fails four to five times as many calls as before `record-per-batch.md`. Not traced.
-- `--disks-are-current` did not resume groups with a node of 0.2.0. A removed node can raise retention limits after a rebuild. A drain's limit also throttles a
-  rebuild. `rebalance` omits a silent node. Failed and slow nodes count separately toward a rack failure. `move-leader` gives up during an index merge.
-- With flushes of 200 ms, a leader's return takes three extra terms, and one reply has `copies = 1`.
-- A full or damaged leader does not hand over during a move. Repairs may use up a full disk's reserve. `MAX_UNINDEXED_ENTRY_COUNT` counts entries, not rows.
-- Beside frequent trims, `tail` failed in 2 of 40 runs and `export` in 3. A failover restarts a read's wait. `connect` can exceed its timeout by 12 s without DNS.
-  Older nodes may refuse an import's batch near 2 MiB. One unavailable group stops the ledger's `recover`.
-- 1,000 concurrent scans make their client shed payments. `--producer-id` should stop at 16,384 sequences. An asyncio subscription fails in a second event loop.
-  The retry loop follows a cycle of two hints. A failing controller with a blocked log may never exit. Cached S3 replies fail edits.
-- Repeated `replace-node` runs left 20 and 4 replicas on the nodes of a rack. A TLS reload does not check `serverAuth`. `check_release` passes an old
-  CAS process that answers with an error.
+- One of 44 runs with WAL damage lost records of which its driver saw a further copy.
+- `promote_learner` keeps the former peer's read confirmations. A step back to 0.3.0 can overstate two copies. Node records are not bound to their key.
+- With sparse sequences, `--producer-id` discards all results at its limit. A consistent restore of the store and a survivor is not in the table of limits.
+- With flushes of 220 ms on both nodes and a slow store, drains were unfinished after 70 s. A follower with flushes of 600 ms did not catch up in
+  496 transfers. 60% packet loss stalled groups for 12 s. The first two were seen before the fixes for slow flushes.
+- A cluster with 0.2.0 once stayed unpaired for 40 s after a pause. `recover_rerun_is_refused` failed once at a load of 185.
+- Nodes stop compacting etcd at its quota. A saturated CAS service stalled a cut for over 20 s.
+- `--disks-are-current` does not resume groups on 0.2.0, `move-leader` gives up during an index merge, and `finalize-upgrade` passes a CAS process that is down.
+- A client does not use forwarding if it cannot reach a solo leader whose peer link is cut. 1,000 scans of a group make their client shed its payments.
+  `connect` can exceed its timeout by 12 s without DNS. A failover restarts a read's wait. A scan of 12 groups times out at 400 kB/s. Cached S3 replies fail edits.
 
 ## Gaps in the checks
 
-- Testers only read, or did not see, these fixes of pass 2: the attested node, the store's clock, orphans, read errors, transfer and hello checksums, slow links,
-  key run checksums, the detector's new signs, S3 credentials, several refusals of `rebuild-store`, DNS, and most fixes of their own finds. No tester used real power losses with torn sectors.
-- 8 of the 40 exhaustive model scenarios, among them `old-disk`, did not finish on the final protocol. The new tests of the record per batch were seen to fail only together.
-- `confirmed_time_is_saved_late` has no deterministic test. No second reader has checked the model's looser guard in `50374a7a`, or the tests that replace `lossy_replica_leads`.
-- Most scripts ran fewer than 20 times. No model covers the CAS service's rule for starts.
-- `limits::endless_stream_of_calls_does_not_starve_another_client` failed in 1 of 16 runs at a load of 110: its other client waited over 100 ms for the CPU.
-- CI skips `unary_retries_collapse_node`, and its covering test checks only the detector. A second reader compared 162 lines of `covered-by-tests.txt`, and not the later ones.
-- Looser tests, besides `changed-tests.md`: the simulator's isolation check accepts `copies = 1` from a pair, and the harness excuses any such write in a restore. The jitter test has no sparse links.
-  No test checks that the stop for a later generation is durable. The CAS faults `witness_delay` and `witness_limit` spare node records.
-- A follower that returns before its fence lands causes replies with `copies = 1`, which 0.3.0 did not. That is the safe answer, and only the document changed.
-- The simulator still excludes some copies and swaps of disks.
+- The fixes after `f9e393ce` had little or no testing by others. Nor had those of btrfs starts, silent repair sources, the ledger's `recover`,
+  the controller's restart, drain limits and the release check.
+- 12 of the 53 exhaustive model scenarios had not finished on the final protocol. The others pass.
+- etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
+- The simulator does not run the poll that retention waits for, and still excludes some copies and swaps of disks. No test fails without `require_claim`.
+- Many scripts and some unit tests ran fewer than 20 times, and some Rust tests were not seen to fail without their fix.
+- CI skips the scripts of `covered-by-tests.txt`. A second reader compared only its first 162 entries with their tests.
+- No second reader has checked the model's looser guard in `50374a7a`, or the tests that replace `lossy_replica_leads`.
+- Looser tests, besides `changed-tests.md`: the simulator's isolation check accepts `copies = 1` from a pair, and the harness excuses any such write in a restore.
 
 ## Speed targets
 
