@@ -5,4 +5,4 @@
 - **Cause:** The fix of `parked_calls_block_paired_groups` refused it with a code that a forwarding node takes for the leader's
   result.
 - **Fix:** A call without `no_forward` gets `UNAVAILABLE` with a hint instead.
-- **Test:** The script.
+- **Test:** The script, and `logged_calls_stop_forwarding`.

@@ -23,6 +23,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
 | `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
+| `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Not tried. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
