@@ -5,4 +5,4 @@
 - **Cause:** The fix of `parked_calls_block_paired_groups` refused it with a code that a forwarding node takes for the leader's
   result.
 - **Fix:** A call without `no_forward` gets `UNAVAILABLE` with a hint instead.
-- **Test:** The script, and `logged_calls_stop_forwarding`.
+- **Test:** The script, `logged_calls_stop_forwarding`, and `full_old_leader_stops_forwarding` for the node's whole limit, as in 0.3.0.

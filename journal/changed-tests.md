@@ -25,3 +25,5 @@ Changes of pass 3:
 | The simulator's `can_create_register` | Allows a forced recovery if the store is lost in a move epoch. No second reader has checked it. | A cost of the fix of `crash_during_move`. |
 | Two scripted model tests of moves | One runs without move epochs, and one holds messages later. | The protocol changed. |
 | `connect_error_names_each_endpoint_and_its_cause` | Has two cases instead of one. | A malformed endpoint is refused before any is dialled. |
+| `shard/rejoin.rs` | Waits 3 s longer. | A rejoin first waits for the store. |
+| `distant_old_result_hides_other_amount` | Has 20,000 records, so no test covers the fixed case of 2,000. | It shows the remaining bug. |

@@ -32,3 +32,16 @@ The same method. No run had a violation or a failed call. CPU steal makes the he
 | Node CPU per payment (µs) | 66.2, 70.4, 68.6 | 67.5, 67.1, 66.4 |
 
 `record-per-batch.md` has the cause, and the figures on etcd and MinIO.
+
+## Pass 3
+
+The same method, with CPU steal of at most 0.1%. No run had a violation or a failed call.
+
+| Measure | 0.3.0 | `08a99762` |
+|---|---|---|
+| p99, healthy (ms) | 10.0, 8.2, 6.6 | 6.9, 8.5, 7.1 |
+| p99, one copy (ms) | 6.3, 7.2, 7.0 | 14.7, 15.7, 14.6 |
+| p99, catch-up (ms) | 21.1, 9.3, 11.3 | 25.5, 23.8, 27.5 |
+| Stall in the cut (ms) | 87, 82, 84 | 100, 99, 94 |
+| Stall in the pause (ms) | 157, 169, 173 | 204, 215, 196 |
+| Node CPU per payment (µs) | 68.6, 69.1, 68.8 | 66.4, 66.3, 66.2 |

@@ -11,7 +11,8 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | Bug | Harm | State |
 |---|---|---|
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
-| `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, without a second reader. |
+| `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
+| `late_mount_after_outdated_rebuild`, `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
 | `removal_deletes_last_conflicting_write` | Loss | Not tried. Its script shows it in some runs only. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. A further read would probably refuse the tested order. |
@@ -53,13 +54,14 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 
 ## Leads
 
-Read or seen once, and not reproduced. The first three could lose data or give a wrong answer.
+Read or seen once, and not reproduced. The first four could lose data or give a wrong answer.
 
+- A tester's checker once saw an old offset for a reused idempotency key. It may misjudge equal requests after the window.
 - One of 44 runs with WAL damage lost records of which its driver saw a further copy.
 - `promote_learner` keeps the former peer's read confirmations. A step back to 0.3.0 can overstate two copies. Node records are not bound to their key.
 - With sparse sequences, `--producer-id` discards all results at its limit. A consistent restore of the store and a survivor is not in the table of limits.
 - With flushes of 220 ms on both nodes and a slow store, drains were unfinished after 70 s. A follower with flushes of 600 ms did not catch up in
-  496 transfers. 60% packet loss stalled groups for 12 s. The first two were seen before the fixes for slow flushes.
+  496 transfers. 60% packet loss stalled groups for 12 s, and 70% inbound loss stopped 4 of 16. The first two were seen before the fixes for slow flushes.
 - A cluster with 0.2.0 once stayed unpaired for 40 s after a pause. `recover_rerun_is_refused` failed once at a load of 185.
 - Nodes stop compacting etcd at its quota. A saturated CAS service stalled a cut for over 20 s.
 - `--disks-are-current` does not resume groups on 0.2.0, `move-leader` gives up during an index merge, and `finalize-upgrade` passes a CAS process that is down.
@@ -69,7 +71,7 @@ Read or seen once, and not reproduced. The first three could lose data or give a
 ## Gaps in the checks
 
 - The fixes after `f9e393ce` had little or no testing by others. Nor had those of btrfs starts, silent repair sources, the ledger's `recover`,
-  the controller's restart, drain limits and the release check.
+  the controller's restart, DNS, keepalive, the protection of producers, drain limits and the release check.
 - 12 of the 53 exhaustive model scenarios had not finished on the final protocol. The others pass.
 - etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
 - The simulator does not run the poll that retention waits for, and still excludes some copies and swaps of disks. No test fails without `require_claim`.

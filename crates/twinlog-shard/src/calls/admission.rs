@@ -35,6 +35,8 @@ impl Shard {
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
         let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+        caller.is_redirectable = !request.get_no_forward();
+        group.check_stalled_call_limit(context, caller)?;
         if context.calls.pending_bytes >= context.config.max_pending_call_bytes {
             context.counters.overloaded_calls += 1;
             let limit = context.config.max_pending_call_bytes;
@@ -42,8 +44,6 @@ impl Shard {
             return Err(api::Error::not_applied(ErrorCode::Overloaded, message));
         }
         caller.charged_bytes = request.estimate_memory_bytes();
-        caller.is_redirectable = !request.get_no_forward();
-        group.check_stalled_call_limit(context, caller)?;
         context.calls.pending_bytes += caller.charged_bytes;
         group.accept_call(context, Call { caller, request });
         Ok(())
