@@ -18,13 +18,15 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | A write that counts twice on MinIO* | Loss | Proof. A further read would probably refuse the tested order. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
 | `attested_node_repeats_generation`, `replaced_disk_repeats_generation` | Wrong answer | Not tried. Design: always use the time. Many tests expect generation 2. |
-| `edited_rebuild_reverts_added_node`, `removed_node_restores_itself` | Wrong answer | Remainders of a fix. The second is not tried. |
+| `edited_rebuild_reverts_added_node`, `removed_node_restores_itself`, `rebuild_restores_undone_edit` | Wrong answer | Remainders of a fix. The last two share a cause, and are not tried. |
 | `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
+| `attested_recovery_skips_verification` | Wrong answer | Not tried. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
 | `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
 | `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Not tried. |
+| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat`, `rebuild_waits_for_dns` | Outage | Not tried. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
@@ -48,6 +50,8 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 
 ## Failing seeds
 
+The 100,000 simulator seeds from 9000000 on pass at `08a99762`.
+
 - Simulator 8401989 at `cf662f09`: both replicas stay damaged. By its log, read errors postpone a salvage beyond the bound. No later pairing was seen.
 - Simulator 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound.
 - Storage 912044 still fails. Two readers take its check for too strict, and left it unchanged.
@@ -70,9 +74,9 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 ## Gaps in the checks
 
-- The fixes after `f9e393ce` had little or no testing by others. Nor had those of btrfs starts, silent repair sources, the ledger's `recover`,
-  the controller's restart, DNS, keepalive, the protection of producers, drain limits and the release check.
-- 12 of the 53 exhaustive model scenarios had not finished on the final protocol. The others pass.
+- Testers only read the fixes for btrfs starts, silent repair sources, the controller's restart, repeated rebuilds, keepalive, relative TLS paths,
+  the protection of producers, withdrawn moves, archive hashes and the release check. Nobody attacked `583a325c`.
+- Of the 53 exhaustive model scenarios, `move-rebuild` had not finished at `0abec713`. The others pass.
 - etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
 - The simulator does not run the poll that retention waits for, and still excludes some copies and swaps of disks. No test fails without `require_claim`.
 - Many scripts and some unit tests ran fewer than 20 times, and some Rust tests were not seen to fail without their fix.
