@@ -5,3 +5,5 @@
 - **Cause:** Each retry took the next dead connection from the pool.
 - **Fix:** A request that is unanswered for 1 s replaces the pool, at most once per 10 s.
 - **Test:** The script of this name.
+- **Remainder:** On a busy machine, 2 of 9 runs still stalled for 5.6 and 7.3 s, so the script is an expected failure. Probably a slow
+  request of the failover had just replaced the pool. That is not traced.

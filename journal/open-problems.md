@@ -13,7 +13,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
 | `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
 | `late_mount_after_outdated_rebuild`, `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
-| `removal_deletes_last_conflicting_write` | Loss | Not tried. Its script shows it in some runs only. |
+| `removal_deletes_last_conflicting_write` | Loss | Not tried. Its script no longer shows it reliably, and needs a better trigger. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. A further read would probably refuse the tested order. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
@@ -27,6 +27,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
 | `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Not tried. |
 | `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat`, `rebuild_waits_for_dns` | Outage | Not tried. |
+| `s3_dead_connections_stall_solo_groups` | Stall of 7 s | The remainder of a fix, in some runs only. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
@@ -76,7 +77,9 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - Testers only read the fixes for btrfs starts, silent repair sources, the controller's restart, repeated rebuilds, keepalive, relative TLS paths,
   the protection of producers, withdrawn moves, archive hashes and the release check. Nobody attacked `583a325c`.
-- Of the 53 exhaustive model scenarios, `move-rebuild` had not finished at `0abec713`. The others pass.
+- All 53 exhaustive model scenarios pass at `0abec713`, and were not repeated afterwards.
+- Seven older scripts fail with `--control`, which they take for an argument. `rebuild_refuses_equal_solo_logs`, which CI skips, missed its
+  precondition in 1 of 9 runs.
 - etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
 - The simulator does not run the poll that retention waits for, and still excludes some copies and swaps of disks. No test fails without `require_claim`.
 - Many scripts and some unit tests ran fewer than 20 times, and some Rust tests were not seen to fail without their fix.
