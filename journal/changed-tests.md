@@ -27,3 +27,4 @@ Changes of pass 3:
 | `connect_error_names_each_endpoint_and_its_cause` | Has two cases instead of one. | A malformed endpoint is refused before any is dialled. |
 | `shard/rejoin.rs` | Waits 3 s longer. | A rejoin first waits for the store. |
 | `distant_old_result_hides_other_amount` | Has 20,000 records, so no test covers the fixed case of 2,000. | It shows the remaining bug. |
+| The model's `enabled.rs` | Its guard for old disks treats a move's register like the fence that it replaces. `find_restorable_entry` allows more, without a second reader. | The protocol changed. |
