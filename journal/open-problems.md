@@ -1,7 +1,7 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure. This is the state after **pass 3** of the four passes on correctness.
-Format version 4 is final, and has its storage fixture. Pass 4 changes neither a format nor the protocol.
+Every known fault, failing seed and missed target, with its figure. This is the state after **pass 4**, the last of four passes on correctness.
+Format version 4 is final, and has its storage fixture. Pass 4 changed neither a format nor the protocol.
 
 ## Open bugs with a failing test
 
