@@ -253,7 +253,7 @@ Kept: no scrub reads the manifest's base. It has two copies, and the loss of bot
 | Simulation: the operator restarts a node that yielded to its copy, and repeats a recovery whose node has stopped. | Yes | Each needs its injected fault. |
 | Simulation: the exceptions for format version 1 and their tests were removed. | Stricter | No cluster runs at that version. |
 | `most_exposed_groups_pair_first_while_they_stay_busy` skips groups that hold an election at the heal. | Nearly | Such a group starts paired and bypasses the queue. As before, it tests the order only for entries, although transfers are now the usual path. |
-| `catch_up_peer_and_learner` cuts B off from the witness until A commits alone. The reviewer made this change. | Yes | In one seed B won the register before any catch-up, which is allowed. The seeds and the limits are the same. |
+| `catch_up_peer_and_learner` cuts B off from the witness until A commits alone. The reviewing model made this change. | Yes | In one seed B won the register before any catch-up, which is allowed. The seeds and the limits are the same. |
 
 ## Release 0.3.0: front end, client and commit path
 
@@ -287,7 +287,7 @@ grpcio and grpcurl got the specified statuses for deadlines, oversized and compr
 | `real_packet_drops_keep_every_promise` is ignored by default. | Yes | It used to pass silently without root. `.ci/test-packages` runs it. |
 | A repeated `--old-disk` is refused, and a node survives a replaced directory. | Stricter | Both old behaviours could hide a write, which the tests now make. |
 | Imports pass `--allow-other-groups`. The upgrade tests start from 0.2.0. | Yes | Upgrades now also check idempotency keys and lost witness directories. |
-| The allocator's test, which failed 2 of 16 runs beside other tests, has its own process. That of huge pages accepts a kernel without the advice, and `machine_with_several_nodes_fails_as_a_whole` polls for its 8 solo groups. The reviewer made these changes. | Yes | The expected values are the same. |
+| The allocator's test, which failed 2 of 16 runs beside other tests, has its own process. That of huge pages accepts a kernel without the advice, and `machine_with_several_nodes_fails_as_a_whole` polls for its 8 solo groups. The reviewing model made these changes. | Yes | The expected values are the same. |
 
 ## Release 0.3.0: the check from outside
 
