@@ -13,7 +13,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
 | `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
 | `late_mount_after_outdated_rebuild`, `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
-| `removal_deletes_last_conflicting_write` | Loss | Not tried. Its script no longer shows it reliably, and needs a better trigger. |
+| `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Proof that only archiving each leader that was cut off would prevent it. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. A further read would probably refuse the tested order. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |

@@ -33,12 +33,6 @@ with FaultCluster(4) as cluster:
     cluster.append_payment(0, 7)
     if not IS_CONTROL:
         cluster.run_cluster_command("move-group", 0, "--to", 3)
-    cluster.start_node(1)
-    time.sleep(8)
-    cluster.stop_process("node-1")
-    cluster.print_log_lines('removing replica|event="stopped"')
-    arguments = ["dump", "--data-dir", cluster.directory / "node-1", "--group", 0, "--records", "--json"]
-    outputs = [cluster.run_command(*arguments, *flags).stdout for flags in ([], ["--archived"])]
-    record_count = sum(output.count('"value_base64"') for output in outputs)
+    record_count = cluster.count_records_after_return(1)
 
 report_result("node 1 keeps its records", f"node 1 has {record_count} records", record_count >= 3)

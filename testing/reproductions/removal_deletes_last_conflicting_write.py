@@ -2,7 +2,7 @@
 
 Steps:
 1. Start 4 nodes with 1 group on nodes 0 and 1. Node 0 fences node 1, and its disk is copied.
-2. Node 0 loses the witness. Node 1 rejoins, and the pair acknowledges 1 payment.
+2. Node 0 loses the witness, and logs 1 payment. Node 1 rejoins, so that the pair acknowledges it. No later append stores its commit.
 3. Both lose power. Node 0 starts on the copy, and acknowledges another payment. This is a documented window.
 4. Move the replica of node 1 to node 3. With --control, this step is left out.
 5. Start node 1, and print its records 8 s later.
@@ -12,19 +12,20 @@ Duration: about 30 s.
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rollback_support import IS_CONTROL, FaultCluster
 from support import report_result
 
-with FaultCluster(4) as cluster:
+with FaultCluster(4) as cluster, ThreadPoolExecutor() as executor:
     cluster.start_led_by_node_0()
     with cluster.pause_processes("node-1"):
         cluster.append_payment(0, 1)
         cluster.set_cuts(0, witness=True)
-        time.sleep(0.3)
         cluster.save_snapshots("node-0")
-    cluster.append_payment(0, 100)
-    time.sleep(1)
+        payment = executor.submit(cluster.append_payment, 0, 100)
+        time.sleep(0.3)
+    payment.result()
     cluster.cut_power("node-0", "node-1")
     cluster.restore_snapshots("node-0")
     cluster.set_cuts(0)
@@ -32,12 +33,6 @@ with FaultCluster(4) as cluster:
     cluster.append_payment(0, 7)
     if not IS_CONTROL:
         cluster.run_cluster_command("move-group", 0, "--to", 3)
-    cluster.start_node(1)
-    time.sleep(8)
-    cluster.stop_process("node-1")
-    cluster.print_log_lines('removing replica|event="stopped"')
-    arguments = ["dump", "--data-dir", cluster.directory / "node-1", "--group", 0, "--records", "--json"]
-    outputs = [cluster.run_command(*arguments, *flags).stdout for flags in ([], ["--archived"])]
-    record_count = sum(output.count('"value_base64"') for output in outputs)
+    record_count = cluster.count_records_after_return(1)
 
 report_result("node 1 keeps its records", f"node 1 has {record_count} records", record_count >= 2)

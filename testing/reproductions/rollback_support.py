@@ -178,6 +178,16 @@ class FaultCluster(ProcessCluster):
                     return describe_error(error)[:300]
                 time.sleep(0.1)
 
+    def count_records_after_return(self, node_id):
+        """Runs the stopped node_id for 8 s, and returns the number of records in its replica and its archive."""
+        self.start_node(node_id)
+        time.sleep(8)
+        self.stop_process(f"node-{node_id}")
+        self.print_log_lines('removing replica|event="stopped"')
+        arguments = ["dump", "--data-dir", self.directory / f"node-{node_id}", "--group", 0, "--records", "--json"]
+        outputs = [self.run_command(*arguments, *flags).stdout for flags in ([], ["--archived"])]
+        return sum(output.count('"value_base64"') for output in outputs)
+
     def get_record_counter(self, node_id):
         return self.get_metrics(node_id)["record_counter"]
 

@@ -89,6 +89,22 @@ impl LogSummary {
         position.index > self.last_index || self.get_epoch(position.index).is_some_and(|epoch| epoch != position.epoch)
     }
 
+    /// Returns the position that the group's log must contain before this log is deleted. It is that of `commit_index`,
+    /// or the start of a later paired epoch, with which the commands after `commit_index` may have committed.
+    ///
+    /// The last position would not do: the group also lacks the uncommitted entries of each leader that was cut off.
+    pub fn find_position_for_removal(&self, commit_index: LogIndex) -> Option<LogPosition> {
+        let uncommitted_runs = &self.runs[self.runs.partition_point(|run| run.first_index <= commit_index)..];
+        let Some(run_number) = uncommitted_runs.iter().rposition(|run| !run.start.is_solo) else {
+            return self.get_position(commit_index);
+        };
+        let end_index =
+            uncommitted_runs.get(run_number + 1).map_or(self.last_index, |run| run.first_index.get_previous());
+        // Each run has one entry that is no command.
+        let has_commands = end_index.0 - commit_index.0 > run_number as u64 + 1;
+        self.get_position(if has_commands { uncommitted_runs[run_number].first_index } else { commit_index })
+    }
+
     /// Returns false if the log is known to have no solo epoch above `epoch`, in its compacted part either.
     pub(crate) fn may_have_solo_epoch_after(&self, epoch: Epoch) -> bool {
         let has_dropped_later_run = self.runs.first().is_some_and(|run| run.first_index.0 > 1 && run.epoch > epoch);

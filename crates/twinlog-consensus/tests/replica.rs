@@ -379,6 +379,35 @@ fn steady_state_messages_are_small_and_one_entry_is_stored_inline() {
 }
 
 #[test]
+fn removal_requires_the_paired_epoch_that_may_have_committed_a_command() {
+    // Each case has the term of each entry, and the expected index for a `commit_index` of 2. Odd terms are solo.
+    let cases: [(&[u64], u64); 8] = [
+        // A rejoin has committed a command of the solo epoch, or of its own.
+        (&[1, 1, 1, 2], 4),
+        (&[1, 1, 2, 2], 3),
+        (&[1, 1, 1, 2, 4, 5, 5], 5),
+        // A leader was cut off, and tried to fence its peer.
+        (&[2, 2, 2, 2], 2),
+        (&[2, 2, 2, 3, 3], 2),
+        (&[2, 2, 4, 5, 5], 2),
+        // No command follows `commit_index`.
+        (&[1, 1, 2, 3, 4], 2),
+        (&[2, 2], 2),
+    ];
+    for (terms, expected_index) in cases {
+        let mut log = LogSummary::default();
+        for mut entry in create_entries(terms) {
+            if let EntryPayload::EpochStart(start) = &mut entry.payload {
+                start.is_solo = entry.epoch.term.0 % 2 == 1;
+            }
+            log.push(&entry).unwrap();
+        }
+        let expected = create_position(terms[expected_index as usize - 1], expected_index);
+        assert_eq!(log.find_position_for_removal(LogIndex(2)), Some(expected), "{terms:?}");
+    }
+}
+
+#[test]
 fn log_summary_rejects_entries_that_do_not_continue_it() {
     let mut log = create_log(&[1, 2]);
     let gap = create_entries(&[1, 2, 2, 2]).pop().unwrap();

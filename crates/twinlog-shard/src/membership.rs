@@ -84,7 +84,7 @@ impl Shard {
         self.remove_or_quarantine_replica(group_id, current_generation, false);
     }
 
-    /// With `has_conflict`, the group's log lacks an entry that has committed on this replica.
+    /// With `has_conflict`, the group's log lacks an entry that may have committed on this replica.
     fn remove_or_quarantine_replica(&mut self, group_id: GroupId, current_generation: Generation, has_conflict: bool) {
         let Some(mut group) = self.groups.remove(group_id) else { return };
         // Storage would answer them from a later replica of the group, which may be behind or of another generation.
@@ -96,7 +96,7 @@ impl Shard {
         if has_conflict && !is_superseded {
             tracing::error!(
                 group = group_id.0,
-                "the group's log lacks entries that have committed on this replica, so it is archived"
+                "the group's log lacks entries that may have committed on this replica, so it is archived"
             );
         }
         let is_quarantined = (is_superseded || has_conflict) && group.replica.get_log().get_last_index().0 > 0;
@@ -113,7 +113,7 @@ impl Shard {
 
 impl Group {
     pub(crate) fn create_removal_query(&self, context: &ShardContext) -> Item {
-        let position = self.replica.get_log().get_position(self.replica.get_commit_index());
+        let position = self.replica.get_log().find_position_for_removal(self.replica.get_commit_index());
         match position.filter(|_| context.get_format_version() >= FormatVersion::V4) {
             Some(commit_position) => Item::RemovalQueryWithPosition { group_id: self.id, commit_position },
             None => Item::RemovalQuery { group_id: self.id },

@@ -46,7 +46,7 @@ pub(crate) enum Item {
         is_paired: bool,
         lost_entries: Option<LostEntries>,
     },
-    /// From version 4: a `RemovalQuery` with the last entry that the sender knows to be committed.
+    /// From version 4: a `RemovalQuery` with an entry of the sender's log that has committed, or may have.
     RemovalQueryWithPosition {
         group_id: GroupId,
         commit_position: LogPosition,
