@@ -7,5 +7,5 @@
 - **Fix:** Both copies are read. From format version 4 each has a write number, and the higher one is used.
 - **Test:** `stale_copy_in_the_manifest_or_the_node_file_is_ignored`.
 - **Cost:** 8 bytes in each copy at format version 4. A start reads these files whole.
-- **What remains:** Two stale copies are an old disk, which the restart marker and the node's record show. Write numbers do not order
-  a copy from an earlier data directory on the same disk, which can now be chosen in either position.
+- **What remains:** Two stale copies are an old disk, which the restart marker and the node's record show.
+  A copy from an earlier data directory has [its own entry](bug-copy-from-earlier-directory-is-used.md).

@@ -39,7 +39,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
   about 1 s of a cut, or behind a firewall that rejects connections.
 - A node that starts on a leftover copy while the store is empty is not checked against its mount. A node that missed a lowered limit and the rebuild
   after it raises that limit. On MinIO, two delayed announcements of recoveries can restore a revoked identity.
-- A stale copy in `manifest` or `node` from an earlier data directory can win. A leftover `--old-disk` with a transient read error can make replicas old.
+- A leftover `--old-disk` with a transient read error can make replicas old.
 - The fixes that store something protect only after `finalize-upgrade`, among them `crash_during_move`. If the store is lost while a crash has
   interrupted a move, the group can need `recover`.
 - A repair without space counts as refused after 60 s. `export` fails if a trim overtakes it after its first MiB. The plan of `recover` omits restored

@@ -21,6 +21,7 @@ use self::base::{BaseField, BaseReference, BaseWriter};
 use super::atomic_file::{FileCondition, inspect_file, read_atomic_file, read_numbered_file, write_atomic_file};
 use super::data_file::{self, Extent};
 use super::layout::Layout;
+use super::node_file::FOREIGN_COPY;
 use super::pacing::PacedDisk;
 use super::parse_file_number;
 use crate::codec::decode_value;
@@ -124,13 +125,23 @@ fn decode_base_reference(version: FormatVersion, payload: &[u8]) -> Result<Optio
     Ok(BaseField::decode(payload).map_err(|_| DecodeError("the reference to its base is malformed"))?.reference)
 }
 
-/// Verifies the manifest and its base.
-pub(super) fn inspect_files(file_system: &dyn FileSystem) -> Result<FileCondition, OpenError> {
+/// Verifies the manifest and its base, and that they belong to `node_file` if that is readable.
+pub(super) fn inspect_files(
+    file_system: &dyn FileSystem,
+    node_file: Option<&NodeFile>,
+) -> Result<FileCondition, OpenError> {
     let condition = inspect_file(file_system, FILE_NAME)?;
     if condition != FileCondition::Readable {
         return Ok(condition);
     }
-    let reference = read_atomic_file(file_system, FILE_NAME, decode_base_reference)?.flatten();
+    let decode_reference = |version, payload: &[u8]| {
+        node_file.map_or(Ok(()), |node_file| node_file.check_backup(version, payload))?;
+        decode_base_reference(version, payload)
+    };
+    let reference = match read_atomic_file(file_system, FILE_NAME, decode_reference) {
+        Err(OpenError::Damaged { error: FOREIGN_COPY, .. }) => return Ok(FileCondition::Unreadable),
+        result => result?.flatten(),
+    };
     match reference.map(|reference| reference.read_base(file_system)).transpose() {
         Err(OpenError::Damaged { .. }) => Ok(FileCondition::Unreadable),
         result => result.map(|_| condition),
@@ -140,8 +151,10 @@ pub(super) fn inspect_files(file_system: &dyn FileSystem) -> Result<FileConditio
 impl Manifest {
     /// Returns the manifest if there is one, and the writer of its successors.
     pub fn read(file_system: &dyn FileSystem, node_file: &NodeFile) -> Result<(Option<Self>, BaseWriter), OpenError> {
-        let decode_edit =
-            |version, payload: &[u8]| Ok((Self::decode(version, payload)?, decode_base_reference(version, payload)?));
+        let decode_edit = |version, payload: &[u8]| {
+            node_file.check_backup(version, payload)?;
+            Ok((Self::decode(version, payload)?, decode_base_reference(version, payload)?))
+        };
         let (edit, write_number) = read_numbered_file(file_system, FILE_NAME, decode_edit)?.unzip();
         node_file.record_stored_write_number(write_number.unwrap_or(0));
         match edit {

@@ -12,18 +12,21 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
-use super::atomic_file::{TEMPORARY_SUFFIX, has_complete_size, read_numbered_file, write_atomic_file};
+use super::atomic_file::{
+    TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, read_numbered_file, write_atomic_file,
+};
 use super::pacing::{StepMeter, run_unpaced};
 use super::reserve_file;
 use super::{manifest, orphans};
 use crate::PAGE_BYTES;
 use crate::codec::{decode_value, encode_value};
 use crate::file_system::is_disk_full_error;
-use crate::{FormatVersion, OpenError, OpenOptions, SharedFileSystem};
+use crate::{DecodeError, FormatVersion, OpenError, OpenOptions, SharedFileSystem};
 
 pub(super) const FILE_NAME: &str = "node";
 /// A process skips this many write numbers, which its predecessor may have used for writes that failed.
 const SKIPPED_WRITE_COUNT: u64 = 1 << 32;
+pub(super) const FOREIGN_COPY: DecodeError = DecodeError("its storage ID is that of another data directory");
 
 /// The values that are fixed when a directory is formatted.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,6 +52,24 @@ struct Contents {
 struct IdentityBackup {
     #[prost(bytes = "bytes", tag = "100")]
     contents: Bytes,
+}
+
+/// Returns the copy of [`Contents`] in the `payload` of a manifest, if it has one.
+fn decode_backup(version: FormatVersion, payload: &[u8]) -> Option<Contents> {
+    let backup = if version >= FormatVersion::V2 { IdentityBackup::decode(payload).ok() } else { None };
+    decode_value(&backup?.contents).ok()
+}
+
+fn decode_backup_id(version: FormatVersion, payload: &[u8]) -> Option<StorageId> {
+    decode_backup(version, payload).map(|contents| contents.identity.storage_id)
+}
+
+/// After a lost write, a block can hold an intact copy from an earlier data directory, with any write number.
+fn check_storage_id(stored_id: Option<StorageId>, expected_id: Option<StorageId>) -> Result<(), DecodeError> {
+    if stored_id.zip(expected_id).is_some_and(|(stored_id, expected_id)| stored_id != expected_id) {
+        return Err(FOREIGN_COPY);
+    }
+    Ok(())
 }
 
 /// The identity and the format version of the data directory, and the cached cluster metadata. Clones share the file.
@@ -118,8 +139,17 @@ impl NodeFile {
 
     /// Returns `None` if the directory has no such file.
     pub(crate) fn read(file_system: SharedFileSystem) -> Result<Option<Self>, OpenError> {
-        let stored =
-            read_numbered_file(&*file_system, FILE_NAME, |version, bytes| Ok((version, decode_value(bytes)?)))?;
+        let read_contents = |expected_id| {
+            read_numbered_file(&*file_system, FILE_NAME, |version, bytes| {
+                let contents: Contents = decode_value(bytes)?;
+                check_storage_id(Some(contents.identity.storage_id), expected_id)?;
+                Ok((version, contents))
+            })
+        };
+        // The manifest tells which copy is of this directory, unless it is itself unreadable or of an earlier one.
+        let decode_id = |version, payload: &[u8]| Ok(decode_backup_id(version, payload));
+        let manifest_id = read_atomic_file(&*file_system, manifest::FILE_NAME, decode_id).ok().flatten().flatten();
+        let stored = read_contents(manifest_id).or_else(|_| read_contents(None))?;
         Ok(stored.map(|((version, contents), write_number)| Self::new(file_system, version, contents, write_number)))
     }
 
@@ -128,12 +158,9 @@ impl NodeFile {
         file_system: &SharedFileSystem,
         options: &OpenOptions,
     ) -> Result<bool, OpenError> {
-        let decode_backup = |version, bytes: &[u8]| {
-            let backup = if version >= FormatVersion::V2 { IdentityBackup::decode(bytes).ok() } else { None };
-            Ok((version, backup.and_then(|backup| decode_value::<Contents>(&backup.contents).ok())))
-        };
+        let decode_manifest = |version, payload: &[u8]| Ok((version, decode_backup(version, payload)));
         let (version, contents, write_number) =
-            match read_numbered_file(&**file_system, manifest::FILE_NAME, decode_backup)? {
+            match read_numbered_file(&**file_system, manifest::FILE_NAME, decode_manifest)? {
                 Some(((FormatVersion::V1, _), _)) => return Err(OpenError::NotMigrated),
                 Some(((version, Some(contents)), write_number)) => (version, contents, write_number),
                 _ => return Ok(false),
@@ -152,6 +179,11 @@ impl NodeFile {
     pub(super) fn encode_backup(&self) -> Vec<u8> {
         let cluster = self.get_cluster_id().map(|cluster_id| (cluster_id, Bytes::new()));
         IdentityBackup { contents: encode_value(&Contents { identity: self.0.identity, cluster }) }.encode_to_vec()
+    }
+
+    /// Fails with [`FOREIGN_COPY`] if the `payload` of a manifest belongs to another data directory.
+    pub(super) fn check_backup(&self, version: FormatVersion, payload: &[u8]) -> Result<(), DecodeError> {
+        check_storage_id(decode_backup_id(version, payload), Some(self.0.identity.storage_id))
     }
 
     /// Writes the file again if it is missing or too short. Blocks on I/O.

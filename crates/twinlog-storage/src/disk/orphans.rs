@@ -78,14 +78,13 @@ fn find_lost_file(
     if names.is_empty() {
         return Ok(None);
     }
-    let manifest_condition = manifest::inspect_files(&**file_system)?;
     if atomic_file::inspect_file(&**file_system, node_file::FILE_NAME)? != FileCondition::Readable {
-        let is_restored =
-            manifest_condition == FileCondition::Readable && NodeFile::restore_from_manifest(file_system, options)?;
+        let is_restored = manifest::inspect_files(&**file_system, None)? == FileCondition::Readable
+            && NodeFile::restore_from_manifest(file_system, options)?;
         return Ok((!is_restored).then_some(node_file::FILE_NAME));
     }
     let (node_file, _) = NodeFile::open_or_format(file_system.clone(), options)?;
-    let is_manifest_lost = match manifest_condition {
+    let is_manifest_lost = match manifest::inspect_files(&**file_system, Some(&node_file))? {
         FileCondition::Readable => false,
         FileCondition::Unreadable => true,
         // Otherwise formatting was interrupted.

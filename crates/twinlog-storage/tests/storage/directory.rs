@@ -1,15 +1,21 @@
 //! The data directory on a real file system: its lock, its identity, its format version and the offline reader.
 
-use std::{fs, ops::ControlFlow, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs,
+    ops::{ControlFlow, Range},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use twinlog_consensus::{EntryPayload, Generation, GroupId, LogIndex, MonotonicTime};
+use twinlog_consensus::{BootId, EntryPayload, Generation, GroupId, LogIndex, MonotonicTime, NodeId};
 use twinlog_state_machine::{
     CommandEncoder, Fingerprint, LoggedChange, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
 };
 use twinlog_storage::{
-    DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, PAGE_BYTES, RealFileSystem, RestorationStep,
-    SimulatedFileSystem, StorageConfig, compute_checksum,
+    DiskImage, DiskStatus, FormatVersion, NodeFile, OfflineReader, OpenError, OpenOptions, PAGE_BYTES, RealFileSystem,
+    RestorationStep, SimulatedFileSystem, Storage, StorageConfig, compute_checksum,
 };
 
 use crate::model::{ModelLog, create_header, create_result};
@@ -317,6 +323,55 @@ fn stale_copy_in_the_manifest_or_the_node_file_is_ignored() {
         assert_eq!(node.recovery.node_file.get_metadata().unwrap(), "new");
         node.storage.commit(GROUP, log.get_last_index()).unwrap();
         node.verify_group(GROUP, &log);
+    }
+}
+
+/// Returns the files of another directory of node 0, whose write numbers exceed those of a new one.
+fn create_earlier_directory() -> DiskImage {
+    let disk = SimulatedFileSystem::default();
+    let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(1), random_seed: [9; 32] };
+    Storage::open(Arc::new(disk.clone()), StorageConfig::new_for_simulation(), options).unwrap();
+    TestNode::open(&disk).recovery.node_file.save_metadata(7, "old".into()).unwrap();
+    let mut node = TestNode::open(&disk);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 500..510);
+    node.run_checkpoint();
+    node.recovery.node_file.save_metadata(7, "old".into()).unwrap();
+    disk.save_image()
+}
+
+/// Opens a directory in whose file `name` the bytes of `range` are those of an earlier directory.
+fn open_with_earlier_bytes(name: &str, range: Range<usize>) -> (TestNode, ModelLog, SimulatedFileSystem) {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    let [log, ..] = write_sample_data(&mut node);
+    node.recovery.node_file.save_metadata(7, "new".into()).unwrap();
+    let mut image = disk.save_image();
+    let contents = image.0.get_mut(name).unwrap();
+    assert_eq!(contents.len(), 2 * PAGE_BYTES);
+    contents[range.clone()].copy_from_slice(&create_earlier_directory().0[name][range]);
+    disk.restore_image(image);
+    (TestNode::open(&disk), log, disk)
+}
+
+#[test]
+fn copy_from_an_earlier_data_directory_is_ignored() {
+    for (name, position) in [("manifest", 0), ("manifest", PAGE_BYTES), ("node", 0), ("node", PAGE_BYTES)] {
+        let (mut node, log, _) = open_with_earlier_bytes(name, position..position + PAGE_BYTES);
+        assert_ne!(node.recovery.disk_status, DiskStatus::RolledBack, "{name} at {position}");
+        assert_eq!(node.recovery.node_file.get_metadata().unwrap(), "new", "{name} at {position}");
+        node.storage.commit(GROUP, log.get_last_index()).unwrap();
+        node.verify_group(GROUP, &log);
+    }
+}
+
+#[test]
+fn whole_file_from_an_earlier_data_directory_counts_as_lost() {
+    for name in ["manifest", "node"] {
+        let (node, _, disk) = open_with_earlier_bytes(name, 0..2 * PAGE_BYTES);
+        assert!(node.recovery.replicas.is_empty(), "{name}");
+        let is_kept_data_file = |file_name: &String| file_name.contains(".data.") && file_name.ends_with(".orphan");
+        assert!(disk.save_image().0.keys().any(is_kept_data_file), "{name}");
     }
 }
 
