@@ -30,12 +30,19 @@ impl LostEntries {
         (!ranges.is_empty()).then(|| Self { ranges, summary: summary.clone() })
     }
 
+    /// Returns whether the entry at `index` is lost.
+    pub fn contains_index(&self, index: LogIndex) -> bool {
+        let range = self.ranges.get(self.ranges.partition_point(|range| *range.end() < index));
+        range.is_some_and(|range| range.contains(&index))
+    }
+
     /// Returns the size of the entry at the start of `bytes`, if its header can be that of a lost command.
     fn match_header(&self, bytes: &[u8]) -> Option<u64> {
         let mut decoder = Decoder::new(bytes);
         let index = LogIndex(decoder.read_varint().ok()?);
-        let range = self.ranges.get(self.ranges.partition_point(|range| *range.end() < index));
-        range.filter(|range| range.contains(&index))?;
+        if !self.contains_index(index) {
+            return None;
+        }
         let epoch = Epoch { term: Term(decoder.read_varint().ok()?), subterm: Subterm(decoder.read_varint().ok()?) };
         let length_field = decoder.read_varint().ok()?;
         let has_epoch = match self.summary.get_epoch(index) {

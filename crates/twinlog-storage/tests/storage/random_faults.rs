@@ -478,7 +478,8 @@ impl Simulation {
                     return member.node.storage.discard_snapshot(group_id);
                 }
                 member.get_model(group).log.entries = self.committed[group].entries[..last_index.0 as usize].to_vec();
-                let result = losses::install_snapshot_without_loss(&mut member.node.storage, group_id);
+                let result =
+                    losses::install_snapshot_without_loss(&mut member.node.storage, group_id, &self.committed[group]);
                 member.record_write(result);
             }
             Event::TransferEnded { group_id, .. } => self.is_transferring[group_id.0 as usize] = false,
@@ -661,6 +662,12 @@ fn random_faults_lose_nothing() {
 #[test]
 fn damage_to_every_copy_gives_no_wrong_answer() {
     run_seeds(0..30, true);
+}
+
+#[test]
+fn lost_range_of_a_snapshot_may_span_records_that_compaction_has_dropped() {
+    run_seed(912044, true);
+    run_seed(2001254, true);
 }
 
 /// `SEEDS=1000..2000 cargo test --release -p twinlog-storage many_seeds -- --ignored --nocapture`

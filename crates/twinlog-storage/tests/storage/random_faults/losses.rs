@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use rand::{Rng, seq::IndexedRandom};
-use twinlog_consensus::GroupId;
-use twinlog_state_machine::{IndexKey, IndexValue};
+use twinlog_consensus::{Entry, GroupId};
+use twinlog_state_machine::{IndexKey, IndexValue, get_entry_offsets};
 use twinlog_storage::{FileSystem, ReadLimits, Storage, StorageError, WriteSequence};
 
 use super::{FOLLOWER, GROUP_COUNT, LEADER, Simulation, get_group_id};
@@ -88,17 +88,31 @@ fn list_keys(model: &ModelLog) -> BTreeSet<Vec<u8>> {
 }
 
 /// Installs the staged snapshot, and checks that it lacks no record that the replica had.
-pub fn install_snapshot_without_loss(storage: &mut Storage, group_id: GroupId) -> Result<WriteSequence, StorageError> {
+pub fn install_snapshot_without_loss(
+    storage: &mut Storage,
+    group_id: GroupId,
+    committed: &ModelLog,
+) -> Result<WriteSequence, StorageError> {
     let log = storage.get_log(group_id).unwrap();
     let (compacted_offset, end_offset) = (log.get_compacted_offset(), log.get_state().get_next_offset());
     let earlier_losses = storage.list_lost_offsets(group_id);
     let result = storage.install_snapshot(group_id);
     // In the compacted prefix, a lost range also spans the dropped records next to it.
     let first_offset = storage.get_log(group_id).unwrap().get_compacted_offset().max(compacted_offset);
+    let lost_entries = storage.get_lost_entries(group_id);
+    // So does the first range after that prefix. Such a record is obsolete, and its entry is not lost.
+    let is_dropped = |offset| {
+        let has_offset = |entry: &&Entry| get_entry_offsets(entry).is_some_and(|offsets| offsets.contains(&offset));
+        let index = committed.entries.iter().find(has_offset).unwrap().index;
+        let expected = committed.compute_state(storage.get_log(group_id).unwrap().get_applied_index());
+        !lost_entries.as_ref().unwrap().contains_index(index)
+            && offset < expected.state.get_start_offset()
+            && expected.latest_records.values().all(|record| record.offset != offset)
+    };
     for offset in storage.list_lost_offsets(group_id).into_iter().flatten() {
         let was_lost = earlier_losses.iter().any(|offsets| offsets.contains(&offset));
         assert!(
-            was_lost || !(first_offset..end_offset).contains(&offset),
+            was_lost || !(first_offset..end_offset).contains(&offset) || is_dropped(offset),
             "a snapshot has destroyed offset {offset} of {first_offset}..{end_offset}, which lacked only {earlier_losses:?}"
         );
     }
