@@ -63,7 +63,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - A tester's checker once saw an old offset for a reused idempotency key. It may misjudge equal requests after the window.
 - One of 44 runs with WAL damage lost records of which its driver saw a further copy.
-- `promote_learner` keeps the former peer's read confirmations. A step back to 0.3.0 can overstate two copies. Node records are not bound to their key.
+- A step back to 0.3.0 can overstate two copies. Node records are not bound to their key.
 - With sparse sequences, `--producer-id` discards all results at its limit. A consistent restore of the store and a survivor is not in the table of limits.
 - With flushes of 220 ms on both nodes and a slow store, drains were unfinished after 70 s. A follower with flushes of 600 ms did not catch up in
   496 transfers. 60% packet loss stalled groups for 12 s, and 70% inbound loss stopped 4 of 16. The first two were seen before the fixes for slow flushes.

@@ -38,6 +38,11 @@ impl ReadRounds {
         }
         is_new
     }
+
+    /// Discards the echoes of a replaced peer. The witness can have elected its successor without its vote (R11).
+    pub fn discard_confirmations(&mut self) {
+        self.confirmed = 0;
+    }
 }
 
 impl Replica {

@@ -114,6 +114,7 @@ impl Replica {
             previous_peer.reset_progress(context);
         }
         leadership.peer = leadership.learner.take();
+        leadership.reads.discard_confirmations();
         leadership.move_phase = None;
         leadership.pair_change_index = self.log.get_last_index().get_next();
         let peer_index = leadership.get_peer_progress().map(|progress| progress.durable_index).unwrap_or_default();

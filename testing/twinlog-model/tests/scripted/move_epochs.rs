@@ -49,6 +49,29 @@ fn learner_takes_over_if_the_write_lands_after_its_first_read() {
 }
 
 #[test]
+fn former_peer_confirms_no_read_once_the_learner_has_replaced_it() {
+    let mut group = start_move(Hold::Replies(A));
+    group.hold(Hold::MessagesFrom(C));
+    group.campaign_alone(C);
+    group.assert_solo(C);
+    // The append carries the read's round to B, which is still in A's term.
+    group.assert_serves_nothing(A);
+    let served_read_count = group.world.get_served_read_count();
+    group.release(Hold::Replies(A));
+    assert_eq!(group.get_status(A).commit_mode, Some(CommitMode::Paired));
+    assert_eq!(group.world.get_served_read_count(), served_read_count);
+}
+
+#[test]
+fn learner_confirms_a_read_that_has_arrived_during_the_move() {
+    let mut group = start_move(Hold::Replies(A));
+    let served_read_count = group.world.get_served_read_count();
+    group.assert_serves_nothing(A);
+    group.release(Hold::Replies(A));
+    assert_eq!(group.world.get_served_read_count(), served_read_count + 1);
+}
+
+#[test]
 fn old_pair_resumes_without_the_witness_once_the_learner_has_the_withdrawal() {
     for hold in [Hold::Flushes(C), Hold::Flushes(A)] {
         let mut group = start_move(Hold::Requests(A));
