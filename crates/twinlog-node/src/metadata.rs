@@ -154,6 +154,11 @@ impl MetadataCache {
         self.store_error.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    /// Returns whether the store has agreed with this node's metadata at any time since the start of the process.
+    pub fn has_confirmed_store(&self) -> bool {
+        self.confirmed_checksum.load(SeqCst) != 0
+    }
+
     fn set_store_error(&self, error: Option<String>) {
         *self.store_error.lock().unwrap_or_else(PoisonError::into_inner) = error;
     }
