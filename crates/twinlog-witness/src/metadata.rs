@@ -250,7 +250,7 @@ impl Witness {
         // After an error the head may still be written, so the chunks must stay.
         match self.execute_with_retries(vec![(get_head_key(), operation)]).await?.pop() {
             Some(Outcome::Written(version))
-                if self.record_value(&get_head_key(), &value).await?.is_some()
+                if self.record_value(&get_head_key(), &value, true).await?.is_some()
                     && self.check_identity(store_id).await? =>
             {
                 let head = StoredHead { head, stored: StoredValue { value, version } };

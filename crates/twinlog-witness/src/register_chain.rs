@@ -4,6 +4,8 @@
 //! position in a *chain* of successors, and counts only once a second key has recorded it for that position. A value
 //! without a position, which a create or release 0.3.0 or an earlier one has written, starts a new chain. The key of
 //! a chain is created before its first value, so no value counts once that key is deleted. The metadata head has chains too.
+//!
+//! A write to a chain can land on a deleted key as well. So whoever has written either key reads the value again.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -158,18 +160,16 @@ impl Witness {
         else {
             return;
         };
-        *outcome = Outcome::Unknown(match self.record_value(key, value).await {
-            Ok(Some(_)) => return,
-            Ok(None) => {
-                StoreError::Unavailable(format!("another write of the register of group {group_id} is recorded"))
-            }
+        *outcome = Outcome::Unknown(match self.record_value(key, value, true).await {
+            Ok(Some(0)) => return,
+            Ok(_) => StoreError::Unavailable(format!("another write of the register of group {group_id} is recorded")),
             Err(error) => error,
         });
     }
 
     pub(crate) async fn check_read(&self, key: Key, outcome: &mut Outcome) -> Result<(), StoreError> {
         while let Outcome::Found(stored) = outcome
-            && self.record_value(&key, &stored.value).await? != Some(0)
+            && self.record_value(&key, &stored.value, false).await? != Some(0)
         {
             let current = self.read_value(key.clone()).await?.filter(|current| current.value != stored.value);
             if current.is_none() {
@@ -181,8 +181,13 @@ impl Witness {
     }
 
     /// Makes `value` the head of its chain, unless another has its position or a later one. Returns the number of its
-    /// recorded successors, or `None` if it is not known to count.
-    pub(crate) async fn record_value(&self, value_key: &Key, value: &[u8]) -> Result<Option<usize>, StoreError> {
+    /// recorded successors, or `None` if it is not known to count. `has_written` is set for the writer of `value`.
+    pub(crate) async fn record_value(
+        &self,
+        value_key: &Key,
+        value: &[u8],
+        mut has_written: bool,
+    ) -> Result<Option<usize>, StoreError> {
         let Some(position) = find_position(value_key, value) else { return Ok(Some(0)) };
         let key = position.get_chain_key(value_key);
         let value_hash = xxh3_64(value);
@@ -191,18 +196,41 @@ impl Witness {
             && let Ok(head) = decode_value::<ChainHead>(&key, &stored.value)
         {
             if head.sequence >= position.sequence {
-                return Ok(head.value_hashes.iter().position(|hash| *hash == value_hash));
+                return match head.value_hashes.iter().position(|hash| *hash == value_hash) {
+                    Some(0) if has_written => self.count_successors(value_key, value, position).await,
+                    successor_count => Ok(successor_count),
+                };
             }
+            has_written = true;
             let value_hashes = [value_hash].into_iter().chain(head.value_hashes).take(MAX_RECORDED_VALUES).collect();
             let own_head = ChainHead { sequence: position.sequence, value_hashes };
             let write = Operation::CompareAndSwap { expected_version: stored.version, value: encode_value(&own_head) };
             current = match self.execute_with_retries(vec![(key.clone(), write)]).await?.pop() {
-                Some(Outcome::Written(_)) => return Ok(Some(0)),
+                Some(Outcome::Written(_)) => return self.count_successors(value_key, value, position).await,
                 Some(Outcome::Found(stored)) => Some(stored),
                 _ => None,
             };
         }
         Ok(None)
+    }
+
+    /// Returns the distance from `value` at `position` to the current value of `key`, or `None` if that cannot be its
+    /// successor.
+    async fn count_successors(
+        &self,
+        key: &Key,
+        value: &[u8],
+        position: ChainPosition,
+    ) -> Result<Option<usize>, StoreError> {
+        let Some(current) = self.read_value(key.clone()).await? else { return Ok(None) };
+        Ok(match find_position(key, &current.value) {
+            _ if current.value == value => Some(0),
+            Some(later) if later.chain_id == position.chain_id => {
+                Some(later.sequence.saturating_sub(position.sequence) as usize).filter(|count| *count > 0)
+            }
+            // An earlier release has replaced it, and so has ended its chain.
+            _ => Some(1),
+        })
     }
 }
 

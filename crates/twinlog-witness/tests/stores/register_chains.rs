@@ -209,7 +209,6 @@ async fn edit_whose_reply_is_overtaken_is_reported_as_applied() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "expected failure")]
 async fn write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody() {
     let inner = MemoryStore::default();
     let stores = [(); 2].map(|()| create_store(&inner, Delay::BothRequests));
@@ -229,7 +228,54 @@ async fn write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody(
     };
     let (replies, ()) = tokio::join!(join_all(stores.iter().zip([7, 8]).map(write)), delete_keys);
     let written_count = replies.iter().filter(|reply| matches!(reply, RegisterReply::Written(_))).count();
-    assert!(written_count <= 1, "expected failure: both writes count");
+    assert!(written_count <= 1, "both writes count");
+}
+
+#[tokio::test]
+async fn replaced_write_that_a_reader_has_recorded_does_not_count() {
+    let inner = MemoryStore::default();
+    let version = initialize_register(&Witness::new(create_store(&inner, Delay::None)), GROUP_ID).await;
+    let start_call = async |delay, request| {
+        let store = create_store(&inner, delay);
+        let witness = Witness::new(store.clone());
+        let task = tokio::spawn(async move { execute_call(&witness, GROUP_ID, request).await });
+        store.barrier.wait().await;
+        (store, task)
+    };
+    let (late_store, late_write) = start_call(Delay::BothRequests, create_cas(&version, 8)).await;
+    let (first_store, first_write) = start_call(Delay::Reply, create_cas(&version, 7)).await;
+    let (reader_store, read) = start_call(Delay::BothRequests, RegisterRequest::Read).await;
+    late_store.delete_key(Key::Register(GROUP_ID), false).await;
+    // The late write replaces the register, and its request to the chain is delayed.
+    late_store.pause_if(true).await;
+    reader_store.barrier.wait().await;
+    read.await.unwrap();
+    first_store.barrier.wait().await;
+    let first_reply = first_write.await.unwrap();
+    late_store.delete_key(Key::Register(UNREADABLE_GROUP_ID), true).await;
+    late_store.barrier.wait().await;
+    let replies = [first_reply, late_write.await.unwrap()];
+    assert!(!matches!(replies, [RegisterReply::Written(_), RegisterReply::Written(_)]), "both writes count");
+}
+
+#[tokio::test]
+#[should_panic(expected = "expected failure")]
+async fn write_whose_deleted_chain_is_restored_by_a_duplicate_request_counts_for_nobody() {
+    let inner = MemoryStore::default();
+    let store = create_store(&inner, Delay::None);
+    let witness = Witness::new(store.clone());
+    initialize_register(&witness, GROUP_ID).await;
+    let version = write_term(&witness, 1).await;
+    let chain_key = store.chain_keys.lock().unwrap()[0].clone();
+    let outcome = inner.execute(vec![(chain_key.clone(), Operation::Read)]).await.unwrap().remove(0);
+    let Outcome::Found(chain) = outcome else { panic!("the chain has the outcome {outcome:?}") };
+    let win_and_delete = async {
+        write_term(&witness, 2).await;
+        store.delete_key(Key::Register(GROUP_ID), true).await;
+        inner.execute(vec![(chain_key, Operation::Create { value: chain.value })]).await.unwrap();
+    };
+    let reply = write_with_delay(&inner, &version, Delay::Request, win_and_delete).await;
+    assert!(!matches!(reply, RegisterReply::Written(_)), "expected failure: both writes count");
 }
 
 #[tokio::test]
