@@ -4,7 +4,7 @@ use std::{
     collections::HashSet,
     sync::{
         Mutex,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::SystemTime,
 };
@@ -462,4 +462,74 @@ async fn versioned_bucket_keeps_one_version_of_a_record_per_interval() {
     assert_eq!(count_versions("/registers/"), 3);
     let outcomes = store.execute(vec![(Key::Named("records/1/2-3".into()), Operation::Read)]).await.unwrap();
     assert!(matches!(&outcomes[..], [Outcome::Found(stored)] if stored.value[0] == 59), "{outcomes:?}");
+}
+
+/// Answers each request as S3 does for an absent key, and keeps its connections open.
+#[derive(Default)]
+struct KeepAliveServer {
+    response_delay: Mutex<Duration>,
+    connection_count: AtomicUsize,
+    /// The connections with a lower index get no response.
+    dead_connection_count: AtomicUsize,
+}
+
+impl KeepAliveServer {
+    async fn start(directory: &TempDir) -> (Arc<Self>, Witness) {
+        let (server, listener) = (Arc::new(Self::default()), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let accepting_server = server.clone();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(accepting_server.clone().serve_connection(socket));
+            }
+        });
+        (server, connect(&WitnessConfig { endpoints, ..create_config(directory) }))
+    }
+
+    async fn serve_connection(self: Arc<Self>, mut socket: TcpStream) -> std::io::Result<()> {
+        let index = self.connection_count.fetch_add(1, Ordering::Relaxed);
+        let body = "<Error><Code>NoSuchKey</Code></Error>";
+        let response = format!("HTTP/1.1 404 Not Found\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        loop {
+            socket = read_request_head(socket).await?.0;
+            let delay = *self.response_delay.lock().unwrap();
+            sleep(delay).await;
+            if index >= self.dead_connection_count.load(Ordering::Relaxed) {
+                socket.write_all(response.as_bytes()).await?;
+            }
+        }
+    }
+
+    async fn answer_probes(&self, witness: &Witness, probe_count: usize, delay_ms: u64) {
+        *self.response_delay.lock().unwrap() = Duration::from_millis(delay_ms);
+        futures::future::try_join_all((0..probe_count).map(|_| witness.probe())).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn dead_connections_are_discarded_soon_after_a_slow_response() {
+    let directory = TempDir::new().unwrap();
+    let (server, witness) = KeepAliveServer::start(&directory).await;
+    for (probe_count, delay_ms) in [(1, 0), (1, 1200), (60, 200)] {
+        server.answer_probes(&witness, probe_count, delay_ms).await;
+    }
+    server.dead_connection_count.store(server.connection_count.load(Ordering::Relaxed), Ordering::Relaxed);
+    let mut probes = tokio::task::JoinSet::new();
+    while !probes.try_join_next().is_some_and(|result| matches!(result, Ok(Ok(())))) {
+        assert!(probes.len() < 25, "25 probes at intervals of 200 ms are unanswered");
+        let witness = witness.clone();
+        probes.spawn(async move { witness.probe().await });
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[tokio::test]
+async fn slow_store_keeps_its_connections() {
+    let directory = TempDir::new().unwrap();
+    let (server, witness) = KeepAliveServer::start(&directory).await;
+    for _ in 0..4 {
+        server.answer_probes(&witness, 10, 1200).await;
+    }
+    let connection_count = server.connection_count.load(Ordering::Relaxed);
+    assert!(connection_count < 30, "4 rounds of 10 requests have opened {connection_count} connections");
 }

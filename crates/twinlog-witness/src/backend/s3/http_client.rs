@@ -18,9 +18,10 @@ use super::{CONNECT_TIMEOUT, files::ReloadingFile, resolver::Resolver};
 use crate::backend::describe_error;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A firewall that has dropped one connection may have dropped every idle one. So this silence discards them, but only once per
-/// [`REQUEST_TIMEOUT`], because new connections add to the load of a store that is only slow.
+/// A firewall that has dropped one connection may have dropped every idle one. So this silence discards them.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// No connection is discarded for this long after a late response, because new ones add to the load of a store that is only slow.
+const SLOW_STORE_DURATION: Duration = Duration::from_secs(2);
 
 type Authorities = Option<Arc<Vec<Certificate>>>;
 
@@ -66,8 +67,12 @@ pub(super) struct ReloadingClient {
 struct CurrentClient {
     client: HttpClient,
     authorities: Authorities,
-    /// When an unanswered request last replaced the client.
-    last_silence_time: Option<Instant>,
+    /// Counts the replacements of `client`.
+    generation: u64,
+    /// Until then, `client` has no idle connection.
+    has_response: bool,
+    /// The time of the latest response, to any generation, that took longer than [`SILENCE_TIMEOUT`].
+    late_response_time: Option<Instant>,
 }
 
 impl ReloadingClient {
@@ -77,37 +82,58 @@ impl ReloadingClient {
         Ok(Self {
             settings,
             options,
-            current: Mutex::new(CurrentClient { client, authorities, last_silence_time: None }),
+            current: Mutex::new(CurrentClient {
+                client,
+                authorities,
+                generation: 0,
+                has_response: false,
+                late_response_time: None,
+            }),
         })
     }
 
     pub async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let client = self.update_client(false);
-        let mut response = pin!(client.execute(request));
-        if let Ok(result) = timeout(SILENCE_TIMEOUT, &mut response).await {
-            return result;
+        let (client, generation) = self.update_client(None);
+        let (start_time, mut response) = (Instant::now(), pin!(client.execute(request)));
+        loop {
+            if let Ok(result) = timeout(SILENCE_TIMEOUT, &mut response).await {
+                return result.inspect(|_| self.record_response(generation, start_time.elapsed()));
+            }
+            self.update_client(Some(generation));
         }
-        self.update_client(true);
-        response.await
     }
 
-    fn update_client(&self, is_silent: bool) -> HttpClient {
+    fn record_response(&self, generation: u64, latency: Duration) {
+        let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
+        current.has_response |= current.generation == generation;
+        if latency >= SILENCE_TIMEOUT {
+            current.late_response_time = Some(Instant::now());
+        }
+    }
+
+    /// Returns the client and its generation. `silent_generation` is that of an unanswered request.
+    fn update_client(&self, silent_generation: Option<u64>) -> (HttpClient, u64) {
         let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
         let authorities = self.settings.get_authorities();
-        if is_silent && current.last_silence_time.is_none_or(|time| time.elapsed() >= REQUEST_TIMEOUT) {
-            current.last_silence_time = Some(Instant::now());
-        } else if authorities.as_ref().map(Arc::as_ptr) == current.authorities.as_ref().map(Arc::as_ptr) {
-            return current.client.clone();
-        }
-        match self.settings.build_client(&self.options, &authorities) {
-            Ok(client) => current.client = client,
-            Err(error) => {
-                let error = describe_error(&error);
-                tracing::warn!(error, "cannot use the changed witness.tls.ca; its previous contents stay in use");
+        let may_have_dead_connections = silent_generation == Some(current.generation)
+            && current.has_response
+            && current.late_response_time.is_none_or(|time| time.elapsed() >= SLOW_STORE_DURATION);
+        if may_have_dead_connections
+            || authorities.as_ref().map(Arc::as_ptr) != current.authorities.as_ref().map(Arc::as_ptr)
+        {
+            match self.settings.build_client(&self.options, &authorities) {
+                Ok(client) => {
+                    (current.client, current.generation, current.has_response) =
+                        (client, current.generation + 1, false);
+                }
+                Err(error) => {
+                    let error = describe_error(&error);
+                    tracing::warn!(error, "cannot use the changed witness.tls.ca; its previous contents stay in use");
+                }
             }
+            current.authorities = authorities;
         }
-        current.authorities = authorities;
-        current.client.clone()
+        (current.client.clone(), current.generation)
     }
 }
 
