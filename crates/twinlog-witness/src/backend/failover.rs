@@ -48,6 +48,9 @@ pub(super) trait Connector: Send + Sync + 'static {
     /// back off to it too. Each connection adds to the load of a saturated store.
     const MAX_SEARCH_DELAY: Duration = Duration::ZERO;
 
+    /// Runs until each of `endpoints` has been resolved once, so that no change of the endpoint waits for DNS.
+    fn resolve_endpoints(&self, endpoints: Vec<String>) -> impl Future<Output = ()> + Send;
+
     /// Connects to `address`. The connection may cancel `closed` to report that it has ended.
     fn open_connection(
         &self,
@@ -140,7 +143,12 @@ impl<C: Connector> Failover<C> {
             failure_reasons: Mutex::default(),
             slowest_check: Mutex::default(),
         });
-        Self { _task: AbortOnDropHandle::new(tokio::spawn(supervisor.clone().maintain_link())), supervisor }
+        let task_supervisor = supervisor.clone();
+        let task = tokio::spawn(async move {
+            let lookups = task_supervisor.connector.resolve_endpoints(task_supervisor.endpoints.clone());
+            tokio::join!(lookups, task_supervisor.clone().maintain_link());
+        });
+        Self { _task: AbortOnDropHandle::new(task), supervisor }
     }
 
     /// Runs `call` at most once, and fails it if its connection ends or was replaced a while ago.

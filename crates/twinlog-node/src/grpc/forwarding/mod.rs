@@ -46,9 +46,10 @@ impl Forwarder {
         Self { node_id, network, fence_timeout, spawner, tables: Mutex::default() }
     }
 
-    /// Resolves the client addresses of `metadata` in advance.
+    /// Resolves the addresses of `metadata` in advance. The peer links share the results.
     pub async fn resolve_addresses(&self, metadata: &ClusterMetadata) {
-        let addresses = metadata.nodes.iter().map(|node| node.client_address.clone()).collect();
+        let addresses =
+            metadata.nodes.iter().flat_map(|node| [&node.client_address, &node.peer_address]).cloned().collect();
         self.network.resolve_new_addresses(addresses).await;
     }
 

@@ -63,6 +63,10 @@ impl Connector for CasConnector {
 
     const SILENCE_INTERVAL: Duration = Duration::from_millis(40);
 
+    async fn resolve_endpoints(&self, endpoints: Vec<String>) {
+        self.network.resolve_new_addresses(endpoints).await;
+    }
+
     async fn open_connection(&self, address: &str, closed: CancellationToken) -> Result<Self::Connection, StoreError> {
         let identity =
             if self.health_check == HealthCheck::Probe { ServerIdentity::Relay } else { ServerIdentity::Witness };

@@ -205,6 +205,10 @@ impl Connector for Arc<EtcdClient> {
     const SILENCE_INTERVAL: Duration = Duration::from_millis(150);
     const MAX_SEARCH_DELAY: Duration = Duration::from_secs(4);
 
+    async fn resolve_endpoints(&self, endpoints: Vec<String>) {
+        self.network.resolve_new_addresses(endpoints).await;
+    }
+
     async fn open_connection(&self, address: &str, _closed: CancellationToken) -> Result<EtcdConnection, StoreError> {
         let channel = self.network.create_channel(address, ServerIdentity::Host);
         let channel = channel.map_err(|error| StoreError::Refused(error.to_string()))?;

@@ -9,6 +9,7 @@ struct MockConnector {
     /// By address, the delay of each reply.
     delays: Arc<Mutex<BTreeMap<String, Duration>>>,
     connection_count: Arc<AtomicUsize>,
+    resolved_endpoints: watch::Sender<Vec<String>>,
 }
 
 impl MockConnector {
@@ -29,6 +30,11 @@ impl Connector for MockConnector {
 
     const SILENCE_INTERVAL: Duration = Duration::from_millis(100);
     const MAX_SEARCH_DELAY: Duration = Duration::from_secs(2);
+
+    async fn resolve_endpoints(&self, endpoints: Vec<String>) {
+        self.resolved_endpoints.send_replace(endpoints);
+        std::future::pending().await
+    }
 
     async fn open_connection(&self, address: &str, _closed: CancellationToken) -> Result<String, StoreError> {
         self.connection_count.fetch_add(1, Ordering::Relaxed);
@@ -109,4 +115,11 @@ async fn call_on_a_replaced_connection_fails_only_if_its_process_is_silent() {
         let result = failover.run_call(|_| sleep(delay * 6).map(Ok)).await;
         assert_eq!(result.is_err(), is_silent);
     }
+}
+
+#[tokio::test]
+async fn unused_endpoints_are_resolved_without_delaying_a_call() {
+    let connector = MockConnector::default();
+    connector.create_failover().run_call(|address| connector.send_request(address)).await.unwrap();
+    assert_eq!(*connector.resolved_endpoints.borrow(), ENDPOINTS);
 }
