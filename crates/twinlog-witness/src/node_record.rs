@@ -9,7 +9,7 @@ use twinlog_consensus::{
 
 use crate::{
     Key, Operation, Outcome, StoreError, ValueVersion, Witness, WitnessError,
-    codec::{decode_value, encode_value},
+    codec::{decode_value, encode_bound_value},
     witness::get_identity_key,
 };
 
@@ -78,15 +78,19 @@ pub(crate) fn list_record_operations(
     key: RecordKey,
     request: &RecordRequest,
 ) -> [(Key, Operation); RECORD_OPERATION_COUNT] {
+    let record_key = get_record_key(key);
     let (record_operation, identity_operation) = match request {
         RecordRequest::Read => (Operation::Read, Operation::Read),
         RecordRequest::Write { expected_version, record } => {
             let expected_version = expected_version.clone().map(|version| ValueVersion(version.0));
-            (Operation::new_conditional_write(expected_version, encode_value(record)), Operation::Read)
+            (
+                Operation::new_conditional_write(expected_version, encode_bound_value(&record_key, record)),
+                Operation::Read,
+            )
         }
         RecordRequest::RevokeStore => (Operation::Read, Operation::Delete),
     };
-    [(get_record_key(key), record_operation), (get_identity_key(key.store_id), identity_operation)]
+    [(record_key, record_operation), (get_identity_key(key.store_id), identity_operation)]
 }
 
 /// Converts the `outcomes` of [`list_record_operations`].

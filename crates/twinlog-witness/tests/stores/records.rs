@@ -1,12 +1,12 @@
 //! The calls on a node's record (R17), which every store must support.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use twinlog_consensus::{
     BootId, GroupId, NodeId, NodeRecord, RecordKey, RecordRequest, RecordStamp, RegisterReply, RegisterRequest,
     RegisterVersion, ReplicaId, StorageId,
 };
-use twinlog_witness::{Backend, BatchId, RegisterBatch, Witness, WitnessConfig};
+use twinlog_witness::{Backend, BatchId, Key, MemoryStore, Operation, Outcome, RegisterBatch, Witness, WitnessConfig};
 
 use crate::conformance::STORE_ID;
 
@@ -49,6 +49,24 @@ pub async fn check_record_calls(witness: &Witness) {
     assert_eq!(execute_call(RecordRequest::RevokeStore).await.unwrap().identity_version, None);
     witness.announce_recovery(STORE_ID).await.unwrap();
     assert_eq!(witness.has_identity(STORE_ID).await, Ok(false));
+}
+
+#[tokio::test]
+async fn record_of_another_node_counts_as_never_written() {
+    let witness = Witness::new(Arc::new(MemoryStore::default()));
+    let [key, other_key] = [4, 5].map(|node_id| RecordKey {
+        store_id: STORE_ID,
+        replica_id: ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) },
+    });
+    witness.execute_record_call(other_key, create_write(None, 9)).await.unwrap();
+    let execute_operation = async |node_id: u32, operation| {
+        let key = Key::Named(format!("records/{:016x}/{node_id}-{:016x}", STORE_ID.0, 1));
+        witness.get_store().execute(vec![(key, operation)]).await.unwrap().remove(0)
+    };
+    let Outcome::Found(stored) = execute_operation(5, Operation::Read).await else { panic!("node 5 has no record") };
+    execute_operation(4, Operation::Create { value: stored.value }).await;
+    let reading = witness.execute_record_call(key, RecordRequest::Read).await.unwrap();
+    assert_eq!(reading.stored.unwrap().record, NodeRecord::default());
 }
 
 #[test]
