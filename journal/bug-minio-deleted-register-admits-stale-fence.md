@@ -11,8 +11,7 @@
   beat it. One key per write was rejected, because none could ever be deleted. The position follows the register in its value,
   where earlier releases ignore it, and a value without one starts a new chain. So the format version is unchanged, and a group is
   protected once both its nodes run this release. Since pass 2 the chain's key is created before its first value, so
-  nothing counts once it is deleted, and the metadata head has a chain too. A write still counts twice if its request to the chain
-  is delayed as well, and that key is deleted during this second delay.
+  nothing counts once it is deleted, and the metadata head has a chain too.
   At first, an edit of the metadata whose reply was overtaken counted as a conflict, and was applied twice in 1 of 8 runs of
   `minio_conforms`. So the key keeps the last 16 hashes (`edit_whose_reply_is_overtaken_is_reported_as_applied`).
 - **Tests:** `register_chains::delayed_write_of_a_deleted_register_counts_for_nobody`,
@@ -35,4 +34,14 @@ On such a store, a delayed write that lands on a deleted key restores any earlie
 | B reads, and its write is delayed. A writes, is confirmed, and stops. Each key that A wrote is deleted, and gets B's delayed write, or a delayed duplicate of the write that preceded A's. | B reads, and its write is delayed. A stops before it writes. |
 
 Every key then holds the same bytes in both, and B must win in the second. Further keys or reads only raise the number of faults that this takes.
-`write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody` shows two winners, and is expected to fail.
+`write_whose_deleted_chain_is_restored_by_a_duplicate_request_counts_for_nobody` shows two winners, and is expected to fail.
+
+## The further read of pass 4
+
+Whoever has written a value or its chain reads the value again after the chain has recorded it. Two writers that both record one position
+have both written the register by then, so only one finds its value. That closes
+`write_whose_two_keys_are_each_deleted_during_a_delay_counts_for_nobody` and `replaced_write_that_a_reader_has_recorded_does_not_count`.
+A reader that writes nothing does not read again, so one that is delayed between its two reads can still accept the replaced value.
+
+It costs one more `GET` per write, and a write that is overtaken before that read has an unknown outcome. Measured as above, at a load average
+of about 60, 1,000 writes took 2.8 to 4.9 s before (median 3.7 s), and 2.3 to 5.2 s after (median 3.5 s). The noise exceeds the cost.

@@ -3,5 +3,5 @@
 - **Found by:** a model tester of pass 3.
 - **Symptom:** The new peers could not resolve each other.
 - **Cause:** Only client addresses are resolved in advance, and the cache's key includes the port.
-- **Fix:** Open, and not tried.
-- **Test:** The script, which is expected to fail.
+- **Fix:** A node also resolves every peer address in advance.
+- **Test:** The script of this name.

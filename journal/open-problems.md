@@ -15,7 +15,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `late_mount_after_outdated_rebuild`, `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
 | `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Proof that only archiving each leader that was cut off would prevent it. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
-| A write that counts twice on MinIO* | Loss | Proof. A further read would probably refuse the tested order. |
+| A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
 | `attested_node_repeats_generation`, `replaced_disk_repeats_generation` | Wrong answer | Not tried. Design: always use the time. Many tests expect generation 2. |
 | `edited_rebuild_reverts_added_node`, `removed_node_restores_itself`, `rebuild_restores_undone_edit` | Wrong answer | Remainders of a fix. The last two share a cause, and are not tried. |
@@ -26,8 +26,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
 | `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
 | `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Not tried. |
-| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat`, `rebuild_waits_for_dns` | Outage | Not tried. |
-| `s3_dead_connections_stall_solo_groups` | Stall of 7 s | The remainder of a fix, in some runs only. |
+| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat` | Outage | Not tried. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
@@ -63,7 +62,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - A tester's checker once saw an old offset for a reused idempotency key. It may misjudge equal requests after the window.
 - One of 44 runs with WAL damage lost records of which its driver saw a further copy.
-- A step back to 0.3.0 can overstate two copies. Node records are not bound to their key.
+- A step back to 0.3.0 can overstate two copies.
 - With sparse sequences, `--producer-id` discards all results at its limit. A consistent restore of the store and a survivor is not in the table of limits.
 - With flushes of 220 ms on both nodes and a slow store, drains were unfinished after 70 s. A follower with flushes of 600 ms did not catch up in
   496 transfers. 60% packet loss stalled groups for 12 s, and 70% inbound loss stopped 4 of 16. The first two were seen before the fixes for slow flushes.
