@@ -148,6 +148,25 @@ fn read_errors_of_the_source_postpone_the_salvage_for_five_minutes() {
 }
 
 #[test]
+fn source_whose_read_errors_have_ended_no_longer_postpones_the_salvage() {
+    for (is_reachable, expected_salvage_count) in [(false, 0), (true, 1)] {
+        let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+        pair.transfer_snapshot();
+        pair.disks[1].fail_reads(".data", ALL_BYTES);
+        pair.damage_record(0, 50);
+        pair.run_rounds(ROUNDS_PER_MINUTE / 20);
+        pair.nodes[1].storage.remove_replica(GROUP).unwrap();
+        pair.nodes[1].storage.create_replica(GROUP, Default::default()).unwrap();
+        if is_reachable {
+            pair.run_rounds(ROUNDS_PER_MINUTE / 4);
+        } else {
+            pair.nodes[0].run_for(Duration::from_secs(15));
+        }
+        assert_eq!(pair.nodes[0].get_metric("salvages"), expected_salvage_count);
+    }
+}
+
+#[test]
 fn replica_without_a_source_gives_up_a_missing_or_unreadable_file_only_on_a_full_disk() {
     for (is_missing, is_disk_full) in [(false, false), (true, false), (false, true), (true, true)] {
         let config = StorageConfig { min_free_disk_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };

@@ -139,7 +139,7 @@ impl Storage {
             Message::LossReport(report) => self.handle_loss_report(group_id, peer, &report)?,
             Message::ChunkUnreadable(request) => {
                 if let Some(damage) = self.damage.get_mut(group_id) {
-                    damage.repair.postpone_salvage();
+                    damage.repair.postpone_salvage(peer);
                 }
                 self.handle_unavailable_chunk(group_id, peer, request);
             }

@@ -1,6 +1,7 @@
 //! Replaces damaged segments by the same entries from another replica.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
@@ -53,6 +54,11 @@ pub(in crate::storage) struct SegmentRepair {
     age_tick_count: u32,
     failed_salvage_count: u32,
     salvage_pause_tick_count: u32,
+    source_error_pause_tick_count: u32,
+    /// The sources that have caused that pause, each with the rounds that it has refused since its last I/O error.
+    unreadable_sources: BTreeMap<NodeId, u32>,
+    /// The source of the last request.
+    requested_node_id: Option<NodeId>,
     /// Set once a salvage would not have known the lost keys. It is repeated only after sources have refused.
     pub needs_source: bool,
     /// Set once a salvage would have given up a whole segment, whose file may return or have intact blocks. It is
@@ -79,6 +85,7 @@ impl SegmentRepair {
     pub fn advance_tick(&mut self) {
         self.pause_tick_count = self.pause_tick_count.saturating_sub(1);
         self.salvage_pause_tick_count = self.salvage_pause_tick_count.saturating_sub(1);
+        self.source_error_pause_tick_count = self.source_error_pause_tick_count.saturating_sub(1);
         self.sourceless_tick_count += 1;
         self.age_tick_count += 1;
     }
@@ -93,11 +100,18 @@ impl SegmentRepair {
         self.is_source_silent = false;
     }
 
-    /// Records that a source has refused because of an I/O error, so that it may still have the entries.
-    pub fn postpone_salvage(&mut self) {
+    /// Records that `source` has refused because of an I/O error, so that it may still have the entries.
+    pub fn postpone_salvage(&mut self, source: NodeId) {
         if self.age_tick_count < MAX_OUTAGE_TICK_COUNT {
-            self.salvage_pause_tick_count = SOURCE_ERROR_PAUSE_TICK_COUNT;
+            self.source_error_pause_tick_count = SOURCE_ERROR_PAUSE_TICK_COUNT;
+            self.unreadable_sources.insert(source, 0);
         }
+    }
+
+    /// Returns whether a source had a recent I/O error, and has not refused enough whole rounds without one since.
+    fn is_salvage_postponed(&self) -> bool {
+        self.source_error_pause_tick_count > 0
+            && self.unreadable_sources.values().any(|round_count| *round_count <= MIN_FAILED_ROUND_COUNT)
     }
 
     /// Returns whether a salvage may give up data that is possibly intact. Without a source it only lets compaction run.
@@ -113,7 +127,8 @@ impl SegmentRepair {
         }
         let have_errors_lasted = may_lose_intact_data && self.failed_salvage_count >= MAX_FAILED_SALVAGE_COUNT;
         let policy = if have_errors_lasted { LossPolicy::CorruptOrPersistent } else { LossPolicy::CorruptOnly };
-        (self.has_failed(layout) && self.salvage_pause_tick_count == 0).then_some(policy)
+        (self.has_failed(layout) && self.salvage_pause_tick_count == 0 && !self.is_salvage_postponed())
+            .then_some(policy)
     }
 
     /// Records that a salvage has ended at an I/O error. If that error was not persistent, the count starts again.
@@ -150,6 +165,9 @@ impl SegmentRepair {
         let Some(start) = layout.segments.iter().position(is_due) else {
             self.refused_extents.clear();
             self.failed_round_count += 1;
+            if let Some(node_id) = self.requested_node_id {
+                self.unreadable_sources.entry(node_id).and_modify(|round_count| *round_count += 1);
+            }
             self.pause_tick_count = self.failed_round_count.min(MAX_PAUSE_TICK_COUNT);
             return &[];
         };
@@ -205,6 +223,7 @@ impl Storage {
             return;
         };
         let peer = sources[(repair.failed_round_count + repair.timeout_count) as usize % sources.len()];
+        repair.requested_node_id = Some(peer);
         let method = if repair.uses_index(layout) {
             RepairMethod::FilterByIndex
         } else if first.first_index <= layout.compacted_index {
