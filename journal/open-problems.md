@@ -55,7 +55,8 @@ The 100,000 simulator seeds from 9000000 on pass at `08a99762`.
 
 - Simulator 8401989 at `cf662f09`: both replicas stay damaged. By its log, read errors postpone a salvage beyond the bound. No later pairing was seen.
 - Simulator 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound.
-- Storage 912044 still fails. Two readers take its check for too strict, and left it unchanged.
+- Simulator 10006946 at `8aa1ea6f`: both replicas lack a data file, and transfers are throttled to 128 KiB/s. That rate also paces the leader's salvage,
+  which takes 19 s, while no compaction runs. The group pairs 36 s after the bound.
 
 ## Leads
 

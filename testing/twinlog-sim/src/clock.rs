@@ -26,6 +26,8 @@ pub(crate) const CLOCK_ERRORS_MS: [i64; 12] = [
 ];
 /// Data goes at most this long after its age: the margin for clock offsets, and a few rounds of maintenance.
 const DELETION_DELAY: Duration = Duration::from_secs(8);
+/// Records stay in memory, where retention does not see them, for at most this long.
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(600);
 /// A simulation does not wait for the end of a longer age.
 const MAX_AWAITED_AGE: Duration = Duration::from_secs(60);
 
@@ -57,8 +59,16 @@ impl Simulation {
         let max_age = Duration::from_millis(self.config.retention.max_age_ms);
         if !max_age.is_zero() && max_age <= MAX_AWAITED_AGE {
             let end_offsets: Vec<u64> =
-                (0..self.config.group_count).map(|group| self.find_segment_end(group)).collect();
-            self.run_until(&format!("retention trims to {end_offsets:?}"), max_age + DELETION_DELAY, |simulation| {
+                (0..self.config.group_count).map(|group| self.list_segment_ends(group).min().unwrap_or(0)).collect();
+            let description = format!("retention trims to {end_offsets:?}");
+            // After a late move, the new replica may lead with those records in memory.
+            self.run_until(&description, max_age + DELETION_DELAY, |simulation| {
+                Ok((0..).zip(&end_offsets).all(|(group, end_offset)| {
+                    let leader_end_offset = simulation.list_segment_ends(group).next().unwrap_or(u64::MAX);
+                    simulation.get_start_offset(group) >= leader_end_offset.min(*end_offset)
+                }))
+            })?;
+            self.run_until(&description, MAX_CHECKPOINT_DELAY + DELETION_DELAY, |simulation| {
                 Ok((0..).zip(&end_offsets).all(|(group, end_offset)| simulation.get_start_offset(group) >= *end_offset))
             })?;
         }
@@ -80,10 +90,9 @@ impl Simulation {
         self.checker.check_ages(&self.config, &mut self.statistics)
     }
 
-    /// Returns the offset up to which both replicas of a paired group have their records in segments.
-    fn find_segment_end(&self, group: u32) -> u64 {
-        let logs = self.list_paired_logs(group);
-        logs.map(|log| log.get_end_offset_at(log.get_checkpoint_index())).min().unwrap_or(0)
+    /// Returns the offsets up to which the leader and then the follower of a paired group have their records in segments.
+    fn list_segment_ends(&self, group: u32) -> impl Iterator<Item = u64> {
+        self.list_paired_logs(group).map(|log| log.get_end_offset_at(log.get_checkpoint_index()))
     }
 
     fn has_producers(&self, group: u32) -> bool {
