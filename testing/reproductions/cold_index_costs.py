@@ -6,6 +6,7 @@ $TMPDIR must be on a disk, not on tmpfs. The result depends on its read latency,
 Steps, with default settings:
 1. Load KEY_COUNT expiring keys into one group, and wait for the merges.
 2. Evict the leader's data files from the page cache every 200 ms, as on a node whose index exceeds its memory.
+   With --control, this step is left out.
 3. Read one scan page, and run `twinlog scan` for up to 40 s.
 4. Trim half of the records, and measure the freed segment bytes after 42 s.
 
@@ -22,7 +23,9 @@ from pathlib import Path
 
 from support import TWINLOG, LocalCluster, create_stub, get_leader, load_keys, log_pb2, report_result, wait_until
 
-KEY_COUNT = int(sys.argv[1]) if len(sys.argv) > 1 else 10_000_000
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
+KEY_COUNT = int(ARGUMENTS[0]) if ARGUMENTS else 10_000_000
 MIN_FREED_MIB = 40 * 8  # 40 s at a quarter of compaction_mb_per_s.
 
 
@@ -46,7 +49,9 @@ with LocalCluster() as cluster:
     cluster.wait_until_merged(0)
     cluster.wait_until_paired()
     assert wait_until(lambda: get_leader(stub) == 0, 60), "node 0 does not lead after 60 s"
-    threading.Thread(target=evict_files, args=(cluster.get_process(0)["data_dir"], stop_event), daemon=True).start()
+    if not IS_CONTROL:
+        data_directory = cluster.get_process(0)["data_dir"]
+        threading.Thread(target=evict_files, args=(data_directory, stop_event), daemon=True).start()
     time.sleep(1)
     read_count, start_time = cluster.read_io_counters(0)["syscr"], time.monotonic()
     page = stub.Scan(log_pb2.ScanRequest(group=0, max_records=16384, max_bytes=3 << 20), timeout=60)

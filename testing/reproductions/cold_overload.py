@@ -5,6 +5,7 @@ Usage: cold_overload.py [DELAY_MS TIMEOUT_MS RATE...]. The defaults are 20 5000 
 Steps:
 1. Start 2 nodes, create one account for each later payment, and restart the cluster to empty the key cache.
 2. Delay each read of a data file by DELAY_MS. The 32 lookup threads then have a capacity of 32,000 / DELAY_MS payments per second.
+   With --control, no read is delayed.
 3. Offer payments with TIMEOUT_MS on one Batch stream, at each RATE for 20 s. Count the replies in intervals of 5 s.
 
 Expected: while RATE exceeds the capacity, the successes of each interval stay above half of the capacity. From 5 s after
@@ -20,7 +21,9 @@ import time
 
 from support import LocalCluster, create_async_stub, describe_error, grpc, log_pb2, report_result
 
-DELAY_MS, TIMEOUT_MS, *RATES = map(int, sys.argv[1:] or [20, 5000, 1200, 2200, 2200, 1200])
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
+DELAY_MS, TIMEOUT_MS, *RATES = map(int, ARGUMENTS or [20, 5000, 1200, 2200, 2200, 1200])
 CAPACITY_PER_S = 32_000 // DELAY_MS
 PHASE_S, INTERVAL_S, MIN_RECOVERY_RATIO = 20, 5, 0.9
 
@@ -56,7 +59,8 @@ async def run_payments(cluster):
     cluster.run_command("local", "down")
     cluster.run_command("local", "up", "--detach")
     await asyncio.sleep(7)
-    cluster.inject_fault("slow_disk", "--target", "nodes", "--delay-ms", DELAY_MS, "--data-files")
+    if not IS_CONTROL:
+        cluster.inject_fault("slow_disk", "--target", "nodes", "--delay-ms", DELAY_MS, "--data-files")
     stub = create_async_stub(cluster.endpoints[0])
     start_time, reply_counts = time.monotonic(), collections.defaultdict(collections.Counter)
     try:

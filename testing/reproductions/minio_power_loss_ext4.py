@@ -7,6 +7,7 @@ Steps:
 1. Start MinIO on an ext4 image, and 4 nodes with 8 groups. Write one key, sync the file system, and wait IDLE_S seconds.
 2. Pause all processes, and copy the image, which has only the blocks that ext4 has written.
 3. Kill all processes, delete their restart markers, and start them with MinIO on the copy.
+   With --control, MinIO starts on the original image, to which the unmount has written every block.
 4. Wait up to 30 s for the groups to pair. If they do not, run `cluster rebuild-store --disks-are-current`, and wait 10 s more.
 
 Expected: 8 paired groups and a readable key, without a forced recovery. It also passes if `cluster init` refuses the store
@@ -26,7 +27,9 @@ if "HAS_MOUNT_NAMESPACE" not in os.environ and os.geteuid() == 0:
 
 from support import InitError, ProcessCluster, report_result
 
-IDLE_S = float(sys.argv[1]) if len(sys.argv) > 1 else 12
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
+IDLE_S = float(ARGUMENTS[0]) if ARGUMENTS else 12
 EXPECTED = "8 groups paired without a forced recovery, and get exits with status 0; or cluster init refuses the store"
 
 assert os.geteuid() == 0, f"mounting a loop device needs root, but the effective user ID is {os.geteuid()}"
@@ -47,7 +50,7 @@ with ProcessCluster() as cluster:
         for name in list(cluster.processes):
             cluster.stop_process(name, delete_marker=True)
         subprocess.check_call(["umount", mount_path])
-        subprocess.check_call(["mount", "-o", "loop", crash_image_path, mount_path])
+        subprocess.check_call(["mount", "-o", "loop", image_path if IS_CONTROL else crash_image_path, mount_path])
         cluster.start_minio()
         for node_id in range(4):
             cluster.start_node(node_id)

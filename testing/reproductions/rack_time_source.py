@@ -4,7 +4,7 @@ Usage: rack_time_source.py [NODE_ID,...]. These nodes have the wrong clock. The 
 
 Steps:
 1. Start 4 nodes with a retention age of 90 days. Send a payment with an idempotency key, and 70 MB, to each of 4 groups.
-2. Set the clocks of rack-b 91 days ahead for 20 s, append to each group, and correct the clocks.
+2. Set the clocks of rack-b 91 days ahead for 20 s, append to each group, and correct the clocks. --control changes no clock.
 3. Read the start offsets, repeat the payments, and read the timestamps of new records.
 
 Expected: nothing is trimmed, each repeat returns the balance 100, and new timestamps have the current time.
@@ -17,8 +17,10 @@ import time
 
 from support import ProcessCluster, report_result
 
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
 GROUPS, RECORD_COUNT = range(4), 70
-WRONG_NODE_IDS = (sys.argv[1] if len(sys.argv) > 1 else "1,3").split(",")
+WRONG_NODE_IDS = (ARGUMENTS[0] if ARGUMENTS else "1,3").split(",")
 
 
 def send_payment(cluster, group):
@@ -43,7 +45,7 @@ with ProcessCluster() as cluster:
         assert result.returncode == 0, result.stderr
     time.sleep(8)
     for node_id in WRONG_NODE_IDS:
-        cluster.set_clock_offset(f"node-{node_id}", 91 * 86400)
+        cluster.set_clock_offset(f"node-{node_id}", 0 if IS_CONTROL else 91 * 86400)
     time.sleep(20)
     for group in GROUPS:
         cluster.run_command("append", "--group", group, "during the fault")

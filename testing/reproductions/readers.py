@@ -6,6 +6,7 @@ Steps, with default settings:
 1. Start 2 nodes with 4 groups, and append 16,384 balance changes to group 0.
 2. Start a writer that appends to group 2 every 5 ms.
 3. Open READER_COUNT subscriptions to group 0 at offset 0. Each is cancelled after its first reply with records.
+   With --control, each starts after the previous one has ended.
 
 Expected: every append of the writer succeeds with two copies in under 500 ms, and the peak RSS stays within the memory budget
 of 953 MiB. Each subscriber gets records or OVERLOADED, and at least one gets records.
@@ -19,6 +20,8 @@ import time
 
 from support import LocalCluster, create_async_channel, create_async_stub, grpc, log_pb2, report_result
 
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
 MAX_LATENCY_MS, MEMORY_BUDGET_MIB, READERS_PER_CHANNEL = 500, 953, 1000
 
 
@@ -36,9 +39,8 @@ async def run_subscriber(channel):
 
 
 async def run_subscribers(channels, reader_count):
-    return await asyncio.gather(
-        *(run_subscriber(channels[index // READERS_PER_CHANNEL]) for index in range(reader_count))
-    )
+    subscribers = (run_subscriber(channels[index // READERS_PER_CHANNEL]) for index in range(reader_count))
+    return [await subscriber for subscriber in subscribers] if IS_CONTROL else await asyncio.gather(*subscribers)
 
 
 async def run_writer(stub, stop_event):
@@ -91,8 +93,8 @@ async def measure_readers(cluster, run_readers, reader_count, replica_index):
 
 
 def check_readers(run_readers, default_reader_count):
-    reader_count = int(sys.argv[1]) if len(sys.argv) > 1 else default_reader_count
-    replica_index = int(sys.argv[2]) if len(sys.argv) > 2 else 0
+    reader_count = int(ARGUMENTS[0]) if ARGUMENTS else default_reader_count
+    replica_index = int(ARGUMENTS[1]) if len(ARGUMENTS) > 1 else 0
     with LocalCluster(group_count=4) as cluster:
         result = asyncio.run(measure_readers(cluster, run_readers, reader_count, replica_index))
     report_result(*result)

@@ -5,7 +5,7 @@ The defaults are 12 million keys of 128 bytes and a memory budget of 16 MB: the 
 
 Steps:
 1. Load KEY_COUNT keys into one group, wait for the merges, and count the leader's page reads per payment.
-2. Wipe the leader's disk, and wait until it leads again.
+2. Wipe the leader's disk, and wait until it leads again. --control kills the leader and keeps its disk.
 3. Count its page reads per payment every 8 s, until they are at most twice the first count, or for up to 240 s.
 
 Expected: the rebuilt leader never needs more than 10 times the page reads of step 1.
@@ -20,9 +20,11 @@ from pathlib import Path
 
 from support import LocalCluster, create_payment, create_stub, get_leader, load_keys, report_result, wait_until
 
-KEY_COUNT = int(sys.argv[1]) if len(sys.argv) > 1 else 12_000_000
-VALUE_BYTES = int(sys.argv[2]) if len(sys.argv) > 2 else 128
-SETTINGS = sys.argv[3:] if len(sys.argv) > 1 else ["storage.memory_budget_mb=16"]
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
+KEY_COUNT = int(ARGUMENTS[0]) if ARGUMENTS else 12_000_000
+VALUE_BYTES = int(ARGUMENTS[1]) if len(ARGUMENTS) > 1 else 128
+SETTINGS = ARGUMENTS[2:] if ARGUMENTS else ["storage.memory_budget_mb=16"]
 PAYMENTS_PER_S = int(os.environ.get("PAYMENTS_PER_S", 250))
 MAX_READ_RATIO = 10
 
@@ -67,7 +69,7 @@ with LocalCluster(settings=SETTINGS) as cluster:
         f"the preferred leader, node {leader_id}, does not lead after 60 s"
     )
     baseline_reads = max(1, measure_payments(cluster, stub, leader_id, "before the disk replacement"))
-    cluster.inject_fault("wipe", "--target", f"node:{leader_id}", "--duration-s", 1)
+    cluster.inject_fault("kill" if IS_CONTROL else "wipe", "--target", f"node:{leader_id}", "--duration-s", 1)
     start_time, measured_reads = time.monotonic(), []
     assert wait_until(lambda: get_leader(stub) == leader_id, 400), (
         f"the rebuilt node {leader_id} does not lead after 400 s"

@@ -7,7 +7,7 @@ EXTRA_WRITES_PER_S emulates the record writes of further nodes.
 
 Steps:
 1. Start 4 nodes with 8 groups, and write one key.
-2. Block fsync and fdatasync in the witness processes of VARIANT for STALL_S seconds.
+2. Block fsync and fdatasync in the witness processes of VARIANT for STALL_S seconds. --control only waits.
 3. Wait up to 30 s for the groups to pair, and get the key.
 
 Expected: 8 paired groups, and the get returns the value.
@@ -22,9 +22,11 @@ import time
 
 from support import ProcessCluster, report_result
 
-VARIANT = sys.argv[1] if len(sys.argv) > 1 else "all"
-STALL_S = int(sys.argv[2]) if len(sys.argv) > 2 else 220
-EXTRA_WRITES_PER_S = int(sys.argv[3]) if len(sys.argv) > 3 else 0
+IS_CONTROL = "--control" in sys.argv
+ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
+VARIANT = ARGUMENTS[0] if ARGUMENTS else "all"
+STALL_S = int(ARGUMENTS[1]) if len(ARGUMENTS) > 1 else 220
+EXTRA_WRITES_PER_S = int(ARGUMENTS[2]) if len(ARGUMENTS) > 2 else 0
 
 
 def send_extra_writes(cluster, index):
@@ -61,7 +63,7 @@ with ProcessCluster() as cluster:
         "follower-and-dead-follower": [other_index],
     }[VARIANT]
     for index in stalled_indexes:
-        cluster.set_flush_stall(f"witness-{index}", is_stalled=True)
+        cluster.set_flush_stall(f"witness-{index}", is_stalled=not IS_CONTROL)
     if VARIANT in ("leader-and-restart", "leader-and-dead-follower", "follower-and-dead-follower"):
         time.sleep(2)
         cluster.stop_process(f"witness-{follower_index}")
