@@ -79,13 +79,15 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - Testers only read the fixes for btrfs starts, silent repair sources, the controller's restart, repeated rebuilds, keepalive, relative TLS paths,
   the protection of producers, withdrawn moves, archive hashes and the release check. Nobody attacked `583a325c`.
 - All 53 exhaustive model scenarios pass at `0abec713`, and were not repeated afterwards.
-- Seven older scripts fail with `--control`, which they take for an argument. `rebuild_refuses_equal_solo_logs`, which CI skips, missed its
+- Some older scripts have no control, and ignore `--control`. `rebuild_refuses_equal_solo_logs`, which CI skips, missed its
   precondition in 1 of 9 runs.
 - etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
 - The simulator does not run the poll that retention waits for, and still excludes some copies and swaps of disks. No test fails without `require_claim`.
 - Many scripts and some unit tests ran fewer than 20 times, and some Rust tests were not seen to fail without their fix.
-- CI skips the scripts of `covered-by-tests.txt`. A second reader compared only its first 162 entries with their tests.
-- No second reader has checked the model's looser guard in `50374a7a`, or the tests that replace `lossy_replica_leads`.
+- CI skips the scripts of `covered-by-tests.txt`. A second reader has compared each entry with its test. Many of those test the cause in one
+  crate, and not the whole path.
+- The model restores no copy of a solo epoch once the survivor has a later term, even if the copy has that term. Only storage and
+  simulator tests replace `lossy_replica_leads`.
 - Looser tests, besides `changed-tests.md`: the simulator's isolation check accepts `copies = 1` from a pair, and the harness excuses any such write in a restore.
 
 ## Speed targets

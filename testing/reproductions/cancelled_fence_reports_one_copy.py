@@ -4,7 +4,7 @@ Steps:
 1. Start 2 nodes with 1 group, and delay requests to the CAS service by 600 ms. Send payments continuously.
 2. Pause the follower for 0.45 s. With --control, nothing is paused.
 
-Expected: "A peer that returns before the fence has succeeded is paired again, and no write has one copy" (G30),
+Expected: "A peer that returns before the fence has succeeded is paired again, and no write has one copy",
 as in release 0.3.0.
 Duration: about 15 s.
 """

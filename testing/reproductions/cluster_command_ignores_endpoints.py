@@ -4,7 +4,7 @@ Steps:
 1. Start a cluster with the default prefix and 24 records, and a staging cluster with the prefix `staging` in the same store.
 2. Run `cluster retention --retention-age 2s --yes --endpoints STAGING`, without --witness-prefix. --control adds that flag.
 
-Expected: the command is refused, because the nodes at --endpoints belong to another cluster than the store's metadata (C34).
+Expected: the command is refused, because the nodes at --endpoints belong to another cluster than the store's metadata.
 Duration: about 30 s.
 """
 

@@ -5,7 +5,7 @@ Steps:
 2. Start the former machine, with a witness prefix that holds no cluster. With --control, it has the right prefix.
 3. Kill the new machine. Send a payment to node 1 after 2 s, and another 10 s later.
 
-Expected: node 1 continues alone, and acknowledges both with copies = 1 (G13, G21).
+Expected: node 1 continues alone, and acknowledges both with copies = 1.
 Duration: about 45 s.
 """
 

@@ -5,7 +5,7 @@ Steps:
 2. Fill the disk of node 0. With --control, this step is left out.
 3. Run `cluster recover --keep-node 1 --stopped-node 0`. If it succeeds, append on node 1, and read from node 0 after 30 s.
 
-Expected: the command refuses, or node 0 stops within a period (1 s) plus about 2 s, because it reaches the store (O17, E13).
+Expected: the command refuses, or node 0 stops within a period (1 s) plus about 2 s, because it reaches the store.
 Duration: about 50 s.
 """
 

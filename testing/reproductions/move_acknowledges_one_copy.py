@@ -6,7 +6,7 @@ Steps:
 3. When the move's fence is applied, pause the CAS service for 0.8 s, which is about as long as an election there.
    With --control, nothing is paused.
 
-Expected: "A move acknowledges no write on one copy" (O8), as in release 0.3.0.
+Expected: "A move acknowledges no write on one copy", as in release 0.3.0.
 Duration: about 15 s.
 """
 

@@ -6,7 +6,7 @@ Steps:
 3. While the replica is being copied, kill the CAS service. No node and no link between nodes fails.
 4. Send 30 payments with min_copies = 2, 0.7 s apart.
 
-Expected: "Paired groups run as before" (G22), as in release 0.3.0.
+Expected: "Paired groups run as before", as in release 0.3.0.
 Duration: about 45 s.
 """
 

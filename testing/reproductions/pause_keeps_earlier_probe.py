@@ -7,7 +7,7 @@ Steps:
 3. Start a copy of the disk with the node's addresses, as the failover of a virtual machine does, and append there.
 4. Resume the original, which does not reach the store any more.
 
-Expected: "After a pause of a period it acknowledges nothing before it has read its record" (G12).
+Expected: "After a pause of a period it acknowledges nothing before it has read its record".
 Duration: about 15 s.
 """
 

@@ -5,7 +5,7 @@ Steps:
 2. Start the nodes on their current disks with new peer addresses and the same client addresses. --control changes none.
 3. Run `rebuild-store --disks-are-current` and `add-node --no-rebalance` for each node, twice.
 
-Expected: the group is paired again (O10, O25).
+Expected: the group is paired again.
 Duration: about 30 s.
 """
 

@@ -8,7 +8,7 @@ Steps:
 4. Start nodes 0 and 1, restart them, and run `rebuild-store --disks-are-current`, as the first run advises.
 5. Append a payment of 1.
 
-Expected: the balance is 101 (O10, G3), or the call fails.
+Expected: the balance is 101, or the call fails.
 Duration: about 40 s.
 """
 

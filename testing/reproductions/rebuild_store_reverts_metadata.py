@@ -6,7 +6,7 @@ Steps:
 3. Stop node 0, and empty the store. Start node 1, and run `rebuild-store`. With --control, node 0 starts before that.
 4. Start node 0 and run `rebuild-store` again, as the error of the first run says.
 
-Expected: "`rebuild-store` loses no write" (O10): the group has all 24 records, and no retention limit.
+Expected: "`rebuild-store` loses no write": the group has all 24 records, and no retention limit.
 Duration: about 30 s.
 """
 

@@ -6,7 +6,7 @@ Steps:
 3. Start node 2, and run `rebuild-store`. With --control, node 1 starts before that. Then start the other nodes, and repeat it.
 4. Run `recover --all-unavailable --keep-node 0` without --stopped-node. Node 3 runs, and is among the endpoints.
 
-Expected: the group has its 20 records, or the command refuses: "Every other replica is retired or attested" (O14).
+Expected: the group has its 20 records, or the command refuses: "Every other replica is retired or attested".
 Duration: about 30 s.
 """
 

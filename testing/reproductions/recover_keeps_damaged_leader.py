@@ -7,7 +7,7 @@ Steps:
 4. The group stays unpaired, so follow step 4 of runbook.md#lost-witness-store: "If the group has a leader, keep that node,
    which loses nothing".
 
-Expected: record 5 is readable afterwards (O15), or the command refuses, or its plan names the record (O14).
+Expected: record 5 is readable afterwards, or the command refuses, or its plan names the record.
 Duration: about 30 s.
 """
 

@@ -5,7 +5,7 @@ Steps:
 2. Start `recover --group 0,...,29 --keep-node 1`, and kill it after its first group. With --control it does not start.
 3. Run the same command again 5 s later.
 
-Expected: it recovers the other groups (O16).
+Expected: it recovers the other groups.
 Duration: about 25 s.
 """
 

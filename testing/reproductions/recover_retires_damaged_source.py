@@ -6,7 +6,7 @@ Steps:
 3. Flip one bit of record 15 on node 1, and read it there, so that node 1 detects it. --control omits this step.
 4. Run `recover --keep-node 0`, and heal the link.
 
-Expected: the command refuses or names the damage (O14), or record 5 is readable afterwards (O15).
+Expected: the command refuses or names the damage, or record 5 is readable afterwards.
 Duration: about 30 s.
 """
 

@@ -8,7 +8,7 @@ Steps:
    With --control it completes before the command starts.
 4. Kill node 0 during the copy to node 5, and run `twinlog append`.
 
-Expected: the group continues on node 3 (G21, A36).
+Expected: the group continues on node 3.
 Duration: about 50 s.
 """
 

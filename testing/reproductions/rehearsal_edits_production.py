@@ -6,7 +6,7 @@ Steps:
    With --control, TWINLOG_WITNESS_ENDPOINTS and the TLS variables stay unset.
 3. Rehearse with --dir, as the same paragraph says: `cluster retention --retention-age 2s --yes` and `cluster remove-node 3`.
 
-Expected: --dir "takes precedence" (C34), or the commands are refused. Production keeps its records and its 4 nodes.
+Expected: --dir "takes precedence", or the commands are refused. Production keeps its records and its 4 nodes.
 Duration: about 30 s.
 """
 

@@ -8,7 +8,7 @@ Steps:
 3. Node 0 acknowledges a payment, and is stopped 3 s later.
 4. Restore etcd. Start node 0, which reaches the restored store first. 5 s later, start node 1 and send it a payment.
 
-Expected: node 0 runs and revokes the store, so that no balance lacks the payment (G10), as in release 0.3.0.
+Expected: node 0 runs and revokes the store, so that no balance lacks the payment, as in release 0.3.0.
 Duration: about 35 s.
 """
 

@@ -6,7 +6,7 @@ Steps:
 3. Cut the route from the operator to node 1, as for an operator in the rack of node 0. With --control the route stays.
 4. Run `cluster retention --retention-size 2MB` without --yes, and end the cuts.
 
-Expected: the command is refused, because it deletes records or because the group's leader does not answer (O19).
+Expected: the command is refused, because it deletes records or because the group's leader does not answer.
 Duration: about 25 s.
 """
 

@@ -5,7 +5,7 @@ Steps:
 2. Start a node of another cluster at that address. With --control nothing listens there.
 3. Kill node 1, so that node 0 leads alone. Run `cluster status --wait-paired 1s --safe-to-stop 0` 10 times.
 
-Expected: every run fails, because the group would be unavailable without node 0 (O3, O4).
+Expected: every run fails, because the group would be unavailable without node 0.
 Duration: about 25 s.
 """
 

@@ -5,7 +5,7 @@ Steps:
 2. Stop the witness store. --control omits this.
 3. Append 5 MB/s for 42 s.
 
-Expected: every append succeeds, as with release 0.3.0 (G22: paired groups run as before).
+Expected: every append succeeds, as with release 0.3.0 (paired groups run as before).
 Duration: about 45 s. Needs unshare and ip.
 """
 
