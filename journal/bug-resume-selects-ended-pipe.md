@@ -4,4 +4,4 @@
 - **Symptom:** With a common header line, 100 lines were appended twice.
 - **Cause:** The newest run won, whether it had ended or not.
 - **Fix:** An interrupted run goes first. An ended one counts as interrupted only after its lines have matched.
-- **Test:** `resume_prefers_an_interrupted_pipe_to_a_later_one_that_has_ended` in `tests/api/imports.rs`.
+- **Test:** That of [the bug which this fix caused](bug-resume-prefers-older-run.md). The command now refuses to choose.

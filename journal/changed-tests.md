@@ -41,6 +41,8 @@ A model that wrote none of these changes read them. It ran no mutation.
 | The tests that replace `lossy_replica_leads` | Each assertion has one: `file_with_more_keys_than_a_salvage_records_waits_for_the_peer`, `replica_that_has_lost_unknown_keys_is_damaged_until_its_peer_has_refilled_it` and `peer_with_entries_that_cannot_be_restored_is_neither_overwritten_nor_removed`. None runs real processes. |
 | The 21 entries that pass 3 added to `covered-by-tests.txt` | Each test has the cause of its script's bug. Those of `full_etcd_stops_solo_reads`, `recovery_plan_hides_known_damage`, `cancelled_fences_starve_replies` and `rebuild_refuses_equal_solo_logs` do not reach its symptom. |
 | Storage's check of snapshots in `random_faults/losses.rs` | Accepted. It excuses only a record that no call can return. |
+| The simulator's check of retention in `clock.rs` | Accepted, and looser for records that a new leader has only in memory. Those get the documented ten minutes of a checkpoint. |
+| The expected failure in `register_chains.rs` | The former test passes with its assertion unchanged. The new one has the order of the proof. |
 | `removal_deletes_last_conflicting_write` | The same assertion with a more reliable trigger. |
 | Tests that expected generation 2 | As strict, with the generation that the command prints. Those of `tests/api` require one above 1. |
 | `attested_recovery_skips_verification` | Stricter: a refusal no longer passes. |
