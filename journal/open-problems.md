@@ -20,7 +20,6 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `attested_node_repeats_generation`, `replaced_disk_repeats_generation` | Wrong answer | Not tried. Design: always use the time. Many tests expect generation 2. |
 | `edited_rebuild_reverts_added_node`, `removed_node_restores_itself`, `rebuild_restores_undone_edit` | Wrong answer | Remainders of a fix. The last two share a cause, and are not tried. |
 | `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
-| `attested_recovery_skips_verification` | Wrong answer | Not tried. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |

@@ -3,9 +3,10 @@
 Steps:
 1. Append 300 records on two copies. Kill both nodes, delete their restart markers, and start node 1.
 2. Corrupt record 10 on node 1, which has not read it yet. --control omits this.
-3. Run `recover`, keeping node 1 and attesting node 0. Start node 0 on its intact disk, and read the log.
+3. Run `recover`, keeping node 1 and attesting node 0, and again if the plan has changed.
+4. Start node 0 on its intact disk, and read the log.
 
-Expected: the command fails, or every offset below those at risk is readable. Duration: about 20 s.
+Expected: every offset is readable below the first that the executed plan names. Duration: about 20 s.
 """
 
 import re
@@ -14,7 +15,7 @@ import time
 from file_fault_support import IS_CONTROL, Cluster
 from support import report_result
 
-EXPECTED = "a refusal, or every offset below those at risk is readable"
+EXPECTED = "every offset is readable below the first that the plan names as lost or at risk"
 
 with Cluster(settings=["storage.checkpoint_mb=1"]) as cluster:
     cluster.start_cluster(1)
@@ -29,11 +30,13 @@ with Cluster(settings=["storage.checkpoint_mb=1"]) as cluster:
         cluster.corrupt_value(1, "*.data", b"<value-0010>")
     flags = ["--all-unavailable", "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss"]
     result = cluster.run_command("cluster", "recover", *flags)
-    if result.returncode:
-        report_result(EXPECTED, result.stderr, not IS_CONTROL)
+    if result.returncode and not IS_CONTROL:
+        assert "no longer holds" in result.stderr, result.stderr
+        result = cluster.run_command("cluster", "recover", *flags)
+    assert result.returncode == 0, result.stderr
     cluster.start_node(0)
     assert cluster.wait_until_paired(30), "the group is not paired 30 s after the recovery"
     records, error = cluster.read_records()
 
-risk_offset = int(re.search(r"at risk\D*(\d+)", result.stdout)[1])
+risk_offset = int(re.search(r"(?:lost +offsets|at risk)\D*(\d+)", result.stdout)[1])
 report_result(EXPECTED, f"at risk from {risk_offset}, {len(records)} readable, {error}", len(records) >= risk_offset)

@@ -88,12 +88,10 @@ impl Execution<'_> {
         Err(ClusterError::KeptNodeNotReady { node_id, reason: "it restarts repeatedly".to_owned() })
     }
 
-    /// Has the kept node read its data, and waits for the repair of any damage. A retired replica is no source afterwards.
+    /// Has the kept node read its data, and waits for the repair of any damage. A retired or attested replica is no
+    /// source afterwards.
     async fn repair_kept_replicas(&self, plans: &[RecoveryPlan]) -> Result<(), ClusterError> {
-        let has_source = |plan: &&RecoveryPlan| {
-            plan.kept_replica.is_some() && plan.retired_replicas.iter().any(|retired| retired.last_index > 0)
-        };
-        let groups: Vec<u32> = plans.iter().filter(has_source).map(|plan| plan.group).collect();
+        let groups: Vec<u32> = plans.iter().filter(|plan| needs_verification(plan)).map(|plan| plan.group).collect();
         if groups.is_empty() {
             return Ok(());
         }
@@ -297,6 +295,12 @@ impl Execution<'_> {
     }
 }
 
+/// Returns whether `plan` gives up a replica that may have records which are damaged in the kept one.
+fn needs_verification(plan: &RecoveryPlan) -> bool {
+    plan.kept_replica.is_some()
+        && (!plan.stopped_node_ids.is_empty() || plan.retired_replicas.iter().any(|retired| retired.last_index > 0))
+}
+
 fn get_identity(extent: &ReplicaExtent) -> (u32, u64) {
     (extent.node_id, extent.generation)
 }
@@ -465,6 +469,17 @@ mod tests {
         let replicas = [0, 1].map(|_| ReplicaStatus { damaged: true, last_index: 1, ..Default::default() });
         assert_eq!(find_repair_source(&(0..).zip(&replicas).collect(), &replicas[0]), Some(1));
         assert_eq!(find_repair_source(&[(0, &replicas[0])].into(), &replicas[0]), None);
+    }
+
+    #[test]
+    fn kept_replica_is_verified_unless_the_other_is_known_to_be_empty() {
+        let metadata = create_metadata(1, 1);
+        let mut reports = create_leaderless_reports(&metadata);
+        assert!(needs_verification(&plan_group(&metadata, &reports, 0).unwrap()));
+        get_node(&mut reports, 1).replicas[0].last_index = 0;
+        assert!(!needs_verification(&plan_group(&metadata, &reports, 0).unwrap()));
+        reports.insert(1, Err("timeout".to_owned()));
+        assert!(needs_verification(&plan_group(&metadata, &reports, 0).unwrap()));
     }
 
     #[test]
