@@ -1,8 +1,6 @@
-# After `rebuild-store`, a returning node restores an edit that was undone
+# After `rebuild-store`, a returning node restored an edit that was undone
 
 - **Found by:** a model tester of pass 3.
 - **Symptom:** A removed node was listed again.
-- **Cause:** That of `removed_node_restores_itself`: a newer cache with an equal placement does not raise the version of the
-  rebuild's source.
-- **Fix:** Open, and not tried.
-- **Test:** The script, which is expected to fail.
+- **Cause, fix and cost:** Those of `bug-removed-node-restores-itself.md`.
+- **Tests:** `edit_that_a_newer_cache_has_undone_is_not_restored`, and the script of this name.

@@ -12,3 +12,16 @@
   - A node with a later version at another address has either moved, or is a staging copy with the original's store settings. Its
     disk and the store have the same bytes in both executions, and the copy must not take the original's place.
   - Two histories of edits can conflict, so the later one is kept. A merge would need their common version, which nobody stores.
+
+## A merge without the common version (pass 4, designed and not built)
+
+A node that only the cache lists was either added by a lost edit, or removed after the rebuild. Only the source's checksum tells
+which, and it covers nodes and groups together. It can confirm a guess: if the stored nodes with the cached groups have that
+checksum, each history changed one of the two fields, and they can be merged. That would pass the script, which adds its node
+with `--no-rebalance`. It was rejected for two reasons:
+
+- A plain `add-node` changes both fields, so the usual case would remain.
+- It adds a wrong answer. Cache M has added a node, and the newer cache N has removed it and moved a group. After an edit of the
+  groups, M can be merged and N cannot, so the removed node would be listed again. Today neither is restored.
+
+A complete fix stores the source's nodes and groups, which changes the format.

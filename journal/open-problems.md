@@ -18,7 +18,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
 | `attested_node_repeats_generation`, `replaced_disk_repeats_generation` | Wrong answer | Not tried. Design: always use the time. Many tests expect generation 2. |
-| `edited_rebuild_reverts_added_node`, `removed_node_restores_itself`, `rebuild_restores_undone_edit` | Wrong answer | Remainders of a fix. The last two share a cause, and are not tried. |
+| `edited_rebuild_reverts_added_node` | Wrong answer | The remainder of a fix. A merge needs a format, and a partial one could list a removed node again. |
 | `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |

@@ -4,7 +4,7 @@
 //! identity. A replica that has rebooted does nothing before it has read the register, so the operator's side creates
 //! that of its group.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use twinlog_consensus::{
     Epoch, Generation, GroupId, LogIndex, LogPosition, LogReport, NodeId, Register, ReplicaId, ReplicationSet,
@@ -37,8 +37,12 @@ fn copy_placement(rebuilt: &mut ClusterMetadata, source: &ClusterMetadata) {
     rebuilt.nodes.iter_mut().for_each(|node| node.initial_storage_id = 0);
     if rebuilt.allows_format_version(FormatVersion::V4) {
         let checksum = compute_placement_checksum(rebuilt);
-        rebuilt.rebuild_sources.retain(|earlier| earlier.checksum == checksum);
-        rebuilt.rebuild_sources.push(RebuildSource { store_id: source.store_id, version: source.version, checksum });
+        let sources = &mut rebuilt.rebuild_sources;
+        sources.extend(&source.rebuild_sources);
+        sources.push(RebuildSource { store_id: source.store_id, version: source.version, checksum });
+        sources.retain(|entry| entry.checksum == checksum);
+        sources.sort_by_key(|entry| (entry.store_id, Reverse(entry.version)));
+        sources.dedup_by_key(|entry| entry.store_id);
     }
 }
 
@@ -49,6 +53,8 @@ fn compute_placement_checksum(metadata: &ClusterMetadata) -> u64 {
 
 /// Returns the successor of `stored` with the nodes and groups of `cached`, if the rebuild would have used that copy, had
 /// its node answered. A later edit of those, or a later forced recovery, takes precedence.
+///
+/// An equal placement also has a successor, whose `rebuild_sources` keep an earlier cache from restoring an undone edit.
 pub fn restore_dropped_placement(cached: &ClusterMetadata, stored: &ClusterMetadata) -> Option<ClusterMetadata> {
     let source = stored.rebuild_sources.iter().find(|source| source.store_id == cached.store_id)?;
     // A copy of the cluster has the same identities, and must not replace the original's nodes.
@@ -63,12 +69,7 @@ pub fn restore_dropped_placement(cached: &ClusterMetadata, stored: &ClusterMetad
         && stored.generations.iter().all(|(group, generation)| *generation <= cached.get_generation(*group));
     let mut restored = is_restorable.then(|| ClusterMetadata { version: stored.version + 1, ..stored.clone() })?;
     copy_placement(&mut restored, cached);
-    (compute_placement_checksum(&restored) != source.checksum).then_some(restored)
-}
-
-/// Returns false if the store has held the cluster since `cluster init`.
-pub(crate) fn is_store_rebuilt(metadata: &ClusterMetadata) -> bool {
-    metadata.version >= VERSION_STEP
+    Some(restored)
 }
 
 /// Returns the version with which the store identity of `metadata` has started, or 0 for the first identity.
@@ -457,5 +458,27 @@ mod tests {
         }
         cached.nodes[0].peer_address = "copy:1".into();
         assert_eq!(restore_dropped_placement(&cached, &rebuilt), None);
+    }
+
+    #[test]
+    fn edit_that_a_newer_cache_has_undone_is_not_restored() {
+        let outdated = ClusterMetadata { format_version: 4, ..create_metadata(2, 1) };
+        let mut edited = ClusterMetadata { version: outdated.version + 1, ..outdated.clone() };
+        edited.groups[0].secondary_node_id = 3;
+        let undone = ClusterMetadata { version: outdated.version + 2, ..outdated.clone() };
+        let rebuilt = build_rebuilt_metadata(&outdated, 6);
+        // A cache that has the result of `undone`, and that a second rebuild has missed.
+        let successor = restore_dropped_placement(&undone, &rebuilt).unwrap();
+        for (mut stored, caches) in [
+            (rebuilt.clone(), [&undone, &edited]),
+            (rebuilt.clone(), [&edited, &undone]),
+            (build_rebuilt_metadata(&rebuilt, 7), [&successor, &edited]),
+        ] {
+            for cached in caches {
+                stored = restore_dropped_placement(cached, &stored).unwrap_or(stored);
+            }
+            assert_eq!(stored.groups, outdated.groups);
+            assert_eq!(caches.map(|cached| restore_dropped_placement(cached, &stored)), [None, None]);
+        }
     }
 }
