@@ -12,7 +12,8 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 |---|---|---|
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
 | `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
-| `late_mount_after_outdated_rebuild`, `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
+| `late_mount_after_outdated_rebuild` | Loss | Proof. |
+| `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
 | `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Proof that only archiving each leader that was cut off would prevent it. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
@@ -35,7 +36,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 
 - The windows of an attested node, and of a replaced survivor while neither replica reaches the store. The CAS service misses a restore within
   about 1 s of a cut, or behind a firewall that rejects connections.
-- A node that starts on a leftover copy while the store is empty is not checked against its mount. A node that missed a lowered limit and the rebuild
+- A node that missed a lowered limit and the rebuild
   after it raises that limit. On MinIO, two delayed announcements of recoveries can restore a revoked identity.
 - A leftover `--old-disk` with a transient read error can make replicas old.
 - The fixes that store something protect only after `finalize-upgrade`, among them `crash_during_move`. If the store is lost while a crash has

@@ -8,6 +8,7 @@ Steps:
 3. The site loses power, and the store its data. Start node 1, and run `rebuild-store`.
 4. Start node 0 before its disk is mounted. With --control the disk is mounted first. If node 0 exits, mount it and start it again.
 5. Run `rebuild-store --disks-are-current`, since nobody has restored a disk. Read the balance.
+With --early-start, node 0 starts before the first `rebuild-store`, while the store is empty.
 
 Expected: the balance includes every acknowledged payment.
 Duration: about 30 s.
@@ -15,10 +16,13 @@ Duration: about 30 s.
 
 import shutil
 import subprocess
+import sys
 import time
 
 from rollback_support import IS_CONTROL, WITNESS_NAMES, FaultCluster, enter_mount_namespace
 from support import report_result, wait_until
+
+IS_EARLY_START = "--early-start" in sys.argv
 
 enter_mount_namespace()
 with FaultCluster() as cluster:
@@ -43,9 +47,13 @@ with FaultCluster() as cluster:
             shutil.rmtree(cluster.directory / name)
             cluster.start_witness(index)
         cluster.start_node(1)
+        if IS_EARLY_START:
+            cluster.start_node(0)
         time.sleep(3)
-        cluster.run_cluster_command("rebuild-store", "--timeout", "1s", check=False)
-        cluster.start_node(0)
+        flags = ["--disks-are-current"] if IS_EARLY_START else []
+        cluster.run_cluster_command("rebuild-store", *flags, "--timeout", "1s", check=False)
+        if not IS_EARLY_START:
+            cluster.start_node(0)
         if wait_until(lambda: cluster.processes["node-0"].poll() is not None, 6):
             print("node 0 has exited on the copy below its mount point")
             subprocess.check_call(mount_command)

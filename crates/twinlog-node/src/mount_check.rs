@@ -17,7 +17,7 @@ use twinlog_consensus::{
 };
 use twinlog_proto::{
     format::FormatVersion,
-    v1::{ClusterMetadata, MountDigest, NodeState},
+    v1::{ClusterMetadata, MountDigest, NodeDescriptor, NodeState},
 };
 use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness, WitnessError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +31,7 @@ const FOREIGN_STORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Compares the node's data directory with the one that the store records, and then records it.
+#[derive(Clone)]
 pub(crate) struct MountCheck {
     node_id: u32,
     own_record: DirectoryRecord,
@@ -125,6 +126,26 @@ impl MountCheck {
         }
     }
 
+    /// Fails if `next` is of a rebuilt store, and shows that the node has left this directory's mount after `previous`.
+    /// The lost store could not show that at the start. The shard must not get `next` then, or its groups would resume.
+    pub fn check_rebuilt_metadata(&self, previous: &ClusterMetadata, next: &ClusterMetadata) -> Result<(), NodeError> {
+        let is_source_outdated = (next.rebuild_sources.iter())
+            .any(|source| source.store_id == previous.store_id && source.version <= previous.version);
+        let is_outdated_copy = next.store_id != previous.store_id
+            && !is_source_outdated
+            && previous.find_node(self.node_id).is_some_and(|node| node.mount == Some(self.compute_digest()))
+            && next.find_node(self.node_id).is_some_and(|node| self.lists_other_mount(node));
+        if is_outdated_copy && !self.is_old_disk && self.abandoned_storage_id != Some(self.own_record.storage_id) {
+            return Err(self.create_outdated_copy_error());
+        }
+        Ok(())
+    }
+
+    fn lists_other_mount(&self, node: &NodeDescriptor) -> bool {
+        let digest = self.compute_digest();
+        node.mount.is_some_and(|mount| mount.configured_path == digest.configured_path && mount != digest)
+    }
+
     /// Returns whether a mount has changed since `stored` was written, and the operator has not abandoned its data.
     fn has_other_mount(&self, stored: &DirectoryRecord) -> bool {
         stored.configured_path == self.own_record.configured_path
@@ -150,9 +171,6 @@ impl MountCheck {
     ) -> Result<(), NodeError> {
         let storage_id = self.own_record.storage_id;
         let Some(node) = metadata.find_node(self.node_id) else { return Ok(()) };
-        let digest = self.compute_digest();
-        let has_other_mount =
-            node.mount.is_some_and(|mount| mount.configured_path == digest.configured_path && mount != digest);
         // Every group of a node that has just been added is still moving to it.
         let mut settled_groups = metadata.groups.iter().filter(|placement| placement.leaving_node_id.is_none());
         let may_have_run_unrecorded = is_empty
@@ -161,7 +179,7 @@ impl MountCheck {
                 || node.state() == NodeState::Draining
                 || settled_groups.any(|placement| placement.list_node_ids().any(|id| id == self.node_id)));
         if node.initial_storage_id == storage_id.0
-            || !(has_other_mount || may_have_run_unrecorded)
+            || !(self.lists_other_mount(node) || may_have_run_unrecorded)
             || (self.is_old_disk && !is_empty)
             || self.abandoned_storage_id == Some(storage_id)
             || self.read_node_record(store_id, storage_id).await.is_some()
@@ -169,11 +187,7 @@ impl MountCheck {
             return Ok(());
         }
         if !is_empty {
-            return Err(NodeError::Fatal(format!(
-                "data_dir {} is on another mount than the cluster metadata lists, so it may be an outdated copy. Mount \
-                 the disk that has the data. To run on this directory instead, start with --abandon-storage {:016x}",
-                self.own_record.configured_path, storage_id.0
-            )));
+            return Err(self.create_outdated_copy_error());
         }
         Err(NodeError::Fatal(format!(
             "data_dir {} is empty, and the store has no record of the directory on which this node has run, so the node \
@@ -198,6 +212,14 @@ impl MountCheck {
         let key = RecordKey { store_id, replica_id: ReplicaId { node_id: NodeId(self.node_id), storage_id } };
         let read_record = || async { self.witness.execute_record_call(key, RecordRequest::Read).await.ok_or(()) };
         retry_request(read_record).await.stored.map(|stored| stored.record)
+    }
+
+    fn create_outdated_copy_error(&self) -> NodeError {
+        NodeError::Fatal(format!(
+            "data_dir {} is on another mount than the cluster metadata lists, so it may be an outdated copy. Mount \
+             the disk that has the data. To run on this directory instead, start with --abandon-storage {:016x}",
+            self.own_record.configured_path, self.own_record.storage_id.0
+        ))
     }
 
     fn create_mount_error(&self, stored: &DirectoryRecord) -> NodeError {
@@ -268,7 +290,6 @@ fn look_up_path(mount_table: &str, path: &str) -> String {
 #[cfg(test)]
 mod tests {
     use twinlog_consensus::{BootId, ProcessId, RecordConfig, RecordStamp, RecordState};
-    use twinlog_proto::v1::NodeDescriptor;
     use twinlog_witness::MemoryStore;
 
     use super::*;
@@ -357,6 +378,34 @@ mod tests {
             assert_eq!(result.is_err(), is_refusal_expected, "{path}, {metadata:?}");
             let result = check.check_unrecorded_directory(StoreId(4), &metadata, false).await;
             assert_eq!(result.is_err(), is_refusal_expected && format_version == 4, "copy at {path}, {metadata:?}");
+        }
+    }
+
+    #[test]
+    fn copy_is_refused_if_a_rebuild_from_a_newer_cache_lists_another_mount() {
+        let witness = Witness::new(Arc::new(MemoryStore::default()));
+        let create_cache = |version, path| {
+            let mount = Some(create_check(&witness, STORAGE_ID, path).compute_digest());
+            let nodes = vec![NodeDescriptor { mount, ..Default::default() }];
+            ClusterMetadata { version, format_version: 4, nodes, ..create_metadata(1) }
+        };
+        let check = create_check(&witness, STORAGE_ID, "/data");
+        let checks_with_flag = [
+            MountCheck { is_old_disk: true, ..check.clone() },
+            MountCheck { abandoned_storage_id: Some(STORAGE_ID), ..check.clone() },
+        ];
+        for (listed_path, source, is_refusal_expected) in [
+            ("/data", create_cache(6, "/"), true),
+            ("/data", create_cache(6, "/data"), false),
+            // The source of the rebuild predates the move to this mount.
+            ("/data", create_cache(4, "/"), false),
+            // The directory was moved while the store was lost.
+            ("/", create_cache(6, "/"), false),
+        ] {
+            let (previous, next) = (create_cache(5, listed_path), twinlog_cluster::build_rebuilt_metadata(&source, 7));
+            assert_eq!(check.check_rebuilt_metadata(&previous, &next).is_err(), is_refusal_expected, "{source:?}");
+            assert!(check.check_rebuilt_metadata(&previous, &source).is_ok());
+            assert!(checks_with_flag.iter().all(|check| check.check_rebuilt_metadata(&previous, &next).is_ok()));
         }
     }
 

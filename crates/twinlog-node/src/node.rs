@@ -305,12 +305,14 @@ impl ShardLauncher {
         let peers = PeerTransport::new(self.network, identity, get_format_version, self.peer_listener, events.clone());
         let mut poll_updates = cache.subscribe_to_polls();
         let clock = Clock::new();
+        let mount_check = self.mount_check.clone();
         let metadata_task = AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
                 let poll_status = poll_updates.borrow_and_update().convert_to_status(clock);
                 let metadata = metadata_updates.borrow_and_update().clone().unwrap_or_default();
                 if metadata.version > controller_metadata.borrow().version {
                     cache.check_address(&metadata).map_err(NodeError::Fatal)?;
+                    mount_check.check_rebuilt_metadata(&controller_metadata.borrow(), &metadata)?;
                     controller_metadata.send_replace(metadata.clone());
                     events.send_event(Event::Input(Input::Metadata(metadata)));
                 }
