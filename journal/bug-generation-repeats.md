@@ -10,4 +10,5 @@
   current one. Using the time in every recovery changes the numbers of all users, although the register suffices until the store is lost.
 - **Tests:** `recoveries_from_the_same_state_get_ascending_generations_after_a_rebuild`,
   `isolated_node_that_answers_the_command_learns_the_new_generation`, and the script of this name.
-- **Cost:** After any `rebuild-store`, new generations have 13 digits. A store that is restored without a rebuild is not covered.
+- **Cost:** After any `rebuild-store`, new generations have 13 digits. Since pass 4, every recovery uses the time
+  (`bug-attested-node-repeats-generation.md`).

@@ -18,7 +18,6 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
-| `attested_node_repeats_generation`, `replaced_disk_repeats_generation` | Wrong answer | Not tried. Design: always use the time. Many tests expect generation 2. |
 | `edited_rebuild_reverts_added_node` | Wrong answer | The remainder of a fix. A merge needs a format, and a partial one could list a removed node again. |
 | `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |

@@ -38,7 +38,8 @@ with LocalCluster() as cluster:
     cluster.run_command("local", "heal")
     cluster.wait_until_paired()
     append_megabytes(stubs[1], 200)
-    stubs[1].Trim(log_pb2.TrimRequest(group=0, before_offset=240_000, generation=2))
+    generation = stubs[1].Read(log_pb2.ReadRequest(group=0, max_records=1)).header.generation
+    stubs[1].Trim(log_pb2.TrimRequest(group=0, before_offset=240_000, generation=generation))
     time.sleep(10)
     cluster.inject_fault("stop", "--target", "node:0", "--duration-s", 2)
     cluster.wait_until_paired()

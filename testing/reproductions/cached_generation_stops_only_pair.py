@@ -1,10 +1,10 @@
 """A node without a replica returns with a later generation in its cache, and both replicas of the only log stop for good.
 
 Nodes 0 and 1 hold the group. Nodes 2 and 3 never have a replica, and no node is attested.
-1. Back up node 0. Node 0 is then recovered twice as a solo leader, which gives generation 3.
+1. Back up node 0. Node 0 is then recovered twice as a solo leader.
 2. Every process stops. The store and the disks of nodes 0 and 1 are lost.
 3. Start node 0 on its backup with --old-disk, and node 1 on an empty disk. Run `rebuild-store` and `recover`, which gives
-   generation 2. Append a value with two copies.
+   another generation. Append a value with two copies.
 4. Start nodes 2 and 3. With --control they start before `rebuild-store`. With --one-recovery, step 1 has one recovery.
 
 Expected: the value stays readable.
@@ -15,15 +15,16 @@ import sys
 import time
 
 from rollback_support import create_cut_rule
-from single_group_support import IS_CONTROL, SingleGroupCluster
+from single_group_support import IS_CONTROL, SingleGroupCluster, parse_new_generation
 from support import describe_error, grpc, report_result, wait_until
 
-LOST_GENERATION = 2 if "--one-recovery" in sys.argv else 3
+RECOVERY_COUNT = 1 if "--one-recovery" in sys.argv else 2
 
 
 def recover_group(cluster):
     result = cluster.run_cluster_command("recover", "--group", 0, "--keep-node", 0, "--accept-data-loss")
     assert result.returncode == 0, f"the forced recovery failed: {result.stderr}"
+    return parse_new_generation(result)
 
 
 def wait_for_generation(cluster, node_ids, generation):
@@ -46,12 +47,12 @@ with SingleGroupCluster(4) as cluster:
     cluster.start_node(1)
     wait_for_generation(cluster, [1], 1)
     time.sleep(2)
-    for _ in range(1, LOST_GENERATION):
-        recover_group(cluster)
+    for _ in range(RECOVERY_COUNT):
+        lost_generation = recover_group(cluster)
     for node_id in (0, 1):
         cluster.set_faults(node_id, {})
     assert cluster.wait_until_paired(30), "the group is not paired after the first recoveries"
-    wait_for_generation(cluster, range(4), LOST_GENERATION)
+    wait_for_generation(cluster, range(4), lost_generation)
 
     for name in list(cluster.processes):
         cluster.stop_process(name, delete_marker=True)
@@ -76,7 +77,7 @@ with SingleGroupCluster(4) as cluster:
 
     for node_id in {2, 3} - first_node_ids:
         cluster.start_node(node_id)
-    wait_for_generation(cluster, range(4), LOST_GENERATION)
+    wait_for_generation(cluster, range(4), lost_generation)
     time.sleep(10)
     reply = cluster.get_key(0, b"key")
     outcome = describe_error(reply) if isinstance(reply, grpc.RpcError) else reply.results[0].record.value

@@ -8,7 +8,7 @@ import shutil
 import signal
 import time
 
-from single_group_support import IS_CONTROL, SingleGroupCluster
+from single_group_support import IS_CONTROL, SingleGroupCluster, parse_new_generation
 from support import report_result
 
 
@@ -32,11 +32,12 @@ def run_attempt():
         arguments = ["recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", "--timeout", "10s"]
         result = cluster.run_cluster_command(*arguments, *(["--stopped-node", 3] if IS_CONTROL else []))
         reply = cluster.put_value([0, 2], b"key", b"after-recovery")
-        assert reply.header.generation == 2, f"the group has generation {reply.header.generation}"
+        generation = parse_new_generation(result)
+        assert reply.header.generation == generation, f"the group has generation {reply.header.generation}"
         if result.returncode == 0:
             return None
         print(cluster.run_command("cluster", "status").stdout)
-        return f"the group serves generation 2 with {reply.copies} copies, but: {result.stderr.splitlines()[-1]}"
+        return f"the group serves the new generation with {reply.copies} copies, but: {result.stderr.splitlines()[-1]}"
 
 
 violation = run_attempt() or run_attempt() or run_attempt()

@@ -1,4 +1,4 @@
-"""An append waits for its second copy, its client replaces its producer, and a forced recovery then starts generation 2.
+"""An append waits for its second copy, its client replaces its producer, and a forced recovery follows.
 
 With --control the client appends too few records to replace its producer.
 """

@@ -1,4 +1,4 @@
-"""`rebuild-store --disks-are-current` resumes a pair of generation 1 although the metadata records generation 2.
+"""`rebuild-store --disks-are-current` resumes a pair of generation 1 although the metadata records the new generation.
 
 Nodes 0 and 3 hold the pair, and are down during a forced recovery from the former replica on node 1. They return after
 the store is lost. With --control they return before it is lost.
@@ -8,7 +8,7 @@ import shutil
 import signal
 import time
 
-from single_group_support import IS_CONTROL, SingleGroupCluster
+from single_group_support import IS_CONTROL, SingleGroupCluster, parse_new_generation
 from support import describe_error, grpc, report_result, wait_until
 
 with SingleGroupCluster(4) as cluster:
@@ -32,9 +32,9 @@ with SingleGroupCluster(4) as cluster:
     assert result.returncode == 0, f"the forced recovery failed: {result.stderr}"
     # Without no_forward, node 1 forwards the call to the placed nodes 0 and 3, although it is the leader.
     generation = cluster.put_value([1], b"key", b"generation-2", no_forward=True).header.generation
-    assert generation == 2, f"the append after the recovery has generation {generation}"
-    assert wait_until(lambda: cluster.get_cached_generation(2) == 2, 40), (
-        "node 2 has not cached generation 2 after 40 s"
+    assert generation == parse_new_generation(result), f"the append after the recovery has generation {generation}"
+    assert wait_until(lambda: cluster.get_cached_generation(2) == generation, 40), (
+        "node 2 has not cached the new generation after 40 s"
     )
 
     if IS_CONTROL:
@@ -68,11 +68,13 @@ with SingleGroupCluster(4) as cluster:
         else:
             value = reply.results[0].record.value
             answers.append(f"node {node_id}: {value.decode()!r} in generation {reply.header.generation}")
-            is_correct &= value == b"generation-2" and reply.header.generation >= 2
+            is_correct &= value == b"generation-2" and reply.header.generation >= generation
     if not is_correct:
         try:
             reply = cluster.put_value([0, 3], b"key", b"after-rebuild")
             answers.append(f"an append gets {reply.copies} copies in generation {reply.header.generation}")
         except grpc.RpcError as error:
             answers.append(f"an append gets {describe_error(error)[:80]}")
-report_result("each Get returns 'generation-2' in generation 2 or later, or fails", "; ".join(answers), is_correct)
+report_result(
+    "each Get returns 'generation-2' in the new generation or later, or fails", "; ".join(answers), is_correct
+)

@@ -1,6 +1,6 @@
-"""After a rebuild from caches that lack a recovery, the superseded pair serves for good, also once the metadata has generation 2.
+"""After a rebuild from caches that lack a recovery, the superseded pair serves for good, even once the metadata has that recovery.
 
-As rebuild_resumes_superseded_pair, but the nodes 1 and 2, which know generation 2, start only after `rebuild-store`.
+As rebuild_resumes_superseded_pair, but the nodes 1 and 2, which know the new generation, start only after `rebuild-store`.
 With --control they start before it.
 """
 
@@ -8,7 +8,7 @@ import shutil
 import signal
 import time
 
-from single_group_support import IS_CONTROL, SingleGroupCluster
+from single_group_support import IS_CONTROL, SingleGroupCluster, parse_new_generation
 from support import describe_error, grpc, report_result, wait_until
 
 with SingleGroupCluster(4) as cluster:
@@ -29,7 +29,8 @@ with SingleGroupCluster(4) as cluster:
         "recover", "--group", 0, "--keep-node", 1, "--stopped-node", "0,3", "--accept-data-loss"
     )
     assert result.returncode == 0, f"the forced recovery failed: {result.stderr}"
-    assert cluster.put_value([1], b"key", b"generation-2").header.generation == 2
+    generation = parse_new_generation(result)
+    assert cluster.put_value([1], b"key", b"generation-2").header.generation == generation
 
     for name in list(cluster.processes):
         cluster.stop_process(name, delete_marker=True)
@@ -46,8 +47,8 @@ with SingleGroupCluster(4) as cluster:
     time.sleep(5)
     for node_id in {1, 2} - first_node_ids:
         cluster.start_node(node_id)
-    assert wait_until(lambda: all(cluster.get_cached_generation(node_id) == 2 for node_id in range(4)), 50), (
-        "a node has not cached generation 2 after 50 s"
+    assert wait_until(lambda: all(cluster.get_cached_generation(node_id) == generation for node_id in range(4)), 50), (
+        "a node has not cached the new generation after 50 s"
     )
     time.sleep(15)
     answers, is_correct = [], True
@@ -57,8 +58,8 @@ with SingleGroupCluster(4) as cluster:
             answers.append(f"node {node_id}: {describe_error(reply)[:80]}")
         else:
             answers.append(f"node {node_id}: {reply.results[0].record.value} in generation {reply.header.generation}")
-            is_correct &= reply.header.generation >= 2
+            is_correct &= reply.header.generation >= generation
     print(cluster.run_command("cluster", "status").stdout)
     result = cluster.run_cluster_command("recover", "--group", 0, "--keep-node", 1, "--dry-run")
     print("recover --dry-run:", result.stdout, result.stderr)
-report_result("each Get returns generation 2, or fails", "; ".join(answers), is_correct)
+report_result("each Get returns the new generation, or fails", "; ".join(answers), is_correct)

@@ -2,7 +2,7 @@
 
 Steps:
 1. Start 2 nodes with 1 group, and back up the CAS service. With --control, the backup follows step 2.
-2. Kill node 1, run `cluster recover` with node 0, and start node 1 on an empty disk. The group is paired in generation 2.
+2. Kill node 1, run `cluster recover` with node 0, and start node 1 on an empty disk. The group is paired in the new generation.
 3. Kill every process, delete the restart markers, restore the CAS service, and start every process.
 4. Run `cluster rebuild-store --disks-are-current`.
 

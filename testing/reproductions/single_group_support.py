@@ -1,11 +1,19 @@
 """A ProcessCluster with one group, and helpers for appends, lookups and operator commands."""
 
 import os
+import re
 import sys
 
 from support import ProcessCluster, append_with_retries, create_stub, grpc, log_pb2
 
 IS_CONTROL = "--control" in sys.argv
+
+
+def parse_new_generation(result):
+    """Returns the generation of the last plan in the output of `cluster recover`, which must be above 1."""
+    generation = int(re.findall(r"new generation (\d+)", result.stdout)[-1])
+    assert generation > 1, result.stdout
+    return generation
 
 
 class SingleGroupCluster(ProcessCluster):

@@ -1,4 +1,4 @@
-"""A superseded pair keeps acknowledging in generation 1, although it reaches the store and its own metadata has generation 2.
+"""A superseded pair keeps acknowledging in generation 1, although it reaches the store and has cached a later one.
 
 Nodes 0 and 3 hold the pair, and are paused during a forced recovery from the former replica on node 1. Node 1
 acknowledges a write and is killed. Nodes 0 and 3 continue.
@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from single_group_support import IS_CONTROL, SingleGroupCluster
+from single_group_support import IS_CONTROL, SingleGroupCluster, parse_new_generation
 from support import create_stub, grpc, log_pb2, report_result, wait_until
 
 with SingleGroupCluster(4) as cluster:
@@ -28,14 +28,15 @@ with SingleGroupCluster(4) as cluster:
         "recover", "--group", 0, "--keep-node", 1, "--stopped-node", "0,3", "--accept-data-loss"
     )
     assert result.returncode == 0, f"the forced recovery failed: {result.stderr}"
-    assert cluster.put_value([1], b"key", b"generation-2").header.generation == 2
+    generation = parse_new_generation(result)
+    assert cluster.put_value([1], b"key", b"generation-2").header.generation == generation
     if not IS_CONTROL:
         cluster.stop_process("node-1")
 
     for node_id in (0, 3):
         cluster.processes[f"node-{node_id}"].send_signal(signal.SIGCONT)
-    assert wait_until(lambda: all(cluster.get_cached_generation(node_id) == 2 for node_id in (0, 3)), 40), (
-        "the nodes 0 and 3 have not cached generation 2 after 40 s"
+    assert wait_until(lambda: all(cluster.get_cached_generation(node_id) == generation for node_id in (0, 3)), 40), (
+        "the nodes 0 and 3 have not cached the new generation after 40 s"
     )
     time.sleep(20)
     violations = []
@@ -57,7 +58,7 @@ with SingleGroupCluster(4) as cluster:
     except grpc.RpcError as error:
         print("the append fails:", error.details())
 report_result(
-    "20 s after it has cached generation 2, no node serves generation 1",
+    "20 s after it has cached the new generation, no node serves generation 1",
     "; ".join(violations) or "none does",
     not violations,
 )

@@ -18,7 +18,6 @@ pub use self::execution::execute_recovery;
 use crate::{
     ClusterError, NodeReports,
     status::{GroupReplicas, find_leader, index_replicas, list_possible_holders, lists_replicas},
-    store_rebuild::is_store_rebuilt,
 };
 
 /// Bounds the step to the next generation if the command's clock is behind the previous one.
@@ -339,16 +338,13 @@ fn plan_group_recovery(
     let last_generation = (superseding_generations.filter(|_| !may_complete_recovery))
         .fold(generation.max(metadata.get_generation(group)), u64::max);
     let kept_status = kept_replica.map(|_| replicas[&keep_node_id]);
-    // An earlier recovery has retired every other replica whose disk was in use.
-    let may_miss_recovery = is_store_rebuilt(metadata)
-        || kept_status.is_none_or(|replica| replica.old || replica.role() == ReplicaRole::Stopped);
     let lost_ranges = kept_status.into_iter().flat_map(|replica| &replica.lost_ranges);
     Ok(RecoveryPlan {
         group,
         has_unrepaired_damage: kept_status.is_some_and(|replica| replica.damaged),
         lost_offsets: lost_ranges.map(|range| range.start_offset..range.end_offset).collect(),
         previous_generation: last_generation,
-        new_generation: choose_generation(may_miss_recovery, last_generation, request.unix_ms),
+        new_generation: choose_generation(last_generation, request.unix_ms),
         kept_replica,
         retired_replicas: extents
             .filter(|extent| Some(*extent) != kept_replica)
@@ -362,10 +358,8 @@ fn plan_group_recovery(
 
 /// Returns the successor of `previous_generation`. The register prevents a repetition, but a lost or restored store may
 /// have had generations that no remaining node knows. The time exceeds those.
-fn choose_generation(may_miss_recovery: bool, previous_generation: u64, unix_ms: u64) -> u64 {
-    if !may_miss_recovery {
-        previous_generation.saturating_add(1)
-    } else if unix_ms > previous_generation {
+fn choose_generation(previous_generation: u64, unix_ms: u64) -> u64 {
+    if unix_ms > previous_generation {
         unix_ms
     } else {
         previous_generation.saturating_add(1 + unix_ms % MAX_GENERATION_STEP)
@@ -635,26 +629,26 @@ mod tests {
                 metadata = crate::build_rebuilt_metadata(&metadata, index);
                 plan.new_generation
             });
-            assert_eq!(generations[0], recorded_generation + 1);
+            assert!(generations[0] > recorded_generation, "{generations:?}");
             assert!(generations.is_sorted_by(|first, second| first < second), "{generations:?}");
         }
     }
 
     #[test]
-    fn generation_is_the_time_unless_the_kept_replica_rules_out_an_earlier_recovery() {
+    fn generation_is_the_time_for_every_kept_replica() {
         let (metadata, unix_ms) = (create_metadata(1, 1), 1_800_000_000_000);
         let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [1].into(), unix_ms };
-        for (last_index, old, role, expected_generation) in [
-            (1, false, ReplicaRole::Follower, 2),
-            (0, false, ReplicaRole::Learner, unix_ms),
-            (1, true, ReplicaRole::Follower, unix_ms),
-            (1, false, ReplicaRole::Stopped, unix_ms),
+        for (last_index, old, role) in [
+            (1, false, ReplicaRole::Follower),
+            (0, false, ReplicaRole::Learner),
+            (1, true, ReplicaRole::Follower),
+            (1, false, ReplicaRole::Stopped),
         ] {
             let mut reports = create_leaderless_reports(&metadata);
             reports.insert(1, Err("timeout".to_owned()));
             let kept = &mut get_node(&mut reports, 0).replicas[0];
             (kept.last_index, kept.old, kept.role) = (last_index, old, role.into());
-            assert_eq!(plan_recovery(&metadata, &reports, &request).unwrap()[0].new_generation, expected_generation);
+            assert_eq!(plan_recovery(&metadata, &reports, &request).unwrap()[0].new_generation, unix_ms);
         }
     }
 

@@ -149,14 +149,14 @@ async fn forced_recovery_continues_from_the_stale_replica() {
     assert_refused(&cluster, "recover --group 0 --keep-node 1 --accept-data-loss", "--stopped-node 0");
     let result =
         run_cluster_command(&cluster, "recover --all-unavailable --keep-node 1 --stopped-node 0 --accept-data-loss");
-    assert_eq!(result.unwrap()["groups"][0]["new_generation"], 2);
+    let generation = result.unwrap()["groups"][0]["new_generation"].as_u64().unwrap();
     cluster.undo_fault(survivor_wipe).await.unwrap();
     run_cluster_command(&cluster, "status --wait-paired 120s").unwrap();
 
     let client = cluster.connect_client().await;
     let stale_cursor = ReadRequest { generation: 1, ..ReadRequest::default() };
     assert_eq!(client.read(stale_cursor).await.unwrap_err().code(), ErrorCode::GenerationMismatch);
-    append_value(&client, 0, "after").await;
+    assert_eq!(append_value(&client, 0, "after").await.header.unwrap().generation, generation);
     assert_eq!(read_values(&client, 0).await, ["on both", "after"]);
 }
 

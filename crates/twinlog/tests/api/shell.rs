@@ -38,16 +38,18 @@ impl Shell {
         child.wait_with_output().unwrap()
     }
 
-    /// Continues group 0 from the stopped node 1, without the records that only node 0 has.
+    /// Continues group 0 from the stopped node 1, without the records that only node 0 has. Returns its generation.
     ///
     /// Nothing reads the command's standard output, which must not keep it from recovering the group.
-    pub async fn recover_group_from_node_1(&self) {
+    pub async fn recover_group_from_node_1(&self) -> u64 {
         self.cluster.inject("wipe --target node:0").await;
         self.cluster.heal_faults().await.unwrap();
         let command = "cluster recover --group 0 --keep-node 1 --accept-data-loss --timeout 2m";
         let has_recovered = async || self.run_with_closed_stdout(command).status.success();
         wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
-        assert_eq!(self.get_json("get --group 0 key --timeout 2m")["generation"], 2);
+        let generation = self.get_json("get --group 0 key --timeout 2m")["generation"].as_u64().unwrap();
+        assert!(generation > 1, "group 0 has generation {generation} after the recovery");
+        generation
     }
 
     /// Runs a command whose standard output is a pipe without a reader.

@@ -85,7 +85,9 @@ async fn isolated_node_that_answers_the_command_learns_the_new_generation() {
     cluster.undo_fault(peer_kill).await.unwrap();
     let address = &cluster.get_node(1).address;
     cluster.wait_for_node(address, |status| !status.replicas.is_empty()).await;
-    cluster.run_successfully("cluster recover --group 0 --keep-node 0 --accept-data-loss");
+    let output = cluster.run_successfully("cluster recover --group 0 --keep-node 0 --accept-data-loss --json");
+    let result: serde_json::Value = output.parse().unwrap();
+    let generation = result["groups"][0]["new_generation"].as_u64().filter(|generation| *generation > 1).unwrap();
     let metadata = cluster.create_admin_client().fetch_metadata(std::slice::from_ref(address)).await.unwrap();
-    assert_eq!(metadata.get_generation(0), 2);
+    assert_eq!(metadata.get_generation(0), generation);
 }

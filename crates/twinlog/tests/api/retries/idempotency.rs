@@ -207,9 +207,9 @@ async fn producer_without_a_generation_is_refused_after_a_forced_recovery() {
     let command = "append --group 0 --key alice --add 100 --producer-id job --sequence 1 --timeout 2m";
     shell.cluster.inject("kill --target node:1").await;
     assert_eq!(shell.get_json(command)["copies"], 1);
-    shell.recover_group_from_node_1().await;
+    let generation = shell.recover_group_from_node_1().await;
     shell.assert_fails(command, "GENERATION_MISMATCH");
     let request = AppendRequest { producer_id: "job".to_owned(), sequence: 1, ..create_put("alice", 100) };
     assert_refused(connect_stub(&shell.cluster, 1).append(request).await, ErrorCode::GenerationMismatch);
-    assert_eq!(shell.get_json(&format!("{command} --generation 2"))["balances"], json!([100]));
+    assert_eq!(shell.get_json(&format!("{command} --generation {generation}"))["balances"], json!([100]));
 }
