@@ -16,6 +16,7 @@ use twinlog_proto::v1::{
 };
 
 use super::link::{Attempt, Link, LinkKind, LinkState};
+use crate::budget::Priority;
 use crate::context::create_stopping_error;
 use crate::grpc::{
     Caller,
@@ -26,7 +27,9 @@ use crate::grpc::{
 /// The leader gives up on a call up to this much earlier than this node, so that its error arrives in time. That error
 /// can say "not applied" where a local timeout must say "unknown".
 const MAX_REPLY_MARGIN: Duration = Duration::from_millis(100);
-const MAX_BACKOFF: Duration = Duration::from_millis(64);
+/// The back-off doubles up to this, or up to an eighth of the time since the first failed attempt if that is longer.
+const FAILOVER_BACKOFF: Duration = Duration::from_millis(64);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// The other replica holds a query for the leader during an election, at first for this long. The timeout grows
 /// with the call's age, because a solo leader answers only after a call to its store.
 const LEADER_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -165,24 +168,28 @@ impl RoutedCall<'_> {
                 }
             };
             self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
-            self.failure_time.get_or_insert_with(Instant::now);
+            let failure_duration = self.failure_time.get_or_insert_with(Instant::now).elapsed();
             let can_repeat = self.is_repeatable() || !self.has_unknown_outcome;
+            // The calls of a group whose replicas keep refusing them must leave the budget to those of other groups.
+            let is_stalled = backoff >= FAILOVER_BACKOFF
+                && failure_duration >= self.caller.get_context().forwarder.fence_timeout * 2;
+            let can_wait = Instant::now() + backoff < self.attempt_deadline
+                && (!is_stalled || self.caller.check_budget(Priority::NewSubscription, 0).is_ok());
             match self.choose_next_step(node_id, &error) {
                 NextStep::Redirect(leader) => {
                     return self.create_redirection(Error { leader_unreachable: true, ..error }, leader);
                 }
                 NextStep::Relay if can_repeat => return Box::pin(self.execute_attempt(node_id, false)).await,
                 NextStep::Relay => return self.create_redirection(error, node_id),
-                NextStep::Attempt(next) if can_repeat && Instant::now() + backoff < self.attempt_deadline => {
-                    node_id = next
-                }
+                NextStep::Attempt(next) if can_repeat && can_wait => node_id = next,
                 NextStep::Attempt(next) => return self.create_redirection(error, next),
             }
             if !backoff.is_zero() {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 self.metadata = self.caller.get_context().metadata.get_current().unwrap_or_default();
             }
-            backoff = (backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);
+            let backoff_limit = (failure_duration / 8).clamp(FAILOVER_BACKOFF, MAX_BACKOFF);
+            backoff = (backoff * 2).clamp(Duration::from_millis(1), backoff_limit);
         }
     }
 
