@@ -45,3 +45,24 @@ The same method, with CPU steal of at most 0.1%. No run had a violation or a fai
 | Stall in the cut (ms) | 87, 82, 84 | 100, 99, 94 |
 | Stall in the pause (ms) | 157, 169, 173 | 204, 215, 196 |
 | Node CPU per payment (µs) | 68.6, 69.1, 68.8 | 66.4, 66.3, 66.2 |
+
+## The other workloads, pass 4
+
+`9f8c5068` on the same kind of machine, not alternating with 0.3.0, whose figures are in `release-comparison.md`. Each cell has the three runs in order.
+No run had a violation, and calls failed only in overload. CPU steal was at most 2.2%.
+
+| Workload | p99 (ms) | p99, one copy | p99, catch-up | Stall in the cut (ms) |
+|---|---|---|---|---|
+| `authorizations`, 40 s, payments | 7.3, 7.2, 7.1 | | | |
+| Its gets | 5.1, 5.2, 5.0 | | | |
+| `peak-payments`, 400,000/s | 12.4, 8.7, 7.9 | | | |
+| `peak-payments`, 500,000/s | 12.3, 10.7, 13.5 | | | |
+| `peak-payments`, unary, 100,000/s | 9.6, 9.4, 11.1 | | | |
+| `peak`, 300,000/s | 10.4, 8.3, 7.3 | | | |
+| `peak`, 400,000/s | 620, 108, 52.9 | | | |
+| `many-clients`, 17 s | 9.7, 5.7, 5.7 | 45.9, 7.4, 7.0 | 63.8, 42.7, 42.0 | 307, 235, 247 |
+| `many-clients --tls` | 13.4, 9.0, 7.5 | 45.0, 19.4, 17.2 | 39.1, 30.0, 43.0 | 345, 233, 264 |
+| `authorizations-rack-cut`, unary, 50,000/s | 23.3, 20.9, 26.7 | 151, 178, 126 | | 275, 352, 232 |
+| `many-nodes` | | 14.4, 14.7, 15.1 | 497, 460, 568 | 395, 330, 422 |
+
+At 900,000/s, `peak-payments` completed 779,524, 774,170 and 805,321 payments/s.
