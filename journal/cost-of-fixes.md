@@ -66,3 +66,6 @@ No run had a violation, and calls failed only in overload. CPU steal was at most
 | `many-nodes` | | 14.4, 14.7, 15.1 | 497, 460, 568 | 395, 330, 422 |
 
 At 900,000/s, `peak-payments` completed 779,524, 774,170 and 805,321 payments/s.
+
+At `daa3e68b`, `slow-node` had a p99 of 58 to 82 ms for 12, 11 and 11 s. `authorizations-rebuild` paired after 4.2, 4.3 and 3.5 s, with a p99 of
+21.3, 28.0 and 38.7 ms in catch-up, and CPU steal of 0.9, 1.4 and 3.9%. An import of a million records took 4.5, 5.0 and 5.0 s.
