@@ -29,6 +29,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
+| `export_parts_refused_without_trimmed_keys` | Refusal | A regression against 0.3.0, and a cost of fixing `import_applies_partial_transfer`. Not tried. |
 | `losing_candidate_deposes_leader`* | Stall of 45 ms | Not tried. The known fix changes the order of votes. |
 
 ## Remainders that no test shows

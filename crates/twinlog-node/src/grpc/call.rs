@@ -70,7 +70,7 @@ pub(super) fn submit_call(
         caller.check_permission(permission)?;
         caller.check_budget(Priority::Call, memory_bytes)?;
         origin.check_request(&request, metadata)?;
-        set_writer(caller, &mut request);
+        set_writer(caller, origin, &mut request);
         select_route(caller.get_context(), origin, metadata, &mut request)
     };
     let route = admit_request().inspect_err(|error| caller.get_context().metrics.record_error(kind, error))?;
@@ -78,10 +78,10 @@ pub(super) fn submit_call(
 }
 
 /// A node forwards an append with the name that it has seen itself. Any other caller is the writer.
-fn set_writer(caller: &Caller, request: &mut Request) {
+fn set_writer(caller: &Caller, origin: Origin, request: &mut Request) {
     let connection = caller.get_connection_info();
     if let Request::Append(append) = request
-        && connection.role != Some(Role::Node)
+        && (connection.role != Some(Role::Node) || matches!(origin, Origin::Client))
     {
         let name = connection.certificate_name.as_deref().unwrap_or_default();
         name[..name.floor_char_boundary(MAX_WRITER_BYTES)].clone_into(&mut append.writer);

@@ -65,7 +65,7 @@ impl Group {
             return Ok(());
         }
         context.counters.overloaded_calls += 1;
-        let cause = "has too many calls that wait for a peer or the witness store, among them those of";
+        let cause = "has too many calls that wait for its disk, a peer or the witness store, among them those of";
         // A forwarding node looks for a successor only after UNAVAILABLE.
         let code = if caller.is_redirectable { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
         Err(self.create_leader_error(context, code, cause))
@@ -80,8 +80,10 @@ impl Group {
             calls.awaiting_commit.front().map(|reply| reply.caller),
             calls.awaiting_proof.first().map(|reply| reply.caller),
         ];
-        self.is_cut_off(context)
-            || oldest_callers.iter().flatten().any(|caller| caller.arrived_at + STALL_DURATION <= context.now.monotonic)
+        // A stalled flush also stalls the groups without a call, and keeps them from learning of a successor.
+        let arrival_times = oldest_callers.iter().flatten().map(|caller| caller.arrived_at);
+        let mut start_times = arrival_times.chain(context.storage.get_flush_start_time());
+        self.is_cut_off(context) || start_times.any(|start_time| start_time + STALL_DURATION <= context.now.monotonic)
     }
 
     /// Refuses the newest calls that were admitted before the stall showed. The oldest keeps the group stalled, unless it is large.
