@@ -2,10 +2,12 @@
 //!
 //! - [`Forwarder`] remembers the leaders and holds a [`link::Link`] to each node.
 //! - [`routing`] decides where each attempt of a call goes, and when the call ends.
+//! - [`stalls`] measures for how long a group has had no leader.
 //! - [`stream`] keeps the `Batch` stream of a link open, and finds out whether the node answers.
 
 mod link;
 mod routing;
+mod stalls;
 mod stream;
 
 use std::{
@@ -36,6 +38,7 @@ pub(crate) struct Forwarder {
 struct Tables {
     /// By group, the last leader that was not the expected one.
     leader_node_ids: HashMap<u32, u32, FixedState>,
+    stalls: stalls::StallTable,
     links: HashMap<(u32, LinkKind), Arc<Link>, FixedState>,
     /// The version of the newest metadata against which the addresses of `links` have been checked.
     metadata_version: u64,

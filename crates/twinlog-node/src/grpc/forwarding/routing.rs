@@ -27,9 +27,9 @@ use crate::grpc::{
 /// The leader gives up on a call up to this much earlier than this node, so that its error arrives in time. That error
 /// can say "not applied" where a local timeout must say "unknown".
 const MAX_REPLY_MARGIN: Duration = Duration::from_millis(100);
-/// The back-off doubles up to this, or up to an eighth of the time since the first failed attempt if that is longer.
-const FAILOVER_BACKOFF: Duration = Duration::from_millis(64);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_millis(64);
+/// Once a group has had no leader for longer than a failover, the back-off is a quarter of that time, up to this.
+const MAX_STALL_BACKOFF: Duration = Duration::from_millis(500);
 /// The other replica holds a query for the leader during an election, at first for this long. The timeout grows
 /// with the call's age, because a solo leader answers only after a call to its store.
 const LEADER_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -153,6 +153,7 @@ impl RoutedCall<'_> {
 
     async fn find_leader(&mut self, first_node_id: u32) -> CallResult {
         let (mut node_id, mut backoff) = (first_node_id, Duration::ZERO);
+        let forwarder = &self.caller.get_context().forwarder;
         loop {
             let error = match self.execute_attempt(node_id, true).await {
                 CallResult::Error(error) if let Some(node) = self.find_responsive_replica(&error) => {
@@ -162,18 +163,26 @@ impl RoutedCall<'_> {
                 CallResult::Error(error) if is_routing_error(&error) => error,
                 result => {
                     if node_id != first_node_id && result.get_header().is_some() {
-                        self.caller.get_context().forwarder.set_leader(self.group, node_id);
+                        forwarder.set_leader(self.group, node_id);
+                    }
+                    if self.failure_time.is_some() && result.get_header().is_some() {
+                        forwarder.lock_tables().stalls.record_success(self.group);
                     }
                     return result;
                 }
             };
             self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
-            let failure_duration = self.failure_time.get_or_insert_with(Instant::now).elapsed();
+            let now = Instant::now();
+            self.failure_time.get_or_insert(now);
             let can_repeat = self.is_repeatable() || !self.has_unknown_outcome;
-            // The calls of a group whose replicas keep refusing them must leave the budget to those of other groups.
-            let is_stalled = backoff >= FAILOVER_BACKOFF
-                && failure_duration >= self.caller.get_context().forwarder.fence_timeout * 2;
-            let can_wait = Instant::now() + backoff < self.attempt_deadline
+            // The calls of a group whose replicas keep refusing them must leave the CPU and the budget to other groups.
+            let stall_duration = forwarder.lock_tables().stalls.record_failure(self.group, now);
+            let is_stalled = !backoff.is_zero() && stall_duration >= forwarder.fence_timeout * 2;
+            if is_stalled {
+                backoff =
+                    backoff.max((stall_duration / 4).min(MAX_STALL_BACKOFF).min((self.attempt_deadline - now) / 2));
+            }
+            let can_wait = now + backoff < self.attempt_deadline
                 && (!is_stalled || self.caller.check_budget(Priority::NewSubscription, 0).is_ok());
             match self.choose_next_step(node_id, &error) {
                 NextStep::Redirect(leader) => {
@@ -188,8 +197,7 @@ impl RoutedCall<'_> {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 self.metadata = self.caller.get_context().metadata.get_current().unwrap_or_default();
             }
-            let backoff_limit = (failure_duration / 8).clamp(FAILOVER_BACKOFF, MAX_BACKOFF);
-            backoff = (backoff * 2).clamp(Duration::from_millis(1), backoff_limit);
+            backoff = (backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);
         }
     }
 
