@@ -7,4 +7,5 @@
 - **Fix:** The node measures each group's stall. After two fence timeouts, the back-off is a quarter of it, at most 500 ms, and a call is repeated only while
   the budget would admit a new subscription. Otherwise it fails with `UNAVAILABLE`. A waiting call can so end up to 500 ms after its group has recovered.
   A first attempt measured each call alone. New calls still made a dozen attempts each, and the test failed in 12 of 20 runs on a busy machine.
-- **Test:** `forwarding_loop_blocks_paired_groups`.
+- **Test:** `forwarding_loop_blocks_paired_groups`. Its first version required 95% of all payments, and failed in 2 of 20 runs of a debug build at a load of 80,
+  only by calls shed for CPU. It now excuses those, and bounds the attempts instead: 564,000 without the fix, and 130,000 with it.
