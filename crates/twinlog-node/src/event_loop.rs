@@ -167,7 +167,11 @@ impl EventLoop {
                     let is_write = matches!(request, RecordRequest::Write { .. });
                     let reading = witness.execute_record_call(call_id.key, request).await;
                     // The status must not contradict this write until the next poll.
-                    if is_write && reading.is_some() == cache.get_store_error().is_some() {
+                    let has_store_error = cache.get_store_error().is_some();
+                    let contradicts_status = is_write && reading.is_some() == has_store_error;
+                    // Only a failed poll starts the search for a former identity that a backup has brought back.
+                    let lacks_identity = reading.as_ref().is_some_and(|reading| reading.identity_version.is_none());
+                    if contradicts_status || (lacks_identity && !has_store_error) {
                         cache.request_refresh();
                     }
                     Input::RecordCallCompleted { call_id, reading }

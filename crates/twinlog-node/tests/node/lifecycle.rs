@@ -20,7 +20,7 @@ use twinlog_proto::v1::{
     CheckStoreRequest, ClusterMetadata, GetMetadataRequest, ProcessTime, RecoverReplicaRequest, RetentionPolicy,
     SubscribeRequest, admin_client::AdminClient,
 };
-use twinlog_witness::{MemoryStore, Witness, WitnessConfig};
+use twinlog_witness::{Key, MemoryStore, Operation, Witness, WitnessConfig};
 
 use crate::cluster::{TestCluster, TestNode, create_append, create_config, wait_until};
 
@@ -339,6 +339,22 @@ async fn node_replaces_its_former_mount_in_the_metadata() {
     store_metadata(&witness, &metadata).await;
     wait_until("the store has the current mount", || {
         Box::pin(async { witness.get_metadata().await.unwrap().unwrap().metadata.nodes == cluster.metadata.nodes })
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_polls_the_metadata_as_soon_as_the_store_lacks_its_identity() {
+    let cluster = TestCluster::start_with_configs(2, |config| config.metadata_poll_interval *= 100).await;
+    // The polls that the start has requested must not find the loss.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let store_id = twinlog_consensus::StoreId(cluster.metadata.store_id);
+    let witness = connect_store(&cluster);
+    witness.get_store().execute(vec![(Key::Named("metadata".into()), Operation::Delete)]).await.unwrap();
+    witness.revoke_identities([store_id].into_iter()).await.unwrap();
+    let address = &cluster.nodes[0].info.client_address;
+    wait_until("a poll has failed", || {
+        Box::pin(async { cluster.admin.get_node_status(address).await.unwrap().store_unreachable })
     })
     .await;
 }
