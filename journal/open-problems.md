@@ -13,7 +13,6 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
 | `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
 | `late_mount_after_outdated_rebuild` | Loss | Proof. |
-| `moved_node_leaves_former_identity_valid` | Loss | Not tried. |
 | `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Proof that only archiving each leader that was cut off would prevent it. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
@@ -69,7 +68,8 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - With flushes of 220 ms on both nodes and a slow store, drains were unfinished after 70 s. A follower with flushes of 600 ms did not catch up in
   496 transfers. 60% packet loss stalled groups for 12 s, and 70% inbound loss stopped 4 of 16. The first two were seen before the fixes for slow flushes.
 - A cluster with 0.2.0 once stayed unpaired for 40 s after a pause. `recover_rerun_is_refused` failed once at a load of 185.
-- Nodes stop compacting etcd at its quota. A saturated CAS service stalled a cut for over 20 s.
+- Nodes stop compacting etcd at its quota. That is left as it is: after a compaction, etcd still refused writes until `defrag` and `alarm disarm`.
+- A saturated CAS service stalled a cut for over 20 s.
 - `--disks-are-current` does not resume groups on 0.2.0, `move-leader` gives up during an index merge, and `finalize-upgrade` passes a CAS process that is down.
 - A client does not use forwarding if it cannot reach a solo leader whose peer link is cut. 1,000 scans of a group make their client shed its payments.
   `connect` can exceed its timeout by 12 s without DNS. A failover restarts a read's wait. A scan of 12 groups times out at 400 kB/s. Cached S3 replies fail edits.
