@@ -366,9 +366,6 @@ fn find_committing_nodes(
     leader_node_id: u32,
     leader: &ReplicaStatus,
 ) -> Vec<u32> {
-    if leader.state() != GroupState::Paired {
-        return vec![leader_node_id];
-    }
     let can_commit_alone = |node_id: &u32| {
         replicas.get(node_id).is_some_and(|replica| !replica.unverified && !replica.register_invalid)
             && nodes.get(node_id).is_some_and(|node| {
@@ -378,6 +375,11 @@ fn find_committing_nodes(
                     && node.inactive_reason.is_empty()
             })
     };
+    if leader.state() != GroupState::Paired {
+        // A peer that has rejoined without the witness commits, although the group counts as catching up.
+        let needs_peer = leader.state() != GroupState::Solo && !can_commit_alone(&leader_node_id);
+        return if needs_peer { replicas.keys().copied().collect() } else { vec![leader_node_id] };
+    }
     let is_disk_full = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_disk_full);
     let can_replace = |other: &u32, node_id: &u32| {
         other != node_id && can_commit_alone(other) && (!is_disk_full(other) || is_disk_full(node_id))
