@@ -50,5 +50,6 @@ shed_count = sum(count for outcome, count in outcomes.items() if "for the node's
 report_result(
     f"95% of the paired group's payments that are not shed succeed, and at most {MAX_ATTEMPT_COUNT} attempts",
     f"{dict(outcomes)}; node 1 got {forwarded_count:.0f} attempts of {MESSAGE_COUNT * STALLED_CALLS_PER_MESSAGE} calls",
-    outcomes["success"] >= max(1, 0.95 * (MESSAGE_COUNT - shed_count)) and forwarded_count <= MAX_ATTEMPT_COUNT,
+    outcomes["success"] >= max(MESSAGE_COUNT // 2, 0.95 * (MESSAGE_COUNT - shed_count))
+    and forwarded_count <= MAX_ATTEMPT_COUNT,
 )
