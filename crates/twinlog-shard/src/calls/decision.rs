@@ -148,7 +148,10 @@ impl Group {
     ) -> EarlyExit {
         let logged_records = check.map_or(&[][..], |check| &check.logged_records);
         if !result.matches_request(request, logged_records) || check.is_some_and(|check| check.has_other_amount) {
-            return self.answer_with_error(context, Append::new(request).create_mismatch_error(result));
+            // Until `result` has two copies, a forced recovery from the peer can apply an earlier attempt of `request`.
+            let index = if request.min_copies == 2 { result.index } else { LogIndex(0) };
+            let error = Append::new(request).create_mismatch_error(result);
+            return EarlyExit::Answer(self.add_reply_header(context, Err(error)), index);
         }
         EarlyExit::Answer(self.add_reply_header(context, result.restore_reply()), result.index)
     }

@@ -116,7 +116,7 @@ impl Group {
                 error.deduplicated &= error.logged;
                 false
             }
-            Reply::Error(error) => min_copies == 2 && error.logged,
+            Reply::Error(error) => min_copies == 2 && (error.logged || error.code() == ErrorCode::IdempotencyMismatch),
             reply => min_copies == 2 && matches!(reply, Reply::Append(_)),
         };
         let now = context.now.monotonic;
