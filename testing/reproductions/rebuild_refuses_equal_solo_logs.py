@@ -55,7 +55,9 @@ with OperatorCluster(node_count=2) as cluster:
         cluster.run_command("dump", "--data-dir", cluster.directory / f"node-{node_id}", "--group", 0).stdout
         for node_id in (0, 1)
     ]
-    assert dumps[0] == dumps[1] and "kind=append" in dumps[0].splitlines()[-1], f"expected equal solo logs, got {dumps}"
+    # A time mark can follow the last append in the same epoch.
+    is_solo_epoch = "kind=epoch_start" not in dumps[0].rpartition("kind=append")[2]
+    assert dumps[0] == dumps[1] and is_solo_epoch, f"expected equal solo logs, got {dumps}"
     for index, name in enumerate(WITNESS_NAMES):
         shutil.rmtree(cluster.directory / name)
         (cluster.directory / f"{name}.backup").rename(cluster.directory / name)
