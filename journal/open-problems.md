@@ -18,6 +18,8 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
 | `edited_rebuild_reverts_added_node` | Wrong answer | The remainder of a fix. A merge needs a format, and a partial one could list a removed node again. |
+| `returning_node_raises_lowered_limit` | Records kept too long | Trusting the later version could delete records. |
+| `finalization_passes_stopped_witness` | Missed check | Designed, and not built. |
 | `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
@@ -35,8 +37,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 
 - The windows of an attested node, and of a replaced survivor while neither replica reaches the store. The CAS service misses a restore within
   about 1 s of a cut, or behind a firewall that rejects connections.
-- A node that missed a lowered limit and the rebuild
-  after it raises that limit. On MinIO, two delayed announcements of recoveries can restore a revoked identity.
+- On MinIO, two delayed announcements of recoveries can restore a revoked identity.
 - A leftover `--old-disk` with a transient read error can make replicas old.
 - The fixes that store something protect only after `finalize-upgrade`, among them `crash_during_move`. If the store is lost while a crash has
   interrupted a move, the group can need `recover`.
