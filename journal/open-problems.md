@@ -24,7 +24,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
-| `detached_entries_stop_checkpoints` | Outage | Not tried. It needs a format. |
+| `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
 | `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Not tried. |
 | `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat` | Outage | Not tried. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
@@ -41,7 +41,6 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 - A leftover `--old-disk` with a transient read error can make replicas old.
 - The fixes that store something protect only after `finalize-upgrade`, among them `crash_during_move`. If the store is lost while a crash has
   interrupted a move, the group can need `recover`.
-- `unwritten_archive_blocks_trims` if the WAL is damaged, or if a checkpoint that was being written at the archiving ends first.
 - A repair without space counts as refused after 60 s. `export` fails if a trim overtakes it after its first MiB. The plan of `recover` omits restored
   and detached entries.
 - A client of 0.3.0 can reorder appends if its producer expires for memory. `signal_drops_subscription_reply` for 6 of 4,200 signals,

@@ -141,10 +141,6 @@ pub(crate) fn recover_directory(
             return Err(OpenError::UnreadableWal { error, position });
         }
     }
-    if has_damage {
-        // The checkpoint that takes the damaged WAL out of use must not wait.
-        replicas.replayable_quarantines.clear();
-    }
     for group_id in damaged_group_ids {
         tracing::error!(%group_id, "corruption in the WAL destroyed writes of this replica, which needs its peer");
         let _ = replicas.raise_disk_status(group_id, DiskStatus::RolledBack);

@@ -24,9 +24,6 @@ pub(crate) type Garbage = Vec<Box<dyn Send>>;
 pub(crate) struct ReplicaTable {
     logs: HashMap<GroupId, Box<GroupLog>, FixedState>,
     pub quarantined: Vec<Arc<QuarantinedReplica>>,
-    /// The sequence of each group's last quarantine while no manifest has it, and the replica before that write.
-    /// From such a replica, a replay of the WAL repeats the quarantine.
-    pub replayable_quarantines: BTreeMap<GroupId, (WriteSequence, StoredReplica)>,
     pub detached: BTreeMap<GroupId, Arc<DetachedEntries>>,
     /// The groups whose detached entries a replay finds again for as long as their checkpoint has this sequence.
     replayable_detached: BTreeMap<GroupId, WriteSequence>,
@@ -62,7 +59,6 @@ impl ReplicaTable {
         Self {
             logs: HashMap::default(),
             quarantined: Vec::new(),
-            replayable_quarantines: BTreeMap::new(),
             detached: BTreeMap::new(),
             replayable_detached: BTreeMap::new(),
             node_state: Bytes::new(),
@@ -157,8 +153,6 @@ impl ReplicaTable {
         Arc::make_mut(&mut layout).drop_summaries();
         let quarantined = QuarantinedReplica { sequence, group_id, layout, entries };
         if self.quarantined.iter().all(|earlier| earlier.sequence != sequence) {
-            let stored = StoredReplica { staged: None, ..log.stored.clone() };
-            self.replayable_quarantines.insert(group_id, (sequence, stored));
             self.quarantined.push(Arc::new(quarantined));
         }
         self.remove_replica(group_id)

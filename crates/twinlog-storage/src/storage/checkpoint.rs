@@ -221,9 +221,7 @@ impl Storage {
         let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
         let unapplied_bytes =
             count_entry_bytes(self.replicas.get_logs().flat_map(|log| &log.stored.checkpoint.unapplied_entries));
-        self.update_replayable_quarantines();
         if self.lacks_space_for_detached_entries()
-            || !self.replicas.replayable_quarantines.is_empty()
             || self.space.prepare_manifest_growth(&self.disk.config, unapplied_bytes, growth_bytes)
             || !self.space.reserve_space(SpaceClass::Checkpoint, peak_bytes, freed_bytes)
         {
@@ -354,7 +352,6 @@ impl Storage {
         self.checkpoint.first_file_id = None;
         self.counters.checkpoints += 1;
         self.space.request_check();
-        self.replicas.replayable_quarantines.clear();
         self.publisher.set_wal_start(self.checkpoint.wal_start);
         Phase::Idle
     }

@@ -100,8 +100,7 @@ impl Storage {
                 self.transfers.receiver.get_first_file_id(),
             ];
             let first_protected_file_id = writers.into_iter().flatten().fold(self.disk.get_next_file_id(), u64::min);
-            let mut manifest = self.replicas.create_manifest(self.publisher.wal_start, self.get_last_sequence());
-            self.omit_replayable_quarantines(&mut manifest);
+            let manifest = self.replicas.create_manifest(self.publisher.wal_start, self.get_last_sequence());
             self.publisher.waiting = Some((manifest, first_protected_file_id));
         }
         let durable_sequence = self.get_durable_sequence();

@@ -11,8 +11,7 @@ use super::{RETRY_DELAY, Storage};
 use crate::OpenMode;
 use crate::codec::get_payload_bytes;
 use crate::disk::layout::{Layout, LayoutWriter};
-use crate::disk::manifest::{Manifest, QuarantinedReplica};
-use crate::disk::{data_file::Extent, pacing::PacedDisk};
+use crate::disk::{data_file::Extent, manifest::QuarantinedReplica, pacing::PacedDisk};
 use crate::timer::Timer;
 
 #[derive(Default)]
@@ -60,44 +59,6 @@ impl Storage {
         self.publisher.request_urgent_manifest();
         // A replay of the WAL would quarantine a recent replica again.
         self.request_checkpoint();
-    }
-
-    /// Keeps the quarantines that only the WAL records, because their unwritten entries may not fit in a manifest, without
-    /// which no trim frees space. Checkpoints wait for these, and the next manifest has all others.
-    pub(super) fn update_replayable_quarantines(&mut self) {
-        let mut quarantines = std::mem::take(&mut self.replicas.replayable_quarantines);
-        let mut byte_count = 0;
-        quarantines.retain(|group_id, (sequence, _)| {
-            let last_replica = self.replicas.quarantined.iter().rfind(|replica| replica.group_id == *group_id);
-            let Some(replica) = last_replica.filter(|replica| replica.sequence == *sequence) else { return false };
-            // The manifest also omits the group's new replica, so that must have nothing outside the WAL.
-            let has_stored_data = self
-                .get_log(*group_id)
-                .is_some_and(|log| *log.stored.layout != Layout::default() || log.stored.staged.is_some());
-            if has_stored_data || self.replicas.detached.contains_key(group_id) {
-                return false;
-            }
-            byte_count += replica.entries.iter().map(|entry| get_payload_bytes(entry) as u64).sum::<u64>();
-            !replica.entries.is_empty()
-        });
-        let metadata_bytes = self.space.get_metadata_bytes(&self.disk.config);
-        // A manifest has two copies, and is written beside its predecessor.
-        let lacks_space = self.space.is_full() || self.space.get_available_bytes() < 4 * byte_count + metadata_bytes;
-        let is_write_delayed = lacks_space || !self.quarantine.retry_timer.is_stopped();
-        if byte_count > metadata_bytes && is_write_delayed && !self.is_wal_damaged() {
-            self.replicas.replayable_quarantines = quarantines;
-        }
-    }
-
-    /// Gives `manifest` the state of each such group from before its quarantine.
-    pub(super) fn omit_replayable_quarantines(&mut self, manifest: &mut Manifest) {
-        self.update_replayable_quarantines();
-        let quarantines = &self.replicas.replayable_quarantines;
-        manifest.quarantined_replicas.retain(|replica| {
-            quarantines.get(&replica.group_id).is_none_or(|(sequence, _)| *sequence != replica.sequence)
-        });
-        manifest.replicas.retain(|replica| !quarantines.contains_key(&replica.group_id));
-        manifest.replicas.extend(quarantines.values().map(|(_, replica)| replica.clone()));
     }
 
     pub(super) fn poll_quarantine(&mut self) {

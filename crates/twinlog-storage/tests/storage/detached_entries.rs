@@ -77,7 +77,7 @@ fn restore_logs_of(pair: &mut NodePair, restoring_nodes: &[usize]) {
     }
 }
 
-pub fn read_archived_entries(pair: &NodePair, node: usize) -> Vec<Entry> {
+fn read_archived_entries(pair: &NodePair, node: usize) -> Vec<Entry> {
     let (reader, mut entries) = (OfflineReader::open(Arc::new(pair.disks[node].clone())).unwrap(), Vec::new());
     for replica_index in 0..reader.count_quarantined_replicas(GROUP) {
         let push_entry = |entry: &Entry| {

@@ -15,7 +15,6 @@ use super::transfer::count_exclusive_bytes;
 use crate::disk::data_file::Extent;
 use crate::disk::layout::LayoutWriter;
 use crate::disk::{Disk, pacing::PacedDisk, reserve_file};
-use crate::timer::Timer;
 use crate::{GroupLog, JobClass};
 
 /// Makes the files of `writer` durable, unless they leave less than `metadata_bytes` free. Then no manifest could
@@ -90,8 +89,6 @@ impl Storage {
         let available_bytes = self.space.get_available_bytes();
         if !self.space.is_full() {
             tracing::info!(available_bytes, "the disk has free space again");
-            // Otherwise a snapshot could start first, and a manifest would then take the quarantined entries.
-            self.quarantine.retry_timer = Timer::Stopped;
             return;
         }
         tracing::warn!(
