@@ -48,4 +48,4 @@ A model that wrote none of these changes read them. It ran no mutation.
 | `attested_recovery_skips_verification` | Stricter: a refusal no longer passes. |
 | The proofs of `late_mount_after_outdated_rebuild` and `removal_deletes_tail_of_shared_epoch` | The executions are equal. Each could be made safe only by refusing or archiving in the ordinary execution too. |
 | `edited_rebuild_reverts_added_node` | No proof. A complete fix needs a new format. |
-| `forwarding_loop_blocks_paired_groups` in `c2c935db` | Not as strict. The bound on attempts is new and separates the bug from its fix, but shed payments have no bound, so 1 success of 200 passes. |
+| `forwarding_loop_blocks_paired_groups` in `c2c935db` | Not as strict. The bound on attempts is new and separates the bug from its fix, but shed payments have no bound, so 1 success of 200 passes. `f8b58fd6` requires half, as the reader proposed. |

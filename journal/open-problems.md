@@ -18,15 +18,16 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
 | `edited_rebuild_reverts_added_node` | Wrong answer | The remainder of a fix. A merge needs a format, and a partial one could list a removed node again. |
+| `delayed_attempt_applies_after_key_expiry` | Wrong answer | Not tried. Renewing the key needs a format, and its file has two ways to narrow it. |
 | `returning_node_raises_lowered_limit` | Records kept too long | Trusting the later version could delete records. |
 | `finalization_passes_stopped_witness` | Missed check | Designed, and not built. |
 | `recovery_applies_refused_fallback`, `old_command_expires_idempotency_key`, `trimmed_old_result_hides_other_amount`, `import_takes_record_after_old_expiry`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
 | `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
 | `witness_outage_fills_disks` | Outage | A regression against 0.3.0, and the cost of fixing `paused_pair_trims_by_old_limit`. A peer could confirm the limits if only the leader lacks the store. |
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
-| `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | Not tried. The second needs a format. |
-| `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Not tried. |
-| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat` | Outage | Not tried. |
+| `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | A fix of the first caused `small_archive_blocks_wal_trim`, and was undone. The second needs a format. |
+| `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Repeating the reception check passed the script, but came too late to be attacked, and is not included. |
+| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat` | Outage | A change to the move planner passed only the first, came too late to be attacked, and is not included. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
@@ -53,6 +54,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 The 100,000 simulator seeds from 9000000 on pass at `08a99762`.
 
 - Simulator 8401989 at `cf662f09`: both replicas stay damaged. By its log, read errors postpone a salvage beyond the bound. No later pairing was seen.
+- Simulator 10008793 at `8aa1ea6f`: a liveness check fails. A change to `can_elect_leader` in the recovery planner was drafted, and not tested.
 - Simulator 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound.
 - Simulator 10006946 at `8aa1ea6f`: both replicas lack a data file, and transfers are throttled to 128 KiB/s. That rate also paces the leader's salvage,
   which takes 19 s, while no compaction runs. The group pairs 36 s after the bound.
@@ -69,18 +71,22 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
   496 transfers. 60% packet loss stalled groups for 12 s, and 70% inbound loss stopped 4 of 16. The first two were seen before the fixes for slow flushes.
 - A cluster with 0.2.0 once stayed unpaired for 40 s after a pause. `recover_rerun_is_refused` failed once at a load of 185.
 - Nodes stop compacting etcd at its quota. That is left as it is: after a compaction, etcd still refused writes until `defrag` and `alarm disarm`.
+- In 1 of 12 runs that paused all three CAS processes, all three had exited with a nonzero status. The logs were not kept, and 6 repeats passed.
+- A Python `read(wait=40)` stayed at a paused leader for over 8 s. A deposed leader with a stalled disk and a cut peer link held calls until their timeout.
+- A repeat can report `copies = 2` while the peer's segment is known to be damaged. A returning node can log `restores_placement=true` without such a change.
 - A saturated CAS service stalled a cut for over 20 s.
-- `--disks-are-current` does not resume groups on 0.2.0, `move-leader` gives up during an index merge, and `finalize-upgrade` passes a CAS process that is down.
+- `--disks-are-current` does not resume groups on 0.2.0, and `move-leader` gives up during an index merge.
 - A client does not use forwarding if it cannot reach a solo leader whose peer link is cut. 1,000 scans of a group make their client shed its payments.
   `connect` can exceed its timeout by 12 s without DNS. A failover restarts a read's wait. A scan of 12 groups times out at 400 kB/s. Cached S3 replies fail edits.
 
 ## Gaps in the checks
 
 - Testers only read the fixes for btrfs starts, silent repair sources, the controller's restart, repeated rebuilds, keepalive, relative TLS paths,
-  the protection of producers, withdrawn moves, archive hashes and the release check. Nobody attacked `583a325c`.
-- All 53 exhaustive model scenarios pass at `0abec713`, and were not repeated afterwards.
-- Some older scripts have no control, and ignore `--control`. `rebuild_refuses_equal_solo_logs`, which CI skips, missed its
-  precondition in 1 of 9 runs.
+  the protection of producers, withdrawn moves, archive hashes and the release check.
+- Nobody attacked `26be6eeb`, `ac9b3f26`, `e128e5e9`, or the fix of `recovery_applies_mismatched_payment`. `ed93fd20` has no second reader,
+  nor have four rules that a tester relaxed in its history checker.
+- All 54 exhaustive model scenarios and the 24 of node records pass at `26be6eeb`, the last change to consensus.
+- Some older scripts have no control, and ignore `--control`.
 - etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
 - The simulator does not run the poll that retention waits for, and still excludes some copies and swaps of disks. No test fails without `require_claim`.
 - Many scripts and some unit tests ran fewer than 20 times, and some Rust tests were not seen to fail without their fix.
