@@ -69,3 +69,21 @@ At 900,000/s, `peak-payments` completed 779,524, 774,170 and 805,321 payments/s.
 
 At `daa3e68b`, `slow-node` had a p99 of 58 to 82 ms for 12, 11 and 11 s. `authorizations-rebuild` paired after 4.2, 4.3 and 3.5 s, with a p99 of
 21.3, 28.0 and 38.7 ms in catch-up, and CPU steal of 0.9, 1.4 and 3.9%. An import of a million records took 4.5, 5.0 and 5.0 s.
+
+## Pass 4
+
+The method of pass 1. No run had a violation or a failed call. This host was slower than that of pass 3: the healthy p50 of both versions was 3.3 ms
+at best, against 2.9 ms for `08a99762`. The p99 on one copy rose by more than that of 0.3.0, and the cause is not measured.
+
+| Measure | 0.3.0 | `f1620f54` |
+|---|---|---|
+| CPU steal (%) | 10.6, 2.1, 0.3 | 5.5, 0.6, 0.1 |
+| p99, healthy (ms) | 13.0, 8.0, 7.7 | 15.0, 7.9, 8.4 |
+| p99, one copy (ms) | 9.6, 7.3, 6.7 | 21.3, 18.8, 19.2 |
+| p99, catch-up (ms) | 26.7, 16.3, 11.7 | 48.8, 30.1, 27.3 |
+| Stall in the cut (ms) | 95, 93, 88 | 111, 111, 103 |
+| Stall in the pause (ms) | 214, 197, 192 | 302, 245, 226 |
+| Node CPU per payment (µs) | 68.0, 72.1, 73.4 | 67.6, 70.4, 69.6 |
+
+One run each of `rack-cut-limited-witness`, `rack-cut-late-witness`, `forgotten-leader` and `many-nodes` had no violation and no failed call.
+Their longest stalls were 8.2 s, 12.5 s, 227 ms and 526 ms.

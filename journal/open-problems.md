@@ -51,8 +51,10 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 
 ## Failing seeds
 
-The 100,000 simulator seeds from 9000000 on pass at `08a99762`.
+Of the 100,000 simulator seeds from 12000000 on, two fail at `698fc175`, both on liveness. The 3,000 storage seeds from 2000000 on pass with `0942f822`,
+which was undone afterwards.
 
+- Simulator 12057464 and 12059971: a group is still catching up at the bound, in the first beside a refused replica on small disks. They are not diagnosed.
 - Simulator 8401989 at `cf662f09`: both replicas stay damaged. By its log, read errors postpone a salvage beyond the bound. No later pairing was seen.
 - Simulator 10008793 at `8aa1ea6f`: a liveness check fails. A change to `can_elect_leader` in the recovery planner was drafted, and not tested.
 - Simulator 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound.
@@ -85,6 +87,8 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
   the protection of producers, withdrawn moves, archive hashes and the release check.
 - Nobody attacked `26be6eeb`, `ac9b3f26`, `e128e5e9`, or the fix of `recovery_applies_mismatched_payment`. `ed93fd20` has no second reader,
   nor have four rules that a tester relaxed in its history checker.
+- At `698fc175`, the audit passed with one seed per scenario. One history check per store found no wrong reply. On MinIO it failed because a relay
+  refused to start with an empty password file, which the checker writes. The scripts that CI skips, and the controls, ran only in part in pass 4.
 - All 54 exhaustive model scenarios and the 24 of node records pass at `26be6eeb`, the last change to consensus.
 - Some older scripts have no control, and ignore `--control`.
 - etcd 3.5 and later could not be installed. On 3.4.23, two quota tests never reach the quota. The deletion of versions ran only on MinIO.
