@@ -12,7 +12,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 |---|---|---|
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
 | `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
-| `late_mount_after_outdated_rebuild` | Loss | Proof. |
+| `late_mount_after_outdated_rebuild` | Loss | Proof, with a second reader. |
 | `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Proof that only archiving each leader that was cut off would prevent it. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
@@ -27,7 +27,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `cas_restart_behind_haproxy_needs_operator` | Outage | A regression against 0.3.0, and the cost of fixing `cas_service_accepts_memory_image`. |
 | `unwritten_archive_blocks_trims`, `detached_entries_stop_checkpoints` | Outage | A fix of the first caused `small_archive_blocks_wal_trim`, and was undone. The second needs a format. |
 | `inbound_cut_after_answered_probe` | Outage | The remainder of a fix. Repeating the reception check passed the script, but came too late to be attacked, and is not included. |
-| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat` | Outage | A change to the move planner passed only the first, came too late to be attacked, and is not included. |
+| `moves_return_leaders_to_blocked_port`, `client_port_blocked_during_move`, `client_port_blocked_behind_nat` | Outage | A change to the move planner passed the first two, but came too late to be attacked, and is not included. |
 | `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
 | `withdrawn_move_waits_for_leader`* | Outage | Narrowed to a crash within one flush. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`*, `forwarding_refused_without_common_name` | Refusal | Proofs, the first for a part only. |
@@ -56,7 +56,7 @@ which was undone afterwards.
 
 - Simulator 12057464 and 12059971: a group is still catching up at the bound, in the first beside a refused replica on small disks. They are not diagnosed.
 - Simulator 8401989 at `cf662f09`: both replicas stay damaged. By its log, read errors postpone a salvage beyond the bound. No later pairing was seen.
-- Simulator 10008793 at `8aa1ea6f`: a liveness check fails. A change to `can_elect_leader` in the recovery planner was drafted, and not tested.
+- Simulator 10008793 at `8aa1ea6f`: an outage, see `bug-recover-refuses-after-lost-learner.md`.
 - Simulator 6032707 at `9e339d3`: a throttled move finishes 12 s after the bound.
 - Simulator 10006946 at `8aa1ea6f`: both replicas lack a data file, and transfers are throttled to 128 KiB/s. That rate also paces the leader's salvage,
   which takes 19 s, while no compaction runs. The group pairs 36 s after the bound.
@@ -67,7 +67,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - A tester's checker once saw an old offset for a reused idempotency key. It may misjudge equal requests after the window.
 - One of 44 runs with WAL damage lost records of which its driver saw a further copy.
-- A step back to 0.3.0 can overstate two copies.
+- A step back to 0.3.0 can overstate two copies, because that release ignores `peer_loss`.
 - With sparse sequences, `--producer-id` discards all results at its limit. A consistent restore of the store and a survivor is not in the table of limits.
 - With flushes of 220 ms on both nodes and a slow store, drains were unfinished after 70 s. A follower with flushes of 600 ms did not catch up in
   496 transfers. 60% packet loss stalled groups for 12 s, and 70% inbound loss stopped 4 of 16. The first two were seen before the fixes for slow flushes.
