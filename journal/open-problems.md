@@ -13,7 +13,7 @@ the README, and has a file `bug-NAME.md` or is in that of its parent. A proof is
 | `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn` | Loss | Proofs, with a second reader. |
 | `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. |
 | `late_mount_after_outdated_rebuild` | Loss | Proof, with a second reader. |
-| `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Proof that only archiving each leader that was cut off would prevent it. |
+| `removal_deletes_tail_of_shared_epoch` | Loss | The remainder of a fix. Its proof holds only for what is stored today. Not tried: storing the commit index before the reply, or archiving only the tail. |
 | `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
 | A write that counts twice on MinIO* | Loss | Proof. Since pass 4 it also takes a duplicate request or a delayed read. |
 | `etcd_corrupt_request_with_lost_reply`* for a similar prefix | Loss | The remainder of a fix. TLS prevents it. |
@@ -76,6 +76,8 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - In 1 of 12 runs that paused all three CAS processes, all three had exited with a nonzero status. The logs were not kept, and 6 repeats passed.
 - A Python `read(wait=40)` stayed at a paused leader for over 8 s. A deposed leader with a stalled disk and a cut peer link held calls until their timeout.
 - A repeat can report `copies = 2` while the peer's segment is known to be damaged. A returning node can log `restores_placement=true` without such a change.
+- An archive was present again after `delete-archive` on a full disk and two recoveries, with the undone `d7c77633`. A move may archive a cut-off leader
+  needlessly. A slow S3 response every 2 s may keep dead connections in the pool.
 - A saturated CAS service stalled a cut for over 20 s.
 - `--disks-are-current` does not resume groups on 0.2.0, and `move-leader` gives up during an index merge.
 - A client does not use forwarding if it cannot reach a solo leader whose peer link is cut. 1,000 scans of a group make their client shed its payments.
@@ -85,6 +87,8 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - Testers only read the fixes for btrfs starts, silent repair sources, the controller's restart, repeated rebuilds, keepalive, relative TLS paths,
   the protection of producers, withdrawn moves, archive hashes and the release check.
+- Testers only read `d34cf475`, `33fe11fa`, `40d37bf2`, `ebaff695`, `043a8edf`, `dbc7d6ce`, `0137f6fc` and `067c7cf7`. The attack on the four commits
+  from `b1b7e5a2` to `cdfab88a` gave no report.
 - Nobody attacked `26be6eeb`, `ac9b3f26`, `e128e5e9`, or the fix of `recovery_applies_mismatched_payment`. `ed93fd20` has no second reader,
   nor have four rules that a tester relaxed in its history checker.
 - At `698fc175`, the audit passed with one seed per scenario. One history check per store found no wrong reply. On MinIO it failed because a relay
