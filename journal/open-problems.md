@@ -78,6 +78,7 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 - A repeat can report `copies = 2` while the peer's segment is known to be damaged. A returning node can log `restores_placement=true` without such a change.
 - An archive was present again after `delete-archive` on a full disk and two recoveries, with the undone `d7c77633`. A move may archive a cut-off leader
   needlessly. A slow S3 response every 2 s may keep dead connections in the pool.
+- Since `b1b7e5a2`, `recover --stopped-node` verifies the kept replica. A lasting read error there may fail the command, and a blocked read may hang it.
 - A saturated CAS service stalled a cut for over 20 s.
 - `--disks-are-current` does not resume groups on 0.2.0, and `move-leader` gives up during an index merge.
 - A client does not use forwarding if it cannot reach a solo leader whose peer link is cut. 1,000 scans of a group make their client shed its payments.
@@ -87,8 +88,8 @@ Read or seen once, and not reproduced. The first four could lose data or give a 
 
 - Testers only read the fixes for btrfs starts, silent repair sources, the controller's restart, repeated rebuilds, keepalive, relative TLS paths,
   the protection of producers, withdrawn moves, archive hashes and the release check.
-- Testers only read `d34cf475`, `33fe11fa`, `40d37bf2`, `ebaff695`, `043a8edf`, `dbc7d6ce`, `0137f6fc` and `067c7cf7`. The attack on the four commits
-  from `b1b7e5a2` to `cdfab88a` gave no report.
+- Testers only read `d34cf475`, `33fe11fa`, `40d37bf2`, `ebaff695`, `043a8edf`, `dbc7d6ce`, `0137f6fc` and `067c7cf7`. The same holds for the four commits
+  from `b1b7e5a2` to `cdfab88a`.
 - Nobody attacked `26be6eeb`, `ac9b3f26`, `e128e5e9`, or the fix of `recovery_applies_mismatched_payment`. `ed93fd20` has no second reader,
   nor have four rules that a tester relaxed in its history checker.
 - At `698fc175`, the audit passed with one seed per scenario. One history check per store found no wrong reply. On MinIO it failed because a relay
