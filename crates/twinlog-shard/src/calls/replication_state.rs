@@ -1,6 +1,6 @@
-//! Decides which committed entries have two copies. Every reply and status that reports copies derives them from here.
+//! Decides which committed entries have two copies, and which a tail protects. Every reply and status derives that from here.
 
-use twinlog_consensus::LogIndex;
+use twinlog_consensus::{CommitMode, LogIndex, ProcessId, Replica};
 use twinlog_storage::GroupLog;
 
 /// The entry whose copies a reply reports. The default stands for no entry.
@@ -24,6 +24,9 @@ impl From<LogIndex> for EntryLocation {
 pub(crate) struct ReplicationState {
     /// The committed entries up to this index were flushed by both replicas, and survive the rollback of either disk.
     pub two_copy_index: LogIndex,
+    /// The peer's log, continued by the tail that the register names, has the committed entries up to this index.
+    /// It is 0 without such a tail.
+    pub tail_index: LogIndex,
     /// The lowest offset that either replica is known to be unable to read. The end of the corruption is unknown.
     pub first_corrupt_offset: Option<u64>,
     /// Set while the WAL of either replica has a gap. After a crash, it would not serve the entries behind that.
@@ -31,16 +34,43 @@ pub(crate) struct ReplicationState {
 }
 
 impl ReplicationState {
-    /// Returns whether `entry` survives the loss of either disk.
+    /// Returns the `tail_index` of `replica`. `is_holder_usable` tells whether a holder process still serves its tails.
+    pub fn compute_tail_index(replica: &Replica, is_holder_usable: impl FnOnce(ProcessId) -> bool) -> LogIndex {
+        let continues_peer_log = replica.get_holder_progress().is_some_and(|progress| {
+            progress.base_index <= replica.get_replicated_index()
+                && !progress.is_rejected
+                && replica.get_commit_mode() == Some(CommitMode::Solo)
+                && replica.get_peer().is_some()
+                && is_holder_usable(progress.holder)
+        });
+        if continues_peer_log { replica.get_commit_index() } else { LogIndex(0) }
+    }
+
+    /// Returns the index up to which committed entries have two copies or are protected by a tail. It decreases when the
+    /// holder changes or advances its base, and from the start of a paired epoch until R7's write.
+    pub fn get_protected_index(self) -> LogIndex {
+        self.two_copy_index.max(self.tail_index)
+    }
+
+    /// Returns whether `entry` survives the loss of either replica's disk, on the other replica or in a tail.
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn is_protected(self, entry: EntryLocation) -> bool {
+        entry.index <= self.get_protected_index() && self.is_intact(entry)
+    }
+
+    /// Returns whether both replicas have `entry`, so that it survives the loss of either disk.
     pub fn has_two_copies(self, entry: EntryLocation) -> bool {
-        let is_intact = match self.first_corrupt_offset {
+        entry.index <= self.two_copy_index && self.is_intact(entry)
+    }
+
+    fn is_intact(self, entry: EntryLocation) -> bool {
+        match self.first_corrupt_offset {
             None => true,
             Some(_) if entry.is_new => !self.is_wal_corrupt,
             Some(corrupt_offset) => {
                 entry.index == LogIndex(0) || entry.first_offset.is_some_and(|offset| offset < corrupt_offset)
             }
-        };
-        entry.index <= self.two_copy_index && is_intact
+        }
     }
 
     /// Returns the offset below which every committed record of `log` has two copies.
@@ -54,11 +84,26 @@ impl ReplicationState {
 mod tests {
     use super::*;
 
+    const STATE: ReplicationState = ReplicationState {
+        two_copy_index: LogIndex(10),
+        tail_index: LogIndex(0),
+        first_corrupt_offset: None,
+        is_wal_corrupt: false,
+    };
+
+    #[test]
+    fn tail_protects_an_entry_without_adding_a_copy() {
+        let state = ReplicationState { tail_index: LogIndex(12), ..STATE };
+        for (index, expected) in [(10, (true, true)), (12, (false, true)), (13, (false, false))] {
+            let entry = LogIndex(index).into();
+            assert_eq!((state.has_two_copies(entry), state.is_protected(entry)), expected, "index {index}");
+        }
+    }
+
     #[test]
     fn new_entry_lacks_a_copy_only_behind_a_gap_in_the_wal() {
         for is_wal_corrupt in [false, true] {
-            let state =
-                ReplicationState { two_copy_index: LogIndex(10), first_corrupt_offset: Some(0), is_wal_corrupt };
+            let state = ReplicationState { first_corrupt_offset: Some(0), is_wal_corrupt, ..STATE };
             assert_eq!(state.has_two_copies(EntryLocation { is_new: true, ..LogIndex(10).into() }), !is_wal_corrupt);
         }
     }
@@ -75,7 +120,7 @@ mod tests {
             (0, None, Some(0), true),
         ];
         for (index, first_offset, first_corrupt_offset, expected) in cases {
-            let state = ReplicationState { two_copy_index: LogIndex(10), first_corrupt_offset, is_wal_corrupt: false };
+            let state = ReplicationState { first_corrupt_offset, ..STATE };
             let entry = EntryLocation { index: LogIndex(index), first_offset, is_new: false };
             assert_eq!(state.has_two_copies(entry), expected, "{entry:?}, {state:?}");
         }

@@ -16,7 +16,14 @@ impl Group {
         let is_wal_corrupt = first_corrupt_offset.is_some()
             && (context.storage.is_wal_corrupt()
                 || get_peer().is_some_and(|peer| peer.detector.get_report().extension.is_wal_corrupt));
-        ReplicationState { two_copy_index: self.replica.get_two_copy_index(), first_corrupt_offset, is_wal_corrupt }
+        let tail_index =
+            ReplicationState::compute_tail_index(&self.replica, |holder| context.holder_candidates.is_usable(holder));
+        ReplicationState {
+            two_copy_index: self.replica.get_two_copy_index(),
+            tail_index,
+            first_corrupt_offset,
+            is_wal_corrupt,
+        }
     }
 
     pub fn get_two_copy_offset(&self, context: &ShardContext) -> u64 {
