@@ -163,6 +163,7 @@ pub fn convert_result(
                 ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
             reply.into_py_any(python)
         }
+        CallResult::GetLeader(reply) => reply.header.map(|header| header.leader_node_id).into_py_any(python),
         CallResult::Trim(reply) => {
             TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)
         }

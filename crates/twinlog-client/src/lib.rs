@@ -70,7 +70,8 @@ pub use config::ClientConfig;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
-    AppendReply, AppendRequest, BalanceChange, ClusterMetadata, Condition, Error, ErrorCode, GetReply, GetRequest,
-    Header, KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record, ReplyHeader, ScanCursor, ScanReply,
-    ScanRequest, SubscribeRequest, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
+    AppendReply, AppendRequest, BalanceChange, ClusterMetadata, Condition, Error, ErrorCode, GetLeaderReply,
+    GetLeaderRequest, GetReply, GetRequest, Header, KeyResult, NewRecord, Outcome, ReadReply, ReadRequest, Record,
+    ReplyHeader, ScanCursor, ScanReply, ScanRequest, SubscribeRequest, TrimReply, TrimRequest, call::Request,
+    call_reply::Result as CallResult,
 };

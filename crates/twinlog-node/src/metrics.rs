@@ -31,6 +31,7 @@ pub(crate) enum CallKind {
     Read,
     Trim,
     Scan,
+    GetLeader,
 }
 
 impl CallKind {
@@ -41,12 +42,13 @@ impl CallKind {
             Request::Read(_) => Self::Read,
             Request::Trim(_) => Self::Trim,
             Request::Scan(_) => Self::Scan,
+            Request::GetLeader(_) => Self::GetLeader,
         }
     }
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 5] = ["append", "get", "read", "trim", "scan"];
+const CALL_KIND_NAMES: [&str; 6] = ["append", "get", "read", "trim", "scan", "get_leader"];
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 

@@ -4,15 +4,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::format::ClusterVersion;
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
-    AppendReply, AppendRequest, BalanceChange, Call, Condition, Error, ErrorCode, GetNodeStatusRequest, GetReply,
-    GetRequest, Header, KeyVersion, NewRecord, ReadReply, ReadRequest, Record, ReplyHeader, RetentionPolicy, ScanReply,
-    ScanRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
+    AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, Condition, Error, ErrorCode, GetLeaderReply,
+    GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion, NewRecord, ReadReply,
+    ReadRequest, Record, ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, TrimReply, TrimRequest, call::Request,
+    call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
 const CALL_OVERHEAD_BYTES: usize = 512;
+/// Format version 4 has no `GetLeader`. Its leader query is a read at this offset, which only a leader finds out of range.
+const V4_LEADER_QUERY_OFFSET: u64 = u64::MAX;
 
 impl NewRecord {
     /// Creates a record that sets `key` to `value`. An empty `key` creates a record without a key.
@@ -154,6 +158,21 @@ impl Call {
 }
 
 impl Request {
+    /// Creates the request that asks a replica whether it leads `group`, in the format version of `metadata`.
+    pub fn create_leader_query(group: u32, metadata: &ClusterMetadata) -> Self {
+        if metadata.allows_format_version(ClusterVersion::V5) {
+            GetLeaderRequest { group, no_forward: true }.into()
+        } else {
+            ReadRequest { group, from_offset: V4_LEADER_QUERY_OFFSET, no_forward: true, ..ReadRequest::default() }
+                .into()
+        }
+    }
+
+    /// Returns whether this is a leader query of any format version.
+    pub fn is_leader_query(&self) -> bool {
+        matches!(self, Self::GetLeader(_) | Self::Read(ReadRequest { from_offset: V4_LEADER_QUERY_OFFSET, .. }))
+    }
+
     /// Returns true for an append or a trim, the requests that can have an unknown outcome.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Append(_) | Self::Trim(_))
@@ -176,7 +195,7 @@ impl Request {
             }
             Self::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
             Self::Scan(scan) => scan.prefix.len(),
-            Self::Read(_) | Self::Trim(_) => 0,
+            Self::Read(_) | Self::Trim(_) | Self::GetLeader(_) => 0,
         };
         CALL_OVERHEAD_BYTES + content_bytes
     }
@@ -189,6 +208,7 @@ impl Request {
             Self::Read(request) => request.no_forward,
             Self::Trim(request) => request.no_forward,
             Self::Scan(request) => request.no_forward,
+            Self::GetLeader(request) => request.no_forward,
         }
     }
 
@@ -200,11 +220,20 @@ impl Request {
             Self::Read(request) => request.no_forward = no_forward,
             Self::Trim(request) => request.no_forward = no_forward,
             Self::Scan(request) => request.no_forward = no_forward,
+            Self::GetLeader(request) => request.no_forward = no_forward,
         }
     }
 }
 
 impl call_reply::Result {
+    /// Returns whether this result of [`Request::create_leader_query`] comes from the group's leader.
+    pub fn confirms_leadership(&self) -> bool {
+        match self {
+            Self::Error(error) => error.code() == ErrorCode::OffsetOutOfRange,
+            _ => true,
+        }
+    }
+
     /// Returns the header of the reply or of the error.
     pub fn get_header(&self) -> Option<ReplyHeader> {
         match self {
@@ -214,6 +243,7 @@ impl call_reply::Result {
             Self::Read(reply) => reply.header,
             Self::Trim(reply) => reply.header,
             Self::Scan(reply) => reply.header,
+            Self::GetLeader(reply) => reply.header,
         }
     }
 
@@ -226,6 +256,7 @@ impl call_reply::Result {
             Self::Read(reply) => reply.header.as_mut(),
             Self::Trim(reply) => reply.header.as_mut(),
             Self::Scan(reply) => reply.header.as_mut(),
+            Self::GetLeader(reply) => reply.header.as_mut(),
         }
     }
 }
@@ -263,6 +294,7 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
+implement_conversions!(GetLeader, GetLeaderRequest, GetLeaderReply);
 implement_conversions!(Scan, ScanRequest, ScanReply, |reply: Box<ScanReply>| *reply);
 
 impl RetentionPolicy {

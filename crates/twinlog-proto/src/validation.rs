@@ -29,6 +29,7 @@ impl Request {
                 scan.group
             }
             Self::Trim(trim) => trim.group,
+            Self::GetLeader(query) => query.group,
         };
         let group_count = metadata.get_group_count();
         if group as usize >= group_count {

@@ -62,6 +62,7 @@ pub fn get_group_and_generation(request: &WireRequest) -> (u32, u64) {
         WireRequest::Read(read) => (read.group, read.generation),
         WireRequest::Scan(scan) => (scan.group, scan.cursor.map_or(0, |cursor| cursor.generation)),
         WireRequest::Trim(trim) => (trim.group, trim.generation),
+        WireRequest::GetLeader(query) => (query.group, 0),
     }
 }
 
@@ -101,6 +102,9 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
             (header, Body::Scan(Page { records, start_offset, end_offset, two_copy_offset, ..Default::default() }))
         }
         WireReply::Trim(api::TrimReply { header, start_offset }) => (header, Body::Trim { start_offset }),
+        WireReply::GetLeader(_) => {
+            return Err(convert_status(&tonic::Status::internal("the audit sent no leader query")));
+        }
     };
     // The checker rejects the generation 0 of a missing header.
     let api::ReplyHeader { group, generation, term, leader_node_id, .. } = header.unwrap_or_default();

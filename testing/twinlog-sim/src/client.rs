@@ -344,5 +344,6 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Read(_) => "reads",
         CallResult::Scan(_) => "scans",
         CallResult::Trim(_) => "trims",
+        CallResult::GetLeader(_) => "leader_queries",
     }
 }

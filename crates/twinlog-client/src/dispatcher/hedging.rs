@@ -1,8 +1,7 @@
 //! Leaving a silent or isolated leader.
 //!
-//! When a group's calls stay unanswered, the client sends a probe to the other replica: a read beyond
-//! the end of the log. A replica holds it during an election, and only a leader can answer that the
-//! offset is out of range. A probe has no payload and adds no attempt with an unknown outcome.
+//! When a group's calls stay unanswered, the client sends a probe to the other replica: a leader query,
+//! which a replica holds during an election. A probe has no payload and adds no attempt with an unknown outcome.
 //!
 //! The client pings the leader at the same time. If that times out, the calls go to the other replica, which forwards
 //! them if only this client is cut off.
@@ -13,7 +12,7 @@ use super::call::{CallId, CallKind, PendingCall};
 use super::group::{Group, Window};
 use super::timers::TIMER_RESOLUTION_MS;
 use super::{Dispatcher, Timer};
-use crate::{CallResult, ErrorCode, ReadRequest};
+use crate::{CallResult, ErrorCode, Request};
 
 /// The hedge delay for a node that has lost another group without telling this client.
 const ISOLATED_HEDGE_DELAY_MS: u64 = 5;
@@ -159,8 +158,8 @@ impl Dispatcher {
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
         let timeout_ms = (3 * (self.now_ms - hedge.start_time_ms)).clamp(PROBE_TIMEOUT_MS, MAX_PROBE_TIMEOUT_MS);
-        let read = ReadRequest { group, from_offset: u64::MAX, no_forward: true, ..ReadRequest::default() };
-        let call = PendingCall::new(CallKind::Probe { group, node_id }, read.into(), self.now_ms, timeout_ms);
+        let query = Request::create_leader_query(group, &self.metadata);
+        let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);
         self.submit_single_attempt(node_id, call);
     }
 
@@ -169,8 +168,7 @@ impl Dispatcher {
         state.hedge.probed_node_id.take_if(|probed_node_id| *probed_node_id == node_id);
         let leader_node_id = match result {
             CallResult::Error(error) if error.code() == ErrorCode::NotLeader => error.leader_node_id,
-            CallResult::Error(error) if error.code() != ErrorCode::OffsetOutOfRange => None,
-            _ => Some(node_id),
+            _ => result.confirms_leadership().then_some(node_id),
         };
         let Some(leader_node_id) = leader_node_id else { return };
         let is_stale = result.get_header().is_some_and(|header| state.observe_header(&header).is_lt());

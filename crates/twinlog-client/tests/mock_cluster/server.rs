@@ -119,6 +119,10 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    async fn get_leader(&self, _: tonic::Request<GetLeaderRequest>) -> CallOutcome<GetLeaderReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn trim(&self, _: tonic::Request<TrimRequest>) -> CallOutcome<TrimReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use twinlog_core::ClusterVersion;
 use twinlog_net::{Permission, Role};
 use twinlog_proto::{
     limits::MAX_WRITER_BYTES,
@@ -50,7 +51,7 @@ pub(super) fn submit_call(
     let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
     let permission = match kind {
         CallKind::Append => Permission::Append,
-        CallKind::Get | CallKind::Read | CallKind::Scan => Permission::Read,
+        CallKind::Get | CallKind::Read | CallKind::Scan | CallKind::GetLeader => Permission::Read,
         CallKind::Trim => Permission::Trim,
     };
     let mut admit_request = || {
@@ -92,7 +93,11 @@ fn select_route(
     match request {
         Request::Append(append) => append.group = Some(group),
         Request::Get(get) => get.group = Some(group),
-        Request::Read(_) | Request::Scan(_) | Request::Trim(_) => {}
+        // The leader may run a release without this call.
+        Request::GetLeader(_) if !metadata.allows_format_version(ClusterVersion::V5) => {
+            return Err(Error::upgrade_not_finalized("GetLeader", ClusterVersion::V5));
+        }
+        Request::Read(_) | Request::Scan(_) | Request::Trim(_) | Request::GetLeader(_) => {}
     }
     Ok(Route::Leader { group, node_id: backend.forwarder.get_leader(metadata, group) })
 }

@@ -73,6 +73,7 @@ pub(super) fn accept_log_request(
         "Read" => spawn_unary::<api::ReadRequest, api::ReadReply>,
         "Scan" => spawn_unary::<api::ScanRequest, api::ScanReply>,
         "Trim" => spawn_unary::<api::TrimRequest, api::TrimReply>,
+        "GetLeader" => spawn_unary::<api::GetLeaderRequest, api::GetLeaderReply>,
         method => {
             serve_unscheduled_method(method, &head.headers, stream);
             return None;

@@ -343,7 +343,7 @@ impl RoutedCall<'_> {
             backoff.record_failure();
             let other_node_id = self.choose_other_replica(node_id);
             match self.query_leader(other_node_id).await {
-                Some(answer) if answer.code() == ErrorCode::OffsetOutOfRange => {
+                Some(result) if result.confirms_leadership() => {
                     if !self.is_repeatable() {
                         // After an orderly change of leader, the definite answer is about to arrive.
                         sleep(fence_timeout / 2).await;
@@ -351,7 +351,9 @@ impl RoutedCall<'_> {
                     self.caller.get_backend().forwarder.set_leader(self.group, other_node_id);
                     return create_error(format!("node {other_node_id} has taken over"), other_node_id);
                 }
-                Some(answer) if answer.leader_unreachable && link.get_state() != LinkState::Responsive => {
+                Some(CallResult::Error(answer))
+                    if answer.leader_unreachable && link.get_state() != LinkState::Responsive =>
+                {
                     return Error { leader_unreachable: true, ..create_error(answer.message, node_id) };
                 }
                 _ => sleep(backoff.get_delay()).await,
@@ -359,20 +361,21 @@ impl RoutedCall<'_> {
         }
     }
 
-    /// Reads beyond the end of the log at `node_id`. Only a leader can answer that the offset is out of range.
-    async fn query_leader(&self, node_id: u32) -> Option<Error> {
+    /// Asks `node_id` whether it leads the group. Returns `None` if it does not answer.
+    async fn query_leader(&self, node_id: u32) -> Option<CallResult> {
         let (backend, now) = (self.caller.get_backend(), Instant::now());
         let query_timeout = LEADER_QUERY_TIMEOUT.max((now - self.times.arrival_time) * 3);
         let times = CallTimes { arrival_time: now, deadline: self.times.deadline.min(now + query_timeout) };
-        let read = ReadRequest { group: self.group, from_offset: u64::MAX, max_bytes: 1, ..ReadRequest::default() };
-        let result = match backend.forwarder.get_link(&self.metadata, node_id, LinkKind::Calls) {
-            None => backend.execute_on_shard(read.into(), times).await,
-            Some(link) => {
-                let mut attempt = link.start_attempt(&ReadRequest { no_forward: true, ..read }.into(), times.deadline);
-                timeout(query_timeout, attempt.receive_result()).await.ok()??
+        let mut query = Request::create_leader_query(self.group, &self.metadata);
+        match backend.forwarder.get_link(&self.metadata, node_id, LinkKind::Calls) {
+            None => {
+                query.set_no_forward(false);
+                Some(backend.execute_on_shard(query, times).await)
             }
-        };
-        if let CallResult::Error(error) = result { Some(error) } else { None }
+            Some(link) => {
+                timeout(query_timeout, link.start_attempt(&query, times.deadline).receive_result()).await.ok()?
+            }
+        }
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use twinlog_proto::v1::{
-    AppendRequest, BatchRequest, Call, Error, ErrorCode, GetMetadataRequest, GetRequest, ReadRequest, SubscribeRequest,
-    TrimRequest, call_reply,
+    AppendRequest, BatchRequest, Call, Error, ErrorCode, GetLeaderRequest, GetMetadataRequest, GetRequest, ReadRequest,
+    SubscribeRequest, TrimRequest, call_reply,
 };
 
 use crate::cluster::{TestCluster, create_append};
@@ -24,6 +24,8 @@ async fn every_node_serves_every_unary_call() {
         assert_eq!(read.get_ref().records[0].value, value);
         let trim = client.trim(TrimRequest { before_offset: offset, ..TrimRequest::default() }).await.unwrap();
         assert_eq!(trim.get_ref().start_offset, offset);
+        let leader = client.get_leader(GetLeaderRequest { group: 1, no_forward: false }).await.unwrap().into_inner();
+        assert_eq!(leader.header.unwrap().leader_node_id, cluster.metadata.groups[1].primary_node_id);
         assert_eq!(client.get_metadata(GetMetadataRequest {}).await.unwrap().into_inner(), cluster.metadata);
     }
 }

@@ -114,10 +114,9 @@ impl RequestQueues {
             || self.awaiting_commit.iter().chain(&self.held_replies).any(|pending| !pending.needs_two_copies)
     }
 
-    /// Returns whether the oldest queued call is the read with which a client looks for the successor of a silent leader.
+    /// Returns whether the oldest queued call is the query with which a client looks for the successor of a silent leader.
     pub fn has_hedged_call(&self) -> bool {
-        let oldest_request = self.awaiting_leader.front().map(|call| &call.request);
-        matches!(oldest_request, Some(Request::Read(read)) if read.from_offset == u64::MAX)
+        self.awaiting_leader.front().is_some_and(|call| call.request.is_leader_query())
     }
 
     pub fn is_newest_call_redirectable(&self) -> bool {

@@ -28,13 +28,16 @@ fn primary_leads_on_two_copies_again_after_a_cut() {
 
 #[test]
 fn follower_adds_no_delay_to_its_ping_timeout_for_a_client_that_has_waited_for_the_leader() {
-    for (from_offset, is_leader_expected) in [(u64::MAX, true), (0, false)] {
+    let create_read = |from_offset| api::call::Request::Read(api::ReadRequest { from_offset, ..Default::default() });
+    let cases =
+        [(api::GetLeaderRequest::default().into(), true), (create_read(u64::MAX), true), (create_read(0), false)];
+    for (request, is_leader_expected) in cases {
         let mut pair = ShardPair::start(1);
         pair.is_link_cut = true;
         pair.run_for(Duration::from_millis(75));
         // The first call starts the ping, and the second is parked.
         for _ in 0..2 {
-            pair.start_call(FOLLOWER, api::ReadRequest { from_offset, ..Default::default() });
+            pair.start_call(FOLLOWER, request.clone());
             pair.run_for(Duration::from_millis(55) - COMMIT_TIME);
         }
         assert_eq!(pair.get_commit_mode(FOLLOWER, GroupId(0)).is_some(), is_leader_expected);

@@ -20,6 +20,7 @@ impl Checker {
             Request::Read(read) => Some(read.group),
             Request::Scan(scan) => Some(scan.group),
             Request::Trim(trim) => Some(trim.group),
+            Request::GetLeader(query) => Some(query.group),
         };
         let group =
             group.ok_or_else(|| violation!(RequestOutcome, "a dispatcher sends {request:?} without a group"))?;

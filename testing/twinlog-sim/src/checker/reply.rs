@@ -138,6 +138,10 @@ fn check_success(
             );
             Ok(())
         }
+        (Request::GetLeader(_), CallResult::GetLeader(_)) => {
+            require!(has_contact, Isolation, "the node had no contact since the leader query arrived");
+            Ok(())
+        }
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;
             check_get(history, request, reply, min_start_offset)

@@ -69,6 +69,20 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
 }
 
 #[test]
+fn probe_is_a_get_leader_call_from_format_version_5() {
+    let mut client = TestClient::new();
+    let metadata = ClusterMetadata { format_version: 5, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
+    client.dispatcher.update_metadata(metadata.into());
+    client.submit_appends(3);
+    client.receive_calls(NODE_A);
+    client.advance_time(80);
+    let probe = client.receive_one_call(NODE_B);
+    assert_eq!(probe.request, Some(GetLeaderRequest { group: 0, no_forward: true }.into()));
+    client.send_reply(NODE_B, &probe, CallResult::GetLeader(GetLeaderReply { header: Some(create_header(NODE_B, 2)) }));
+    assert_eq!(client.receive_calls(NODE_B).len(), 3);
+}
+
+#[test]
 fn unanswered_probe_does_not_keep_the_group_on_the_probed_node() {
     let mut client = TestClient::new();
     client.submit_appends(1);

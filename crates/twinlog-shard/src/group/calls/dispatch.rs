@@ -47,7 +47,9 @@ impl Group {
             }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
-            Request::Get(_) | Request::Read(_) | Request::Scan(_) => self.start_read(context, Call { caller, request }),
+            Request::Get(_) | Request::Read(_) | Request::Scan(_) | Request::GetLeader(_) => {
+                self.start_read(context, Call { caller, request })
+            }
         }
     }
 

@@ -49,6 +49,10 @@ impl Group {
                 }
                 Request::Read(request) => self.serve_read(context, Call { caller, request }),
                 Request::Scan(request) => self.serve_scan(context, Call { caller, request }),
+                Request::GetLeader(_) => {
+                    let reply = api::GetLeaderReply { header: Some(self.create_header(context)) };
+                    context.send_reply(caller, api::call_reply::Result::GetLeader(reply));
+                }
                 Request::Append(_) | Request::Trim(_) => unreachable!("a write is never started as a read"),
             }
         }
