@@ -163,6 +163,8 @@ pub fn convert_result(
                 ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
             reply.into_py_any(python)
         }
+        CallResult::Seal(reply) => reply.end_offset.into_py_any(python),
+        CallResult::ListCredits(_) | CallResult::Reconcile(_) | CallResult::Deliver(_) => Ok(python.None()),
         CallResult::GetLeader(reply) => reply.header.map(|header| header.leader_node_id).into_py_any(python),
         CallResult::Trim(reply) => {
             TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)

@@ -30,7 +30,7 @@ pub enum Permission {
     Read,
     /// Append.
     Append,
-    /// Trim. Nodes have it in order to forward an operator's call.
+    /// Trim, Seal and Reconcile. Nodes have it in order to forward an operator's call.
     Trim,
     /// Admin calls that only report. Nodes have it in order to run the placement controller.
     Inspect,
@@ -38,7 +38,7 @@ pub enum Permission {
     Administer,
     /// Distributing cluster metadata to nodes.
     UpdateMetadata,
-    /// Connecting to a node's peer listener.
+    /// Connecting to a node's peer listener, and delivering credits.
     Replicate,
     /// Reading, writing and probing the witness store. The roles `witness` and `relay` may probe without it.
     UseWitness,

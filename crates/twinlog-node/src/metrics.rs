@@ -32,6 +32,10 @@ pub(crate) enum CallKind {
     Trim,
     Scan,
     GetLeader,
+    Seal,
+    Deliver,
+    ListCredits,
+    Reconcile,
 }
 
 impl CallKind {
@@ -43,12 +47,17 @@ impl CallKind {
             Request::Trim(_) => Self::Trim,
             Request::Scan(_) => Self::Scan,
             Request::GetLeader(_) => Self::GetLeader,
+            Request::Seal(_) => Self::Seal,
+            Request::Deliver(_) => Self::Deliver,
+            Request::ListCredits(_) => Self::ListCredits,
+            Request::Reconcile(_) => Self::Reconcile,
         }
     }
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 6] = ["append", "get", "read", "trim", "scan", "get_leader"];
+const CALL_KIND_NAMES: [&str; 10] =
+    ["append", "get", "read", "trim", "scan", "get_leader", "seal", "deliver", "list_credits", "reconcile"];
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 

@@ -19,13 +19,16 @@ impl ErrorCode {
             Self::NotLeader | Self::Unavailable | Self::InsufficientCopies | Self::ForwardingRefused => {
                 Code::Unavailable
             }
-            Self::Overloaded | Self::DiskFull | Self::TooManyUnconfirmed => Code::ResourceExhausted,
+            Self::Overloaded | Self::DiskFull | Self::OutboxFull | Self::TooManyUnconfirmed => Code::ResourceExhausted,
             Self::DeadlineExceeded => Code::DeadlineExceeded,
             Self::GenerationMismatch
             | Self::ConditionFailed
             | Self::Overdraft
             | Self::BalanceOverflow
             | Self::NotABalance
+            | Self::HoldExists
+            | Self::HoldNotOpen
+            | Self::HoldExceeded
             | Self::ResultDiscarded
             | Self::IdempotencyMismatch
             | Self::UpgradeNotFinalized

@@ -8,6 +8,7 @@ pub mod limits;
 mod metadata;
 mod requests;
 mod routing;
+mod transfers;
 mod validation;
 
 #[cfg(feature = "grpc")]

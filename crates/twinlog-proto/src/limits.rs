@@ -16,7 +16,19 @@ pub const MAX_APPEND_BYTES: usize = 2 << 20;
 pub const MAX_APPEND_RECORDS: usize = 1024;
 /// The most conditions in one append.
 pub const MAX_CONDITIONS: usize = 128;
-/// The most keys in one get.
+/// The most credits in one transfer.
+pub const MAX_CREDITS: usize = 8;
+/// The largest amount of a credit or a hold, and the largest debit of one transfer.
+pub const MAX_AMOUNT: u64 = i64::MAX as u64;
+/// The longest ID of a hold.
+pub const MAX_HOLD_ID_BYTES: usize = 128;
+/// The largest `timeout_ms` of a hold: 400 days.
+pub const MAX_HOLD_TIMEOUT_MS: u64 = 400 * 24 * 60 * 60 * 1000;
+/// The start of the ID of the hold that a rejected credit becomes.
+pub const REJECTED_CREDIT_PREFIX: &str = "rejected/";
+/// The most records in an append with a transfer, which logs records of its own.
+pub const MAX_TRANSFER_RECORDS: usize = MAX_APPEND_RECORDS - 32;
+/// The most keys, holds and source groups in one get.
 pub const MAX_GET_KEYS: usize = 128;
 /// The largest sum of the value sizes in the reply to one get, and the largest `max_bytes` of a read. Replies stay
 /// below the 4 MiB that generated gRPC clients accept by default.

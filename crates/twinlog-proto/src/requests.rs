@@ -7,10 +7,11 @@ use bytes::Bytes;
 use crate::format::ClusterVersion;
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
-    AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, Condition, Error, ErrorCode, GetLeaderReply,
-    GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion, NewRecord, ReadReply,
-    ReadRequest, Record, ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, TrimReply, TrimRequest, call::Request,
-    call_reply, condition::Kind,
+    AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, Condition, DeliverReply, DeliverRequest, Error,
+    ErrorCode, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion,
+    ListCreditsReply, ListCreditsRequest, NewRecord, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
+    ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest,
+    call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -47,7 +48,7 @@ impl NewRecord {
 
     /// Returns the size of the keys and values of the headers.
     pub fn get_header_bytes(&self) -> usize {
-        self.headers.iter().map(|header| header.key.len() + header.value.len()).sum()
+        Header::sum_bytes(&self.headers)
     }
 
     /// Returns the size that counts toward [`crate::limits::MAX_APPEND_BYTES`]. A value that an `add` can produce does
@@ -55,6 +56,13 @@ impl NewRecord {
     pub fn get_counted_bytes(&self) -> usize {
         let is_balance = self.value.len() <= "-9223372036854775808".len() && parse_balance(&self.value).is_some();
         self.key.len() + self.get_header_bytes() + if is_balance { 0 } else { self.value.len() }
+    }
+}
+
+impl Header {
+    /// Returns the size of the keys and values of `headers`.
+    pub fn sum_bytes(headers: &[Self]) -> usize {
+        headers.iter().map(|header| header.key.len() + header.value.len()).sum()
     }
 }
 
@@ -168,14 +176,30 @@ impl Request {
         }
     }
 
+    /// Returns the name of the method, or of a field that is set, if it needs format version 5.
+    pub fn find_version_5_feature(&self) -> Option<&'static str> {
+        match self {
+            Self::Append(append) => append.transfer.is_some().then_some("transfer"),
+            Self::Get(get) if !get.hold_ids.is_empty() => Some("hold_ids"),
+            Self::Get(get) => (!get.source_groups.is_empty()).then_some("source_groups"),
+            Self::Scan(scan) => (scan.scope != 0).then_some("scope"),
+            Self::GetLeader(_) => Some("GetLeader"),
+            Self::Seal(_) => Some("Seal"),
+            Self::Deliver(_) => Some("deliver"),
+            Self::ListCredits(_) => Some("ListCredits"),
+            Self::Reconcile(_) => Some("Reconcile"),
+            Self::Read(_) | Self::Trim(_) => None,
+        }
+    }
+
     /// Returns whether this is a leader query of any format version.
     pub fn is_leader_query(&self) -> bool {
         matches!(self, Self::GetLeader(_) | Self::Read(ReadRequest { from_offset: V4_LEADER_QUERY_OFFSET, .. }))
     }
 
-    /// Returns true for an append or a trim, the requests that can have an unknown outcome.
+    /// Returns true for the requests that can have an unknown outcome.
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Append(_) | Self::Trim(_))
+        matches!(self, Self::Append(_) | Self::Trim(_) | Self::Seal(_) | Self::Reconcile(_))
     }
 
     /// Estimates the memory that a node needs for the call until it has its result.
@@ -191,11 +215,21 @@ impl Request {
                     .iter()
                     .map(|condition| size_of_val(condition) + condition.get_key().map_or(0, |key| key.len()));
                 let id_bytes = [append.producer_id.len(), append.idempotency_key.len(), append.writer.len()];
-                record_bytes.chain(condition_bytes).chain(id_bytes).sum()
+                let transfer_bytes = append.transfer.iter().map(|transfer| transfer.estimate_memory_bytes());
+                record_bytes.chain(condition_bytes).chain(id_bytes).chain(transfer_bytes).sum()
             }
-            Self::Get(get) => get.keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
+            Self::Get(get) => {
+                let key_bytes = get.keys.iter().chain(&get.hold_ids).map(|key| size_of_val(key) + key.len());
+                key_bytes.sum::<usize>() + size_of_val(&get.source_groups[..])
+            }
             Self::Scan(scan) => scan.prefix.len(),
-            Self::Read(_) | Self::Trim(_) | Self::GetLeader(_) => 0,
+            Self::Deliver(delivery) => delivery.message.len(),
+            Self::Read(_)
+            | Self::Trim(_)
+            | Self::GetLeader(_)
+            | Self::Seal(_)
+            | Self::ListCredits(_)
+            | Self::Reconcile(_) => 0,
         };
         CALL_OVERHEAD_BYTES + content_bytes
     }
@@ -209,6 +243,10 @@ impl Request {
             Self::Trim(request) => request.no_forward,
             Self::Scan(request) => request.no_forward,
             Self::GetLeader(request) => request.no_forward,
+            Self::Seal(request) => request.no_forward,
+            Self::ListCredits(request) => request.no_forward,
+            Self::Reconcile(request) => request.no_forward,
+            Self::Deliver(_) => true,
         }
     }
 
@@ -221,6 +259,10 @@ impl Request {
             Self::Trim(request) => request.no_forward = no_forward,
             Self::Scan(request) => request.no_forward = no_forward,
             Self::GetLeader(request) => request.no_forward = no_forward,
+            Self::Seal(request) => request.no_forward = no_forward,
+            Self::ListCredits(request) => request.no_forward = no_forward,
+            Self::Reconcile(request) => request.no_forward = no_forward,
+            Self::Deliver(_) => {}
         }
     }
 }
@@ -244,6 +286,10 @@ impl call_reply::Result {
             Self::Trim(reply) => reply.header,
             Self::Scan(reply) => reply.header,
             Self::GetLeader(reply) => reply.header,
+            Self::Seal(reply) => reply.header,
+            Self::ListCredits(reply) => reply.header,
+            Self::Reconcile(reply) => reply.header,
+            Self::Deliver(_) => None,
         }
     }
 
@@ -257,6 +303,10 @@ impl call_reply::Result {
             Self::Trim(reply) => reply.header.as_mut(),
             Self::Scan(reply) => reply.header.as_mut(),
             Self::GetLeader(reply) => reply.header.as_mut(),
+            Self::Seal(reply) => reply.header.as_mut(),
+            Self::ListCredits(reply) => reply.header.as_mut(),
+            Self::Reconcile(reply) => reply.header.as_mut(),
+            Self::Deliver(_) => None,
         }
     }
 }
@@ -294,6 +344,10 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
+implement_conversions!(Seal, SealRequest, SealReply);
+implement_conversions!(ListCredits, ListCreditsRequest, ListCreditsReply, |reply: Box<ListCreditsReply>| *reply);
+implement_conversions!(Reconcile, ReconcileRequest, ReconcileReply);
+implement_conversions!(Deliver, DeliverRequest, DeliverReply);
 implement_conversions!(GetLeader, GetLeaderRequest, GetLeaderReply);
 implement_conversions!(Scan, ScanRequest, ScanReply, |reply: Box<ScanReply>| *reply);
 

@@ -1,8 +1,11 @@
 //! Checks a request against [`crate::limits`] and resolves its group.
 
+use std::fmt::Display;
+
 use crate::limits::*;
 use crate::v1::{
-    AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, NewRecord, ReadRequest, ScanRequest, call::Request,
+    AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header, NewHold, NewRecord, ReadRequest,
+    ScanRequest, ScanScope, Transfer, call::Request, transfer::Funding,
 };
 
 impl Request {
@@ -11,10 +14,11 @@ impl Request {
     pub fn validate_and_resolve_group(&self, metadata: &ClusterMetadata) -> Result<u32, Error> {
         let group = match self {
             Self::Append(append) => {
-                validate_append(append)?;
+                validate_append(append, metadata)?;
                 let record_keys = append.records.iter().map(|record| &record.key).filter(|key| !key.is_empty());
                 let condition_keys = append.conditions.iter().filter_map(|condition| condition.get_key());
-                resolve_group(append.group, record_keys.chain(condition_keys), metadata)?
+                let payer_key = append.transfer.as_ref().and_then(|transfer| Some(&transfer.get_payer()?.key));
+                resolve_group(append.group, record_keys.chain(condition_keys).chain(payer_key), metadata)?
             }
             Self::Get(get) => {
                 validate_get(get)?;
@@ -30,15 +34,27 @@ impl Request {
             }
             Self::Trim(trim) => trim.group,
             Self::GetLeader(query) => query.group,
+            Self::Seal(seal) => seal.group,
+            Self::ListCredits(list) => list.group,
+            Self::Reconcile(reconcile) => {
+                check_group_exists("destination_group: ", reconcile.destination_group, metadata)?;
+                reconcile.group
+            }
+            Self::Deliver(_) => return Err(Error::invalid_argument("deliver is addressed to a node, not to a group")),
         };
-        let group_count = metadata.get_group_count();
-        if group as usize >= group_count {
-            let message =
-                format!("group {group} does not exist: the cluster has {group_count} groups, numbered from 0");
-            return Err(Error::not_applied(ErrorCode::UnknownGroup, message));
-        }
-        Ok(group)
+        check_group_exists("", group, metadata).map(|()| group)
     }
+}
+
+#[inline]
+fn check_group_exists(prefix: impl Display, group: u32, metadata: &ClusterMetadata) -> Result<(), Error> {
+    let group_count = metadata.get_group_count();
+    if group as usize >= group_count {
+        let message =
+            format!("{prefix}group {group} does not exist: the cluster has {group_count} groups, numbered from 0");
+        return Err(Error::not_applied(ErrorCode::UnknownGroup, message));
+    }
+    Ok(())
 }
 
 /// Returns an `INVALID_ARGUMENT` error with the formatted message unless the condition holds.
@@ -51,7 +67,7 @@ macro_rules! require {
 }
 
 #[inline]
-fn check_limit(name: impl std::fmt::Display, value: usize, limit: usize) -> Result<(), Error> {
+fn check_limit(name: impl Display, value: usize, limit: usize) -> Result<(), Error> {
     require!(value <= limit, "{name} is {value}, which exceeds the limit of {limit}");
     Ok(())
 }
@@ -62,8 +78,13 @@ fn validate_key(field: &str, index: usize, key: &[u8]) -> Result<(), Error> {
     check_limit(format_args!("{field}[{index}]: the key size in bytes"), key.len(), MAX_KEY_BYTES)
 }
 
-fn validate_append(append: &AppendRequest) -> Result<(), Error> {
-    require!(!append.records.is_empty(), "records is empty: an append needs at least 1 record");
+fn validate_append(append: &AppendRequest, metadata: &ClusterMetadata) -> Result<(), Error> {
+    if let Some(transfer) = &append.transfer {
+        validate_transfer(append, transfer, metadata)?;
+    } else {
+        require!(!append.records.is_empty(), "records is empty: an append needs at least 1 record, or a transfer");
+        require!(append.credit_wait_ms == 0, "credit_wait_ms is {}, but transfer is unset", append.credit_wait_ms);
+    }
     check_limit("the record count", append.records.len(), MAX_APPEND_RECORDS)?;
     check_limit("the condition count", append.conditions.len(), MAX_CONDITIONS)?;
     check_limit("min_copies", append.min_copies as usize, 2)?;
@@ -88,17 +109,71 @@ fn validate_append(append: &AppendRequest) -> Result<(), Error> {
     validate_producer(append)
 }
 
-fn validate_record(index: usize, record: &NewRecord) -> Result<(), Error> {
-    check_limit(format_args!("records[{index}]: the header count"), record.headers.len(), MAX_HEADERS)?;
-    check_limit(
-        format_args!("records[{index}]: the size of the headers in bytes"),
-        record.get_header_bytes(),
-        MAX_HEADER_BYTES,
-    )?;
+fn validate_transfer(append: &AppendRequest, transfer: &Transfer, metadata: &ClusterMetadata) -> Result<(), Error> {
+    require!(!append.idempotency_key.is_empty(), "idempotency_key is empty: a transfer requires one");
+    check_limit("credit_wait_ms", append.credit_wait_ms as usize, MAX_CALL_TIMEOUT_MS as usize)?;
+    check_limit("the record count of a transfer", append.records.len(), MAX_TRANSFER_RECORDS)?;
+    check_limit("the credit count", transfer.credits.len(), MAX_CREDITS)?;
+    for (index, credit) in transfer.credits.iter().enumerate() {
+        validate_credit(index, credit)?;
+        let group = resolve_group(credit.group, std::iter::once(&credit.key), metadata)?;
+        check_group_exists(format_args!("credits[{index}]: "), group, metadata)?;
+    }
+    transfer.new_hold.iter().try_for_each(validate_new_hold)?;
+    let debit = transfer.compute_debit();
+    require!(debit <= MAX_AMOUNT.into(), "the sum of the amounts is {debit}, which exceeds the limit of {MAX_AMOUNT}");
+    match &transfer.funding {
+        Some(Funding::Payer(payer)) => {
+            require!(debit > 0, "credits is empty and new_hold is unset: a transfer from a payer needs one of them");
+            require!(!payer.key.is_empty(), "payer: the key is empty");
+            check_limit("payer: the key size in bytes", payer.key.len(), MAX_KEY_BYTES)
+        }
+        Some(Funding::HoldId(hold_id)) => {
+            require!(append.group.is_some(), "group is unset: hold_id requires the group of the hold's payer");
+            validate_hold_id("hold_id", hold_id)
+        }
+        None => Err(Error::invalid_argument("transfer: set payer or hold_id")),
+    }
+}
+
+fn validate_credit(index: usize, credit: &Credit) -> Result<(), Error> {
+    validate_key("credits", index, &credit.key)?;
+    check_range(format_args!("credits[{index}]: amount"), credit.amount, MAX_AMOUNT)?;
+    validate_headers("credits", index, &credit.headers)
+}
+
+fn validate_new_hold(hold: &NewHold) -> Result<(), Error> {
+    validate_hold_id("new_hold.id", &hold.id)?;
     require!(
-        record.headers.iter().all(|header| !header.key.is_empty()),
-        "records[{index}]: the key of a header is empty"
+        !hold.id.starts_with(REJECTED_CREDIT_PREFIX.as_bytes()),
+        "new_hold.id starts with {REJECTED_CREDIT_PREFIX:?}, which is reserved for rejected credits"
     );
+    check_range("new_hold.amount", hold.amount, MAX_AMOUNT)?;
+    check_range("new_hold.timeout_ms", hold.timeout_ms, MAX_HOLD_TIMEOUT_MS)
+}
+
+fn validate_hold_id(field: &str, hold_id: &[u8]) -> Result<(), Error> {
+    require!(!hold_id.is_empty(), "{field} is empty");
+    check_limit(format_args!("the size of {field} in bytes"), hold_id.len(), MAX_HOLD_ID_BYTES)
+}
+
+#[inline]
+fn check_range(name: impl Display, value: u64, limit: u64) -> Result<(), Error> {
+    require!((1..=limit).contains(&value), "{name} is {value}, but must be from 1 to {limit}");
+    Ok(())
+}
+
+#[inline]
+fn validate_headers(field: &str, index: usize, headers: &[Header]) -> Result<(), Error> {
+    check_limit(format_args!("{field}[{index}]: the header count"), headers.len(), MAX_HEADERS)?;
+    let header_bytes = Header::sum_bytes(headers);
+    check_limit(format_args!("{field}[{index}]: the size of the headers in bytes"), header_bytes, MAX_HEADER_BYTES)?;
+    require!(headers.iter().all(|header| !header.key.is_empty()), "{field}[{index}]: the key of a header is empty");
+    Ok(())
+}
+
+fn validate_record(index: usize, record: &NewRecord) -> Result<(), Error> {
+    validate_headers("records", index, &record.headers)?;
     let value_bytes = record.value.len();
     if record.tombstone || record.add.is_some() {
         require!(!record.tombstone || record.add.is_none(), "records[{index}]: tombstone and add are both set");
@@ -133,8 +208,11 @@ fn validate_producer(append: &AppendRequest) -> Result<(), Error> {
 }
 
 fn validate_get(get: &GetRequest) -> Result<(), Error> {
-    require!(!get.keys.is_empty(), "keys is empty: a get needs at least 1 key");
-    check_limit("the key count", get.keys.len(), MAX_GET_KEYS)?;
+    let system_count = get.hold_ids.len() + get.source_groups.len();
+    require!(get.keys.len() + system_count > 0, "keys is empty: a get needs at least 1 key");
+    require!(system_count == 0 || get.group.is_some(), "group is unset: hold_ids and source_groups require it");
+    check_limit("the key count", get.keys.len() + system_count, MAX_GET_KEYS)?;
+    get.hold_ids.iter().try_for_each(|hold_id| validate_hold_id("an element of hold_ids", hold_id))?;
     get.keys.iter().enumerate().try_for_each(|(index, key)| validate_key("keys", index, key))
 }
 
@@ -145,6 +223,7 @@ fn validate_read(read: &ReadRequest) -> Result<(), Error> {
 
 fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
     validate_page_limits(scan.max_records, scan.max_bytes)?;
+    require!(ScanScope::try_from(scan.scope).is_ok(), "scope is {}, which is no value of ScanScope", scan.scope);
     if let Some(cursor) = scan.cursor {
         let is_valid = cursor.generation > 0 && cursor.next_offset < cursor.end_offset;
         require!(is_valid, "cursor is {cursor:?}, but must be unset or the next_cursor of the previous page");

@@ -100,3 +100,55 @@ fn keys_select_the_group_unless_it_is_named() {
     let error = resolve_group(TrimRequest { group: GROUP_COUNT, ..Default::default() }).unwrap_err();
     assert_eq!(error.code(), ErrorCode::UnknownGroup);
 }
+
+fn create_transfer(credits: Vec<Credit>) -> AppendRequest {
+    AppendRequest::new_transfer(Payer::new("alice"), credits).with_idempotency_key("order-1")
+}
+
+fn create_hold(id: impl Into<bytes::Bytes>, amount: u64, timeout_ms: u64) -> AppendRequest {
+    create_transfer(Vec::new()).with_hold(NewHold { id: id.into(), amount, timeout_ms })
+}
+
+#[test]
+fn transfer_limits_are_exact() {
+    assert_limit(MAX_CREDITS, |count| create_transfer(vec![Credit::new("bob", 1); count]));
+    assert_limit(MAX_KEY_BYTES, |size| create_transfer(vec![Credit::new(vec![1; size], 1)]));
+    assert_limit(MAX_HEADER_BYTES, |size| {
+        create_transfer(vec![Credit::new("bob", 1).with_header("k", vec![1; size - 1])])
+    });
+    assert_limit(MAX_HOLD_ID_BYTES, |size| create_hold(vec![1; size], 1, MAX_HOLD_TIMEOUT_MS));
+    assert_limit(MAX_AMOUNT as usize, |sum| {
+        create_transfer(vec![Credit::new("bob", sum as u64 - 1), Credit::new("fee", 1)])
+    });
+}
+
+#[test]
+fn malformed_transfers_are_refused() {
+    let void = AppendRequest::new_void(0, "hold-1").with_idempotency_key("void-1");
+    for (request, expected_text) in [
+        (create_transfer(vec![Credit::new("bob", 1), Credit::new("bob", 0)]), "credits[1]: amount is 0"),
+        (create_transfer(vec![Credit::new("bob", u64::MAX)]), "credits[0]: amount is 18446744073709551615"),
+        (create_transfer(vec![Credit::new("bob", MAX_AMOUNT); 3]), "the sum of the amounts is 27670116110564327421"),
+        (create_transfer(vec![Credit::new("", 1)]), "credits[0]: the key is empty"),
+        (create_transfer(Vec::new()), "credits is empty"),
+        (create_hold("hold-1", 0, 1), "new_hold.amount is 0"),
+        (create_hold("hold-1", 1, 0), "new_hold.timeout_ms is 0"),
+        (create_hold("hold-1", 1, u64::MAX), "new_hold.timeout_ms is 18446744073709551615"),
+        (create_hold("", 1, 1), "new_hold.id is empty"),
+        (create_hold("rejected/1/1", 1, 1), "reserved for rejected credits"),
+        (AppendRequest { group: None, ..void.clone() }, "hold_id requires the group"),
+        (AppendRequest { transfer: Some(Box::default()), ..void.clone() }, "set payer or hold_id"),
+        (void.with_idempotency_key(""), "idempotency_key is empty"),
+        (AppendRequest { credit_wait_ms: 5, ..create_valid_append() }, "transfer is unset"),
+    ] {
+        assert_invalid(request, expected_text);
+    }
+}
+
+#[test]
+fn payer_selects_the_group_and_each_credit_needs_an_existing_one() {
+    let expected_group = create_metadata().find_group(b"alice").unwrap();
+    assert_eq!(resolve_group(create_transfer(vec![Credit::new("bob", 1)])), Ok(expected_group));
+    let error = resolve_group(create_transfer(vec![Credit::new("bob", 1).with_group(GROUP_COUNT)])).unwrap_err();
+    assert!(error.code() == ErrorCode::UnknownGroup && error.message.starts_with("credits[0]: group 4000"), "{error}");
+}

@@ -137,6 +137,11 @@ pub enum Output {
     CloseLink {
         link_id: LinkId,
     },
+    /// The shard of `node_id` gets `message` as a `deliver` call, unless the driver drops it. It is never repeated.
+    SendChannelMessage {
+        node_id: NodeId,
+        message: Bytes,
+    },
     StorageJob(Job),
     /// The driver reads the record that `call_id` names in the same request (R17).
     RegisterBatch {

@@ -133,6 +133,7 @@ impl From<Record> for api::Record {
             expires: attributes.expires,
             delta: attributes.change.map(|change| change.delta),
             previous_offset: attributes.change.and_then(|change| change.previous_offset),
+            ..Self::default()
         }
     }
 }

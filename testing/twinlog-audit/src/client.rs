@@ -161,7 +161,8 @@ impl Client {
 
     pub async fn send_get(&self, route: Route, group: u32, keys: Vec<String>, timeout: Duration) -> Attempt {
         let key_bytes = keys.iter().map(|key| key.clone().into_bytes()).collect();
-        let message = api::GetRequest { group: Some(group), keys: key_bytes, no_forward: route.no_forward };
+        let message =
+            api::GetRequest { group: Some(group), keys: key_bytes, no_forward: route.no_forward, ..Default::default() };
         self.send_call(route, Request::Get { keys }, WireRequest::Get(message), timeout).await
     }
 
@@ -229,7 +230,7 @@ impl Connection {
             WireRequest::Read(read) => WireReply::Read(log.read(attach_timeout(read, timeout)).await?.into_inner()),
             WireRequest::Scan(scan) => WireReply::Scan(log.scan(attach_timeout(scan, timeout)).await?.into_inner()),
             WireRequest::Trim(trim) => WireReply::Trim(log.trim(attach_timeout(trim, timeout)).await?.into_inner()),
-            WireRequest::GetLeader(_) => unreachable!("the audit sends no leader query"),
+            request => unreachable!("the audit never sends {request:?}"),
         })
     }
 

@@ -62,7 +62,7 @@ pub fn get_group_and_generation(request: &WireRequest) -> (u32, u64) {
         WireRequest::Read(read) => (read.group, read.generation),
         WireRequest::Scan(scan) => (scan.group, scan.cursor.map_or(0, |cursor| cursor.generation)),
         WireRequest::Trim(trim) => (trim.group, trim.generation),
-        WireRequest::GetLeader(query) => (query.group, 0),
+        request => unreachable!("the audit never sends {request:?}"),
     }
 }
 
@@ -83,7 +83,7 @@ fn convert_record(record: api::Record) -> Record {
 pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
     let (header, body) = match reply {
         WireReply::Error(error) => return Err(convert_error(error)),
-        WireReply::Append(api::AppendReply { header, first_offset, copies, balances, deduplicated }) => {
+        WireReply::Append(api::AppendReply { header, first_offset, copies, balances, deduplicated, .. }) => {
             (header, Body::Append(Acknowledgement { first_offset, copies, balances, deduplicated }))
         }
         WireReply::Get(api::GetReply { header, results, end_offset }) => {
@@ -102,8 +102,8 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
             (header, Body::Scan(Page { records, start_offset, end_offset, two_copy_offset, ..Default::default() }))
         }
         WireReply::Trim(api::TrimReply { header, start_offset }) => (header, Body::Trim { start_offset }),
-        WireReply::GetLeader(_) => {
-            return Err(convert_status(&tonic::Status::internal("the audit sent no leader query")));
+        _ => {
+            return Err(convert_status(&tonic::Status::internal("the audit sent no request with this type of reply")));
         }
     };
     // The checker rejects the generation 0 of a missing header.

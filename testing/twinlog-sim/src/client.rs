@@ -345,5 +345,9 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Scan(_) => "scans",
         CallResult::Trim(_) => "trims",
         CallResult::GetLeader(_) => "leader_queries",
+        CallResult::Seal(_) => "seals",
+        CallResult::ListCredits(_) => "credit_lists",
+        CallResult::Reconcile(_) => "reconciliations",
+        CallResult::Deliver(_) => "deliveries",
     }
 }

@@ -179,8 +179,9 @@ impl Simulation {
             requests.extend(self.create_overwrites(group));
         }
         let keys: Vec<_> = history.list_keys().cloned().collect();
-        let create_get =
-            |keys: &[_]| Request::Get(GetRequest { group: Some(group), keys: keys.to_vec(), no_forward: true });
+        let create_get = |keys: &[_]| {
+            Request::Get(GetRequest { group: Some(group), keys: keys.to_vec(), no_forward: true, ..Default::default() })
+        };
         requests.extend(keys.chunks(MAX_GET_KEYS).map(create_get));
         for request in requests {
             self.run_until(&format!("group {group} serves {request:?}"), CONVERGENCE_TIMEOUT, |simulation| {

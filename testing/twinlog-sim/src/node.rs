@@ -409,6 +409,7 @@ impl Simulation {
                 self.send_frame(node_id, link_id, frame);
             }
             Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
+            Output::SendChannelMessage { .. } => {}
             Output::StorageJob(job) => self.start_job(key, job),
             Output::RegisterBatch { batch, call_id } => self.send_store_call(key, StoreCall::Batch(batch, call_id)),
             Output::RecordCall { call_id, request } => self.send_store_call(key, StoreCall::Record(call_id, request)),

@@ -61,6 +61,7 @@ fn draw_scan(random: &mut impl Rng, generation: u64, history: &History) -> ScanR
     let min_next_offset = if catching_up { history.start_offset.saturating_sub(2).min(end_offset - 1) } else { 0 };
     let next_offset = random.random_range(min_next_offset..end_offset);
     ScanRequest {
+        scope: 0,
         allow_lost_keys: false,
         group: 0,
         prefix: choose(random, &["", "", "key-1", "balance"]).into(),

@@ -177,7 +177,7 @@ impl Dispatcher {
                 }
             }
             Request::Get(get) => get.group = Some(group),
-            Request::Read(_) | Request::Scan(_) | Request::Trim(_) | Request::GetLeader(_) => {}
+            _ => {}
         }
         state.waiting_calls.insert(call_id);
         self.insert_call(call_id, call);

@@ -119,6 +119,18 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    async fn seal(&self, _: tonic::Request<SealRequest>) -> CallOutcome<SealReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
+    async fn list_credits(&self, _: tonic::Request<ListCreditsRequest>) -> CallOutcome<ListCreditsReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
+    async fn reconcile(&self, _: tonic::Request<ReconcileRequest>) -> CallOutcome<ReconcileReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn get_leader(&self, _: tonic::Request<GetLeaderRequest>) -> CallOutcome<GetLeaderReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

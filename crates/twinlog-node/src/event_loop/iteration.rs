@@ -109,6 +109,7 @@ impl EventLoop {
             }
             Output::Replies { client_id, replies } => self.io.channels.replies.send_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.io.peers.send_frame(link_id, frame),
+            Output::SendChannelMessage { .. } => {}
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
             Output::RegisterBatch { batch, call_id } => {
                 let witness = self.io.witness.clone();

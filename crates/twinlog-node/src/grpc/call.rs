@@ -51,8 +51,11 @@ pub(super) fn submit_call(
     let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
     let permission = match kind {
         CallKind::Append => Permission::Append,
-        CallKind::Get | CallKind::Read | CallKind::Scan | CallKind::GetLeader => Permission::Read,
-        CallKind::Trim => Permission::Trim,
+        CallKind::Get | CallKind::Read | CallKind::Scan | CallKind::GetLeader | CallKind::ListCredits => {
+            Permission::Read
+        }
+        CallKind::Trim | CallKind::Seal | CallKind::Reconcile => Permission::Trim,
+        CallKind::Deliver => Permission::Replicate,
     };
     let mut admit_request = || {
         caller.check_permission(permission)?;
@@ -89,15 +92,17 @@ fn select_route(
         return Ok(Route::OwnShard);
     }
     let group = request.validate_and_resolve_group(metadata)?;
+    // The leader may run a release without this feature.
+    if !metadata.allows_format_version(ClusterVersion::V5)
+        && let Some(feature) = request.find_version_5_feature()
+    {
+        return Err(Error::upgrade_not_finalized(feature, ClusterVersion::V5));
+    }
     // This spares the shard the hashing of the keys.
     match request {
         Request::Append(append) => append.group = Some(group),
         Request::Get(get) => get.group = Some(group),
-        // The leader may run a release without this call.
-        Request::GetLeader(_) if !metadata.allows_format_version(ClusterVersion::V5) => {
-            return Err(Error::upgrade_not_finalized("GetLeader", ClusterVersion::V5));
-        }
-        Request::Read(_) | Request::Scan(_) | Request::Trim(_) | Request::GetLeader(_) => {}
+        _ => {}
     }
     Ok(Route::Leader { group, node_id: backend.forwarder.get_leader(metadata, group) })
 }
@@ -118,7 +123,7 @@ pub(super) fn create_cancellation_error() -> Error {
 /// Records a call that took `duration`. Replaces the result of a read by a refusal if the budget has no capacity for
 /// it. The result of a write is never replaced: it is smaller than the charge of its call.
 pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, mut result: CallResult) -> CallResult {
-    if let CallResult::Get(_) | CallResult::Read(_) | CallResult::Scan(_) = result
+    if let CallResult::Get(_) | CallResult::Read(_) | CallResult::Scan(_) | CallResult::ListCredits(_) = result
         && let Err(error) = caller.check_budget(Priority::ReadReply, result.encoded_len())
     {
         result = CallResult::Error(error);

@@ -72,6 +72,9 @@ pub(super) fn accept_log_request(
         "Get" => spawn_unary::<api::GetRequest, api::GetReply>,
         "Read" => spawn_unary::<api::ReadRequest, api::ReadReply>,
         "Scan" => spawn_unary::<api::ScanRequest, api::ScanReply>,
+        "ListCredits" => spawn_unary::<api::ListCreditsRequest, api::ListCreditsReply>,
+        "Reconcile" => spawn_unary::<api::ReconcileRequest, api::ReconcileReply>,
+        "Seal" => spawn_unary::<api::SealRequest, api::SealReply>,
         "Trim" => spawn_unary::<api::TrimRequest, api::TrimReply>,
         "GetLeader" => spawn_unary::<api::GetLeaderRequest, api::GetLeaderReply>,
         method => {

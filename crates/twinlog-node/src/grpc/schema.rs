@@ -36,7 +36,14 @@ macro_rules! implement_has_schema {
 }
 
 implement_has_schema!(Call, AppendRequest, GetRequest, ReadRequest, ScanRequest, TrimRequest);
-implement_has_schema!(SubscribeRequest, GetMetadataRequest, GetLeaderRequest);
+implement_has_schema!(
+    SealRequest,
+    ListCreditsRequest,
+    ReconcileRequest,
+    SubscribeRequest,
+    GetMetadataRequest,
+    GetLeaderRequest
+);
 
 /// The fields of one message type.
 pub(super) struct Schema {

@@ -143,5 +143,6 @@ fn create_reply(header: api::ReplyHeader, page: ScanPage, two_copy_offset: u64) 
         end_offset: page.end_offset,
         two_copy_offset: two_copy_offset.min(page.end_offset),
         start_offset: page.start_offset,
+        ..Default::default()
     }
 }

@@ -37,7 +37,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Returns the state of `group` by linearizable reads.
 pub async fn read_cursor(client: &Client, group: u32) -> Result<GroupCursor, Error> {
     let keys = vec![format_key(u32::MAX).to_vec().into()];
-    let end_offset = client.get(GetRequest { group: Some(group), keys, no_forward: false }).await?.end_offset;
+    let end_offset =
+        client.get(GetRequest { group: Some(group), keys, no_forward: false, ..Default::default() }).await?.end_offset;
     let reply =
         client.read(ReadRequest { group, from_offset: end_offset, max_records: 1, ..ReadRequest::default() }).await?;
     let generation = reply.header.unwrap_or_default().generation;

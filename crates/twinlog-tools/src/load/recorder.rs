@@ -119,7 +119,7 @@ impl Recorder {
         let states: KeyStates = keys.iter().map(|key| KeyState { key: *key, latest: None }).collect();
         let index = self.start_operation(time, kind, group, Some(Box::new(Detail::Keys(states))));
         let keys = keys.iter().map(|key| self.factory.build_key(*key)).collect();
-        (index, GetRequest { group: Some(group), keys, no_forward: false }.into())
+        (index, GetRequest { group: Some(group), keys, no_forward: false, ..Default::default() }.into())
     }
 
     /// Starts a read.

@@ -21,6 +21,10 @@ impl Checker {
             Request::Scan(scan) => Some(scan.group),
             Request::Trim(trim) => Some(trim.group),
             Request::GetLeader(query) => Some(query.group),
+            Request::Seal(seal) => Some(seal.group),
+            Request::ListCredits(list) => Some(list.group),
+            Request::Reconcile(reconcile) => Some(reconcile.group),
+            Request::Deliver(_) => None,
         };
         let group =
             group.ok_or_else(|| violation!(RequestOutcome, "a dispatcher sends {request:?} without a group"))?;

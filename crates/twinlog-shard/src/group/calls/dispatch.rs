@@ -3,8 +3,8 @@
 use std::mem;
 
 use twinlog_consensus::{BlockedReason, CommitMode};
-use twinlog_proto::v1::ErrorCode;
 use twinlog_proto::v1::call::Request;
+use twinlog_proto::v1::{AppendRequest, Error, ErrorCode};
 
 use crate::calls::{Call, Expiry};
 use crate::context::ShardContext;
@@ -44,6 +44,13 @@ impl Group {
                 if self.calls.awaits_witness() || !self.check_record_progress(context) =>
             {
                 self.calls.queue_for_witness(Call { caller, request })
+            }
+            Request::Append(AppendRequest { transfer: Some(_), .. })
+            | Request::Seal(_)
+            | Request::ListCredits(_)
+            | Request::Reconcile(_)
+            | Request::Deliver(_) => {
+                context.refuse_call(caller, Error::invalid_argument("this node does not support transfers"))
             }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),

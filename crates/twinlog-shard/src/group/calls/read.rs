@@ -53,7 +53,7 @@ impl Group {
                     let reply = api::GetLeaderReply { header: Some(self.create_header(context)) };
                     context.send_reply(caller, api::call_reply::Result::GetLeader(reply));
                 }
-                Request::Append(_) | Request::Trim(_) => unreachable!("a write is never started as a read"),
+                _ => unreachable!("a write is never started as a read"),
             }
         }
         if self.calls.has_long_polls() {
