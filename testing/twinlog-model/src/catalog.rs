@@ -225,6 +225,12 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
         new("tail-start", Detection, PAIRED, &[(Fence, 1), (Reboot, 1)]).with_delayed_flush().with_liveness(),
         new("tail-old-survivor", Detection, SOLO_WITH_BACKUP, &[(Append, 2), (OldDisk, 1)]).with_liveness(),
         new("tail-old-marker", Detection, SOLO_WITH_BACKUP, &[(Append, 3), (OldDiskWithMarker, 1)]).with_liveness(),
+        new(
+            "tail-unreachable-holder",
+            Detection,
+            SOLO_WITH_BACKUP,
+            &[(Append, 1), (OldDiskWithMarker, 1), (Campaign, 1), (HolderFailure, 1)],
+        ),
         new("tail-memory-revert", Repair, SOLO, &[(MemoryBackup, 1), (Append, 2), (MemoryRevert, 1)]).with_liveness(),
         new("tail-rejoin", Detection, CAUGHT_UP, &[(Pair, 1), (Append, 1), (OldDisk, 1)]).with_liveness(),
         new("tail-holder-change", Detection, CAUGHT_UP, &[(HolderChange, 1), (Pair, 1), (Append, 1), (OldDisk, 1)])

@@ -262,7 +262,9 @@ impl World {
             register.replication_set == ReplicationSet::Alone(replica_id)
                 && self.can_holder_support_survivor(register, false)
         };
-        if register.is_some_and(|register| is_verified || is_supported_survivor(register)) {
+        let needs_no_tail =
+            |register: &Register| is_verified && (register.holder.is_none() || register.last_epoch < last.epoch);
+        if register.is_some_and(|register| needs_no_tail(register) || is_supported_survivor(register)) {
             return true;
         }
         let needs_holder = |register: &Register| {

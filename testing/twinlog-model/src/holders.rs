@@ -242,11 +242,16 @@ impl World {
         Ok(())
     }
 
-    /// Restarts node `index` on its backup, while its leader keeps running as a further node.
+    /// Restarts node `index` on its backup, while its leader keeps running as a further node. The clone also has the
+    /// restart marker, unless the node's record shows that it is from before the epoch (T2).
     pub(crate) fn start_clone(&mut self, index: NodeIndex) -> Result<(), String> {
         self.nodes.push(self.nodes[index].clone());
         self.get_node_mut(self.nodes.len() - 1).is_cloned = true;
-        self.apply_action(Action::Restart { node: index, kind: RestartKind::OldDisk, kept_write_count: 0 })?;
+        let node = &self.nodes[index];
+        let get_epoch = |disk: &Disk| disk.summary.get_last_position().epoch;
+        let has_marker = node.backup.as_ref().map(get_epoch) == Some(get_epoch(&node.disk));
+        let kind = if has_marker { RestartKind::OldDiskWithMarker } else { RestartKind::OldDisk };
+        self.apply_action(Action::Restart { node: index, kind, kept_write_count: 0 })?;
         (0..self.nodes.len() - 1).for_each(|other| self.network.break_link(other, self.nodes.len() - 1));
         Ok(())
     }

@@ -14,7 +14,7 @@ pub(crate) enum RecoveryCause {
     InterruptedRecovery,
     /// The register names one replica alone, and a fault destroyed that replica's storage.
     LostSurvivor,
-    /// The survivor has rebooted, and a fault destroyed its tail, or its peer after the release of the tail.
+    /// The survivor has restarted, and a fault destroyed its tail, or its peer after the release of the tail.
     LostTail,
     /// A fault destroyed one replica's storage, and the other was destroyed or rebooted before it had fenced.
     LostPair,
@@ -157,7 +157,7 @@ impl Simulation {
         self.list_replicas(group).filter(is_usable).max_by_key(get_rank).map_or(primary_node_id, |(node_id, _)| node_id)
     }
 
-    /// Returns whether `survivor` is unverified, and has lost the tail or the peer that must support it (T5).
+    /// Returns whether `survivor` has lost the tail or the peer that must support it (T5).
     fn lacks_tail_and_peer(&self, survivor: ReplicaId, group: u32, register: &Register) -> bool {
         let (Some(holder), Some(replica)) = (register.holder, self.find_member(survivor, group)) else { return false };
         let is_removed = |member: ReplicaId| self.get_metadata().find_node(member.node_id.0).is_none();
@@ -173,7 +173,12 @@ impl Simulation {
                 || is_removed(peer)
                 || self.find_member(peer, group).is_some_and(|other| other.get_peer() != Some(survivor))
         };
-        get_verification(replica) == Verification::Unverified
+        let needs_support = match get_verification(replica) {
+            Verification::Verified => replica.get_log().get_last_position().epoch == register.last_epoch,
+            Verification::Unverified => true,
+            Verification::RolledBack => false,
+        };
+        needs_support
             && (is_tail_destroyed
                 || is_removed(holder)
                 || (state.is_some_and(|state| state.is_released) && replica.get_peer().is_none_or(cannot_vote)))

@@ -347,7 +347,7 @@ impl Replica {
     /// R5's epoch and set test, R10.2 and T5.
     fn may_take_witness_vote(&self, register: &Register) -> bool {
         let replica_id = self.get_replica_id();
-        let is_trusted = self.hard_state.verification == Verification::Verified
+        let is_trusted = self.is_verified_without_tail(register)
             || (register.replication_set == ReplicationSet::Alone(replica_id) && self.is_supported_by_holder(register))
             || self.find_move_leader(register) == Some(replica_id)
             || self.campaign.as_ref().is_some_and(|campaign| campaign.peer_vote_term == Some(self.hard_state.term));

@@ -55,12 +55,10 @@ impl Replica {
         matches!(recovery.phase, RecoveryPhase::Fetching { .. }).then_some(recovery.holder)
     }
 
-    /// Reports that the awaited holder has failed. A verified survivor and a forced recovery go on without its tail.
-    /// Any other replica keeps waiting.
+    /// Reports that the awaited holder has failed. Only a forced recovery goes on without its tail: a candidate may be a
+    /// copy of the survivor, which the holder does not answer while it is connected to the original.
     pub fn handle_holder_failure(&mut self, context: &mut Context) {
-        let is_verified_survivor = self.hard_state.verification == Verification::Verified
-            && self.get_tail_register().is_some_and(|register| self.is_admitted_by(register));
-        if self.get_awaited_holder().is_some() && (is_verified_survivor || self.recovery_generation.is_some()) {
+        if self.get_awaited_holder().is_some() && self.recovery_generation.is_some() {
             self.process_input(context, |replica, context| {
                 replica.enter_recovery_phase(context, RecoveryPhase::Skipped)
             });
@@ -159,14 +157,19 @@ impl Replica {
 
     /// Returns whether the tail that `register` names may have committed entries after the end of this log.
     pub(super) fn may_lack_tail_entries(&self, register: &Register) -> bool {
-        let is_recovered = match self.get_recovery_phase(register) {
-            Some(RecoveryPhase::Complete(state)) if state.verification != Verification::RolledBack => true,
-            Some(RecoveryPhase::Complete(_) | RecoveryPhase::Skipped) => {
-                self.hard_state.verification == Verification::Verified
-            }
-            Some(RecoveryPhase::Fetching { .. } | RecoveryPhase::Failed) | None => false,
-        };
-        register.holder.is_some() && self.log.get_last_position().epoch <= register.last_epoch && !is_recovered
+        let is_recovered = matches!(self.get_recovery_phase(register), Some(RecoveryPhase::Complete(state))
+            if state.verification != Verification::RolledBack);
+        self.is_judged_by_tail(register) && !is_recovered
+    }
+
+    /// Returns whether the replica is verified, and no tail can contradict that. A restart marker may be a copy too.
+    pub(super) fn is_verified_without_tail(&self, register: &Register) -> bool {
+        self.hard_state.verification == Verification::Verified && !self.is_judged_by_tail(register)
+    }
+
+    /// Returns whether `register` names a tail, and the log has no later epoch.
+    fn is_judged_by_tail(&self, register: &Register) -> bool {
+        register.holder.is_some() && self.log.get_last_position().epoch <= register.last_epoch
     }
 
     /// Returns whether a tail could make this replica electable although its disk is rolled back.
@@ -181,10 +184,8 @@ impl Replica {
     }
 
     fn can_use_tail(&self, register: &Register) -> bool {
-        let has_later_epoch = self.hard_state.verification == Verification::Verified
-            && self.log.get_last_position().epoch > register.last_epoch;
-        let is_useful_for_campaign =
-            !has_later_epoch && (self.is_survivor(register) || self.tail_use >= TailUse::Repair);
+        let is_useful_for_campaign = !self.is_verified_without_tail(register)
+            && (self.is_survivor(register) || self.tail_use >= TailUse::Repair);
         !self.disk.is_installing_snapshot()
             && (self.recovery_generation.is_some() || (self.is_campaigning_at_witness() && is_useful_for_campaign))
     }

@@ -11,6 +11,7 @@ pub(crate) mod retention;
 pub(crate) mod status;
 pub(crate) mod table;
 mod tail;
+mod tail_recovery;
 mod time_marks;
 mod transitions;
 
@@ -58,6 +59,7 @@ pub(crate) struct Group {
     /// The last entry for which a probe was requested (T2).
     probe_requested_position: LogPosition,
     tail: TailStream,
+    seal_wait: Option<Box<tail_recovery::SealWait>>,
     /// Set while the next tick enforces the deadlines of `calls`.
     pub has_call_timer: bool,
     is_ready: bool,
@@ -87,6 +89,7 @@ impl Group {
             record_requested_position: LogPosition::default(),
             probe_requested_position: LogPosition::default(),
             tail: TailStream::default(),
+            seal_wait: None,
             has_call_timer: false,
             is_ready: false,
         };
@@ -128,6 +131,7 @@ impl Group {
         if !self.reconcile.is_converged {
             self.reconcile_replica(context);
         }
+        self.await_seal(context);
         self.maintain_holder(context);
         self.resume_calls(context);
         self.replicate_log(context);

@@ -1,10 +1,7 @@
-//! A replica's side of tail replicas: the appends to the holder, its replacement (T6) and the wait for a seal (T4).
-
-use std::time::Duration;
+//! A leader's side of tail replicas: the appends to the holder, and its replacement (T6).
 
 use twinlog_consensus::{
-    Entries, HolderProgress, MonotonicTime, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey, TailRequest,
-    TailRequestBody,
+    Entries, HolderProgress, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey, TailRequest, TailRequestBody,
 };
 use twinlog_storage::Lookup;
 
@@ -15,11 +12,6 @@ use crate::interface::LinkId;
 use crate::lifecycle::Lifecycle;
 use crate::peers::frame::Item;
 
-/// A holder that is inactive, or that hears the leader, leaves a seal request unanswered.
-const SEAL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A holder that has not answered a seal request within this time has failed.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// What the shard tracks about the holder of one replica.
 #[derive(Default)]
 pub(super) struct TailStream {
@@ -27,25 +19,16 @@ pub(super) struct TailStream {
     link_id: Option<LinkId>,
     /// The call on the witness for which the replacement of the holder waits.
     replacement_round: Option<RecordRound>,
-    seal_wait: Option<Box<SealWait>>,
     /// Each holder that has tails of this replica, with the latest of them.
     started_tails: Vec<(ReplicaId, TailId)>,
 }
 
-struct SealWait {
-    holder: ReplicaId,
-    deadline: MonotonicTime,
-    retry_at: MonotonicTime,
-}
-
 impl Group {
-    /// Replaces the holder, repeats the request for a seal and has outdated tails deleted, as far as that is due.
+    /// Replaces the holder and has outdated tails deleted, as far as that is due.
     pub(super) fn maintain_holder(&mut self, context: &mut ShardContext) {
         self.request_tail_deletions(context);
-        let (seal_wait, replacement_round) = (self.tail.seal_wait.take(), self.tail.replacement_round.take());
-        if let Some(holder) = self.replica.get_awaited_holder() {
-            self.await_seal(context, holder, seal_wait.filter(|wait| wait.holder == holder));
-        } else if self.needs_other_holder(context) {
+        let replacement_round = self.tail.replacement_round.take();
+        if self.needs_other_holder(context) {
             self.replace_holder(context, replacement_round.unwrap_or(context.witness.get_waits().get_next_round()));
         }
     }
@@ -175,24 +158,5 @@ impl Group {
         }
         context.counters.holder_changes += 1;
         self.step_replica(context, Replica::replace_holder);
-    }
-
-    fn await_seal(&mut self, context: &mut ShardContext, holder: ReplicaId, wait: Option<Box<SealWait>>) {
-        let now = context.now.monotonic;
-        let mut wait =
-            wait.unwrap_or_else(|| Box::new(SealWait { holder, deadline: now + SEAL_TIMEOUT, retry_at: now }));
-        let is_local = holder.node_id == context.get_node_id();
-        if !is_local {
-            context.peers.require_node(holder.node_id);
-        }
-        if now >= wait.retry_at && (is_local || context.peers.get_healthy_replica(holder.node_id).is_some()) {
-            wait.retry_at = now + SEAL_RETRY_INTERVAL;
-            self.step_replica(context, |replica, context| replica.resend_to_holder(context, holder.node_id));
-        }
-        if now >= wait.deadline || context.peers.is_suspected(holder) {
-            self.step_replica(context, Replica::handle_holder_failure);
-        }
-        self.tail.seal_wait = Some(wait);
-        self.request_reconcile_at_tick(context);
     }
 }

@@ -63,14 +63,28 @@ fn restored_survivor_is_not_elected_alone_or_by_its_peer() {
 }
 
 #[test]
-fn verified_survivor_goes_on_without_a_failed_holder() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
-    group.restart(A, RestartKind::Crash);
-    group.run(Action::Holder(HOLDER, HolderAction::Wipe));
+fn clone_with_a_restart_marker_is_not_elected_without_the_holder() {
+    let mut group = TestGroup::start_with_holders(2, Detection);
+    group.cut_and_fence(A, B);
+    group.run(Action::BackUpDisk(A));
+    group.assert_commits(A);
+    group.run(Action::StartClone(A));
+    group.hold(Hold::MessagesBetween { source: A, destination: HOLDER });
+    group.campaign_alone(A);
+    group.run(Action::ReportHolderFailure(A));
+    assert!(matches!(group.get_blocked_reason(A), Some(BlockedReason::AwaitingHolder { .. })));
+    group.assert_commits(ORIGINAL);
+}
+
+#[test]
+fn released_tail_does_not_support_a_copy_with_a_restart_marker() {
+    let mut group = start_unrecorded_rejoin();
+    group.restart(A, RestartKind::OldDiskWithMarker);
+    group.release(Hold::Requests(A));
     group.campaign_alone(A);
     assert!(!group.is_leader(A));
-    group.run(Action::ReportHolderFailure(A));
-    group.assert_solo(A);
+    group.campaign_together();
+    group.assert_paired(B);
 }
 
 #[test]

@@ -121,19 +121,17 @@ fn holder_shows_a_rollback_that_the_record_does_not() {
 }
 
 #[test]
-fn restarted_survivor_needs_no_holder_and_rebooted_survivor_waits_for_it() {
-    run_tail_script(0, |simulation, _| {
-        simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
-        simulation.start_fault(Fault::Kill { node_id: HOLDER });
-        wait_for_holder(simulation, Some(SECOND_HOLDER))?;
-
-        simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND);
-        let power_loss = simulation.start_fault(Fault::PowerLoss { node_id: SECOND_HOLDER });
-        simulation.run_for(SECOND * 10)?;
-        assert_refuses_service(simulation, NODE_A)?;
-        simulation.end_fault(power_loss);
-        wait_until_solo(simulation, NODE_A)
-    });
+fn restarted_or_rebooted_survivor_waits_for_its_holder() {
+    for create_fault in [|node_id| Fault::Kill { node_id }, |node_id| Fault::PowerLoss { node_id }] {
+        run_tail_script(0, |simulation, _| {
+            simulation.inject_fault(create_fault(NODE_A), SECOND);
+            let holder_fault = simulation.start_fault(create_fault(HOLDER));
+            simulation.run_for(SECOND * 10)?;
+            assert_refuses_service(simulation, NODE_A)?;
+            simulation.end_fault(holder_fault);
+            wait_until_solo(simulation, NODE_A)
+        });
+    }
 }
 
 #[test]
