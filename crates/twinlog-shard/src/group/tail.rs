@@ -1,7 +1,10 @@
 //! A leader's side of tail replicas: the appends to the holder, and its replacement (T6).
 
+use std::time::Duration;
+
 use twinlog_consensus::{
-    Entries, HolderProgress, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey, TailRequest, TailRequestBody,
+    Entries, HolderProgress, MonotonicTime, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey, TailRequest,
+    TailRequestBody,
 };
 use twinlog_storage::Lookup;
 
@@ -12,24 +15,39 @@ use crate::interface::LinkId;
 use crate::lifecycle::Lifecycle;
 use crate::peers::frame::Item;
 
+/// How long a leader waits for a new connection to its holder after the witness has answered. The time for which the
+/// witness was silent is added, up to [`MAX_REDIAL_DELAY`], because the attempts to connect have backed off meanwhile.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
+
 /// What the shard tracks about the holder of one replica.
 #[derive(Default)]
 pub(super) struct TailStream {
     /// The connection that has carried the requests so far.
     link_id: Option<LinkId>,
-    /// The call on the witness for which the replacement of the holder waits.
-    replacement_round: Option<RecordRound>,
+    replacement: Option<Box<Replacement>>,
     /// Each holder that has tails of this replica, with the latest of them.
     started_tails: Vec<(ReplicaId, TailId)>,
+}
+
+/// A replacement of the holder that has not started yet.
+struct Replacement {
+    /// The call on the witness for which it waits.
+    round: RecordRound,
+    requested_at: MonotonicTime,
+    /// The end of the wait for a new connection, once `round` is confirmed.
+    reconnect_deadline: Option<MonotonicTime>,
 }
 
 impl Group {
     /// Replaces the holder and has outdated tails deleted, as far as that is due.
     pub(super) fn maintain_holder(&mut self, context: &mut ShardContext) {
         self.request_tail_deletions(context);
-        let replacement_round = self.tail.replacement_round.take();
+        let replacement = self.tail.replacement.take();
         if self.needs_other_holder(context) {
-            self.replace_holder(context, replacement_round.unwrap_or(context.witness.get_waits().get_next_round()));
+            let (round, requested_at) = (context.witness.get_waits().get_next_round(), context.now.monotonic);
+            let create_replacement = || Box::new(Replacement { round, requested_at, reconnect_deadline: None });
+            self.replace_holder(context, replacement.unwrap_or_else(create_replacement));
         }
     }
 
@@ -146,11 +164,28 @@ impl Group {
         }
     }
 
-    /// Starts the next epoch once the witness has answered `round`. Only a fence lets the leader leave that epoch (T7), and
+    /// Returns whether the holder may be running, and a new connection to it is not overdue. A leader that was reverted
+    /// with its memory has lost its connections, and only an acknowledgement on the next one shows the revert (T2).
+    fn await_reconnection(&mut self, context: &mut ShardContext, replacement: &mut Replacement) -> bool {
+        let Some(holder) = self.replica.get_holder().map(|holder| holder.replica_id) else { return false };
+        let now = context.now.monotonic;
+        let timeout = RECONNECT_TIMEOUT + now.duration_since(replacement.requested_at).min(MAX_REDIAL_DELAY);
+        let must_wait = now < *replacement.reconnect_deadline.get_or_insert(now + timeout)
+            && context.peers.nodes.get(&holder.node_id).is_some_and(|peer| peer.link.is_none())
+            && context.peers.get_failure(holder).is_none_or(|failure| failure.duration < Duration::MAX);
+        if must_wait {
+            self.request_reconcile_at_tick(context);
+        }
+        must_wait
+    }
+
+    /// Starts the next epoch once the witness has answered. Only a fence lets the leader leave that epoch (T7), and
     /// a node whose own network has failed suspects a holder that is healthy.
-    fn replace_holder(&mut self, context: &mut ShardContext, round: RecordRound) {
-        if !context.witness.get_waits_mut().require_round(self.id, round) {
-            self.tail.replacement_round = Some(round);
+    fn replace_holder(&mut self, context: &mut ShardContext, mut replacement: Box<Replacement>) {
+        if !context.witness.get_waits_mut().require_round(self.id, replacement.round)
+            || self.await_reconnection(context, &mut replacement)
+        {
+            self.tail.replacement = Some(replacement);
             return;
         }
         if let Some(holder) = self.replica.get_holder() {

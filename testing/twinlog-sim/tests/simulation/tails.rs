@@ -81,6 +81,24 @@ fn failed_holder_is_replaced_within_200_ms() {
     }
 }
 
+/// A leader that was reverted with its memory starts like this, and must hear from the same holder.
+#[test]
+fn leader_that_loses_its_connections_continues_its_tail() {
+    run_tail_script(0, |simulation, _| {
+        let get_epoch = |simulation: &Simulation| simulation.get_replica(NODE_A, 0).map(Replica::get_epoch);
+        let expected_epoch = get_epoch(simulation);
+        // The witness then answers before the handshake has completed.
+        let delay = Duration::from_millis(5);
+        simulation.start_fault(Fault::Delay { from: Target::Node(NODE_A), to: Target::Node(HOLDER), delay });
+        simulation.run_for(SECOND * 2)?;
+        simulation.inject_fault(Fault::ResetConnections { node_id: NODE_A }, SECOND);
+        simulation.run_for(SECOND)?;
+        measure_append(simulation)?;
+        assert_eq!(get_epoch(simulation), expected_epoch);
+        Ok(())
+    });
+}
+
 #[test]
 fn leader_without_a_holder_falls_back_to_its_record_until_one_returns() {
     run_tail_script(0, |simulation, _| {
