@@ -65,7 +65,7 @@ mod config;
 pub mod dispatcher;
 mod driver;
 
-pub use client::{Client, Subscription};
+pub use client::{Client, GroupSnapshot, RecordFilter, Snapshot, Subscription, TrialBalance};
 pub use config::ClientConfig;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;

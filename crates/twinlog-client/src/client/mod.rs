@@ -1,6 +1,8 @@
 //! The public handle.
 
+mod snapshot;
 mod subscription;
+mod transfers;
 
 use std::fmt;
 use std::ops::Range;
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
+pub use self::snapshot::{GroupSnapshot, RecordFilter, Snapshot, TrialBalance};
 pub use self::subscription::Subscription;
 use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata};
@@ -29,8 +32,8 @@ const CALL_OVERHEAD_BYTES: usize = 512;
 #[derive(Clone)]
 pub struct Client {
     owner: Arc<DriverOwner>,
-    /// Has connections of its own, so that no other reply waits behind the pages of subscriptions.
-    subscription_client: Arc<OnceLock<Client>>,
+    /// Has connections of its own, so that no other reply waits behind the pages of subscriptions and snapshots.
+    page_client: Arc<OnceLock<Client>>,
 }
 
 /// Stops the driver, whose tasks hold references to it, when the last clone is dropped.
@@ -57,7 +60,7 @@ impl Client {
     }
 
     fn from_driver(driver: Arc<Driver>) -> Self {
-        Self { owner: Arc::new(DriverOwner(driver)), subscription_client: Arc::default() }
+        Self { owner: Arc::new(DriverOwner(driver)), page_client: Arc::default() }
     }
 
     /// Creates a client from known metadata, without I/O.
@@ -85,9 +88,10 @@ impl Client {
         self.owner.0.update_dispatcher(|dispatcher| dispatcher.update_metadata(metadata));
     }
 
-    /// Atomically appends records to one group, and waits until they are durable.
+    /// Atomically appends records to one group, and waits until they are durable. `credit_wait_ms` extends the timeout.
     pub async fn append(&self, request: AppendRequest) -> Result<AppendReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        let timeout = self.get_config().timeout.saturating_add(Duration::from_millis(request.credit_wait_ms.into()));
+        self.execute(request, timeout).await.try_into()
     }
 
     /// Returns the latest record of each key of one group, at one point in time. Linearizable.
@@ -158,11 +162,15 @@ impl Client {
     /// Follows the committed records of a group from an offset, across failovers.
     pub fn subscribe(&self, request: SubscribeRequest) -> Subscription {
         let driver = &self.owner.0;
-        let client = self.subscription_client.get_or_init(|| Self::from_driver(driver.start_copy()));
-        client.update_metadata(self.get_metadata());
         let two_copy_offset = driver
             .update_dispatcher(|dispatcher| dispatcher.get_scanned_two_copy_offset(request.group, request.from_offset));
-        Subscription::new(client.clone(), request, two_copy_offset)
+        Subscription::new(self.get_page_client().clone(), request, two_copy_offset)
+    }
+
+    fn get_page_client(&self) -> &Self {
+        let client = self.page_client.get_or_init(|| Self::from_driver(self.owner.0.start_copy()));
+        client.update_metadata(self.get_metadata());
+        client
     }
 
     /// Executes any request with its own `timeout`. At `max_pending_bytes` it waits for capacity.
