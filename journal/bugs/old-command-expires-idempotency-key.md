@@ -1,13 +1,13 @@
-# Open: during the upgrade, a command of 0.1.0 makes a leader of 0.2.0 forget idempotency keys
+# A command of 0.1.0 made a migrated cluster forget idempotency keys
 
-- **Found by:** A model-run test of 0.3.0.
-- **Symptom:** With a window of 30 days, a payment of 10 days before applied twice.
-- **Cause:** The old command drops the window, and sends its metadata to every node. A node of 0.2.0 adopts it, and expires keys
-  every 5 s. A newer node restored the window in the store, and told nobody for 10 s.
-- **Fix:** Narrowed: the newer node polls again at once, so its peers learn of the restored version within a few polls of 100 ms.
-- **Remains:** A newer process cannot prevent it. Whether or not the command is about to run, that process receives the same input
-  until the old node has adopted the edit. The command needs only the store, which may be etcd or S3, and waits for no node.
-- **Rejected:** Stored bytes that 0.2.0 decodes and 0.1.0 refuses would lock the command out. The only such bytes found, by reading,
-  are invalid protobuf, and nodes would have to write them before `finalize-upgrade`.
-- **Tests:** The script of this name, which is expected to fail. It now pauses the newer node, because it otherwise passes by
-  chance. Delete every program of 0.1.0 before the upgrade.
+- **Found by:** Reading, and then reproduced on real processes: a window of 30 days became the default of 7.
+- **Cause:** The old command writes back only the fields that it knows. It can read the head of a migrated cluster until the first
+  write of a later release. 0.4.0 restored the window, and that code was removed with the
+  support for running beside 0.1 to 0.3.
+- **Fix:** `merge_metadata` restores an unset window. The only other field of such metadata that 0.1.0 lacks is the
+  generations, which it already restored. It also raises the stored format version to the node's, which a rebuild from a cache from before
+  `finalize-upgrade` had left at 4. The node's write locks the old command out.
+- **Rejected:** Rewriting the head when a migrated node starts. The command can run while the nodes are stopped.
+  Restoring the fields of versions 4 and 5 was written too, and is unreachable: nodes reject the old `rebuild-store` by its user agent.
+- **Remains:** A node of 0.2.0 adopts such an edit before the migration.
+- **Tests:** `old_cli_edits_migrated_metadata.py`, and three tests in `metadata/merge/tests.rs`.

@@ -86,6 +86,11 @@ pub(super) fn record_limit_edits(metadata: &mut ClusterMetadata, predecessor: &C
 
 /// Gives `merged` each limit of `cached`, the copy of node `node_id`, that keeps more and whose edit it may lack.
 pub(super) fn merge_limits(merged: &mut ClusterMetadata, cached: &ClusterMetadata, node_id: u32) {
+    // Only a command of release 0.1 unsets the window. It can edit a migrated cluster until a later release has done so.
+    let cached_window_ms = cached.get_retention().idempotency_window_ms;
+    if merged.get_retention().idempotency_window_ms == 0 && cached_window_ms != 0 {
+        merged.retention.get_or_insert_default().idempotency_window_ms = cached_window_ms;
+    }
     // For histories that have diverged, or have no edit IDs.
     let is_later_edit = |version: u64, cached_version: u64| {
         if merged.store_id == cached.store_id {

@@ -38,6 +38,7 @@ pub fn merge_metadata(cache: CachedMetadata, stored: &ClusterMetadata) -> Option
         }
         _ => stored.clone(),
     };
+    merged.format_version = merged.format_version.max(cached.format_version);
     merge_limits(&mut merged, cached, cache.node_id);
     merged.raise_generations(&cached.generations);
     (merged != *stored).then_some(merged)

@@ -34,12 +34,12 @@ pub async fn update_metadata<T, F: Future<Output = Result<(ClusterMetadata, T), 
         check_editable(&stored.metadata)?;
         let merged = cache.and_then(|cache| merge_metadata(cache, &stored.metadata));
         // The merged items keep their versions, so that a cache with a later lost edit still replaces them.
-        let base = merged.as_ref().unwrap_or(&stored.metadata);
+        let base = merged.unwrap_or_else(|| stored.metadata.clone());
         let (mut metadata, output) = edit(base.clone()).await?;
         if metadata == stored.metadata {
             return Ok(MetadataUpdate { metadata, predecessor: None, output });
         }
-        complete_edit(&mut metadata, base);
+        complete_edit(&mut metadata, &ClusterMetadata { format_version: stored.metadata.format_version, ..base });
         if let Some(written) = witness.replace_metadata(&stored, metadata).await? {
             return Ok(MetadataUpdate { metadata: written.metadata, predecessor: Some(stored.metadata), output });
         }

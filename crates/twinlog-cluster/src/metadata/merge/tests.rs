@@ -277,3 +277,34 @@ fn restored_limit_does_not_hide_a_later_lost_edit() {
         }
     }
 }
+
+#[test]
+fn fields_that_a_command_of_release_0_1_has_dropped_are_restored_beside_its_edit() {
+    for idempotency_window_ms in [30 * 86_400_000, 1000] {
+        let mut expected = create_cluster(4, 1);
+        let mut stored = ClusterMetadata { format_version: 2, version: 2, ..expected.clone() };
+        expected.retention = Some(RetentionPolicy { idempotency_window_ms, ..RetentionPolicy::default() });
+        expected.generations = [(0, 2)].into();
+        let cached = expected.clone();
+        stored.nodes[1].set_state(NodeState::Draining);
+        expected.nodes[1].set_state(NodeState::Draining);
+        assert_eq!(merge_cache(&cached, &stored), Some(ClusterMetadata { version: 3, ..expected }));
+    }
+}
+
+#[test]
+fn dropped_window_is_restored_after_an_edit_of_this_release() {
+    let retention = Some(RetentionPolicy { idempotency_window_ms: 1 << 40, ..RetentionPolicy::default() });
+    let cached = ClusterMetadata { retention, ..create_cluster(4, 1) };
+    let stored = apply_change(&create_cluster(2, 1), MetadataChange::DrainNode { node_id: 1 });
+    assert_eq!(merge_cache(&cached, &stored).unwrap().retention, retention);
+}
+
+#[test]
+fn finalization_is_restored_after_a_rebuild_from_an_earlier_cache() {
+    let outdated = create_cluster(4, 1);
+    let cached = apply_edit(&outdated, |metadata| metadata.format_version = 5);
+    let merged = merge_cache(&cached, &build_rebuilt_metadata(&outdated, 7)).unwrap();
+    assert_eq!((merged.format_version, merged.edit_history.is_some()), (5, true));
+    assert_eq!(merge_cache(&cached, &merged), None);
+}
