@@ -197,6 +197,15 @@ impl Request {
         matches!(self, Self::GetLeader(_) | Self::Read(ReadRequest { from_offset: V4_LEADER_QUERY_OFFSET, .. }))
     }
 
+    /// Returns how long the request asks the leader to wait. A client adds this to its timeout.
+    pub fn get_wait_time(&self) -> Duration {
+        match self {
+            Self::Append(append) => Duration::from_millis(append.credit_wait_ms.into()),
+            Self::Read(read) => Duration::from_millis(read.wait_ms.into()),
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Returns true for the requests that can have an unknown outcome.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Append(_) | Self::Trim(_) | Self::Seal(_) | Self::Reconcile(_))

@@ -90,8 +90,7 @@ impl Client {
 
     /// Atomically appends records to one group, and waits until they are durable. `credit_wait_ms` extends the timeout.
     pub async fn append(&self, request: AppendRequest) -> Result<AppendReply, Error> {
-        let timeout = self.get_config().timeout.saturating_add(Duration::from_millis(request.credit_wait_ms.into()));
-        self.execute(request, timeout).await.try_into()
+        self.execute_waiting_request(request.into()).await.try_into()
     }
 
     /// Returns the latest record of each key of one group, at one point in time. Linearizable.
@@ -101,8 +100,7 @@ impl Client {
 
     /// Returns records from an offset. Linearizable. `wait_ms` extends the timeout.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadReply, Error> {
-        let timeout = self.get_config().timeout.saturating_add(Duration::from_millis(request.wait_ms.into()));
-        self.execute(request, timeout).await.try_into()
+        self.execute_waiting_request(request.into()).await.try_into()
     }
 
     /// Returns one page of the latest record of every key of a group, also below the trim point.
@@ -240,6 +238,11 @@ impl Client {
             Ok(permit) => driver.submit(submission, permit),
             Err(_) => (submission.callback)(self.create_overload_result()),
         }
+    }
+
+    async fn execute_waiting_request(&self, request: Request) -> CallResult {
+        let timeout = self.get_config().timeout.saturating_add(request.get_wait_time());
+        self.execute_request(None, request, timeout).await
     }
 
     async fn execute_request(&self, node_id: Option<u32>, request: Request, timeout: Duration) -> CallResult {
