@@ -1,0 +1,166 @@
+//! Executes the commands of one Java client.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, RwLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use twinlog_client::{
+    CallResult, Client, ClientConfig, ClusterMetadata, Error, ErrorCode, Network, Subscription, TlsOptions,
+};
+
+use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
+use crate::messages::{Command, Completion, CompletionBatch, ConnectOptions, NextRecords, Snapshot, command::Kind};
+
+/// Runs the connections of all clients in the process. Its threads never enter the Java VM.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("twinlog").enable_all().build().expect("cannot start the client's threads")
+});
+
+pub struct Connection {
+    /// `None` after `close`.
+    executor: RwLock<Option<CommandExecutor>>,
+    receiver: CompletionReceiver,
+}
+
+impl Connection {
+    pub fn open(options: ConnectOptions) -> Result<Self, Error> {
+        let [ca, cert, key] = [options.tls_ca, options.tls_cert, options.tls_key].map(|path| path.map(Into::into));
+        let network = Network::new(&TlsOptions { ca, cert, key });
+        let defaults = ClientConfig::default();
+        let config = ClientConfig {
+            network: network.map_err(|error| Error::invalid_argument(error.to_string()))?,
+            timeout: options.timeout_ms.map_or(defaults.timeout, Duration::from_millis),
+            max_pending_bytes: options.max_pending_bytes.unwrap_or(defaults.max_pending_bytes),
+            ..defaults
+        };
+        let client = RUNTIME.block_on(Client::connect(&options.endpoints, config))?;
+        let (sender, receiver) = create_channel();
+        let executor =
+            CommandExecutor { client, sender, cancellation: CancellationToken::new(), subscriptions: Mutex::default() };
+        Ok(Self { executor: RwLock::new(Some(executor)), receiver })
+    }
+
+    /// Returns false if the connection is closed. Otherwise `command` gets exactly one final completion.
+    pub fn submit_command(&self, command: Command) -> bool {
+        let executor = self.executor.read().unwrap_or_else(PoisonError::into_inner);
+        executor.as_ref().map(|executor| executor.execute_command(command)).is_some()
+    }
+
+    /// Returns `None` once the connection is closed and every command has had its completion.
+    pub fn receive_completions(&self) -> Option<CompletionBatch> {
+        self.receiver.receive_batch()
+    }
+
+    pub fn get_metadata(&self) -> Option<Arc<ClusterMetadata>> {
+        let executor = self.executor.read().unwrap_or_else(PoisonError::into_inner);
+        executor.as_ref().map(|executor| executor.client.get_metadata())
+    }
+
+    /// Ends all tasks. The drop of their last clone of the client then fails the pending calls.
+    pub fn close(&self) {
+        if let Some(executor) = self.executor.write().unwrap_or_else(PoisonError::into_inner).take() {
+            executor.cancellation.cancel();
+        }
+    }
+}
+
+struct CommandExecutor {
+    client: Client,
+    sender: CompletionSender,
+    cancellation: CancellationToken,
+    subscriptions: Mutex<HashMap<u64, OpenSubscription>>,
+}
+
+struct OpenSubscription {
+    replies: Arc<tokio::sync::Mutex<Subscription>>,
+    cancellation: CancellationToken,
+    _cancellation_guard: DropGuard,
+}
+
+impl CommandExecutor {
+    fn execute_command(&self, Command { id, timeout_ms, kind }: Command) {
+        let sender = self.sender.clone();
+        match kind.expect("every command has a kind") {
+            Kind::Call(call) => {
+                let request = call.request.expect("every call has a request");
+                let timeout = timeout_ms.map_or(self.client.get_config().timeout, Duration::from_millis);
+                let timeout = timeout.saturating_add(request.get_wait_time());
+                self.client.submit(request, timeout, move |result| sender.send_completion(id, result.into()));
+            }
+            Kind::NextRecords(command) => self.request_records(id, command),
+            Kind::CloseSubscription(subscription_id) => {
+                self.subscriptions.lock().unwrap_or_else(PoisonError::into_inner).remove(&subscription_id);
+                sender.send_completion(id, Completion::default());
+            }
+            Kind::ReadSnapshot(key_prefix) => {
+                self.spawn_read(id, &self.cancellation, read_snapshot(self.client.clone(), key_prefix, id, sender));
+            }
+            Kind::ListHolds(command) => {
+                let client = self.client.clone();
+                self.spawn_read(id, &self.cancellation, async move {
+                    let holds = client.list_holds(command.group, command.id_prefix).await?;
+                    Ok(Completion { holds, ..Completion::default() })
+                });
+            }
+            Kind::ListPendingCredits(group) => {
+                let client = self.client.clone();
+                self.spawn_read(id, &self.cancellation, async move {
+                    Ok(CallResult::ListCredits(client.list_pending_credits(group).await?.into()).into())
+                });
+            }
+        }
+    }
+
+    fn request_records(&self, id: u64, command: NextRecords) {
+        let mut subscriptions = self.subscriptions.lock().unwrap_or_else(PoisonError::into_inner);
+        let subscription = subscriptions.entry(command.subscription_id).or_insert_with(|| {
+            let replies = Arc::new(self.client.subscribe(command.request.unwrap_or_default()).into());
+            let cancellation = self.cancellation.child_token();
+            OpenSubscription { replies, _cancellation_guard: cancellation.clone().drop_guard(), cancellation }
+        });
+        let replies = subscription.replies.clone();
+        self.spawn_read(id, &subscription.cancellation, async move {
+            let mut replies = replies.lock().await;
+            replies.clear_error();
+            let reply = replies.receive_records().await.expect("a subscription ends only after an error")?;
+            Ok(CallResult::Read(reply).into())
+        });
+    }
+
+    fn spawn_read(
+        &self,
+        id: u64,
+        cancellation: &CancellationToken,
+        read: impl Future<Output = Result<Completion, Error>> + Send + 'static,
+    ) {
+        let (sender, task) = (self.sender.clone(), cancellation.clone().run_until_cancelled_owned(read));
+        RUNTIME.spawn(async move {
+            let create_error = || Error::not_applied(ErrorCode::Unavailable, "the client or subscription was closed");
+            let result = task.await.unwrap_or_else(|| Err(create_error()));
+            sender.send_completion(id, result.unwrap_or_else(Completion::from));
+        });
+    }
+}
+
+/// Sends each group as a partial completion, because a whole snapshot can exceed the size of a Java array.
+async fn read_snapshot(
+    client: Client,
+    key_prefix: Bytes,
+    id: u64,
+    sender: CompletionSender,
+) -> Result<Completion, Error> {
+    let snapshot = client.read_snapshot(key_prefix).await?;
+    // The sums and sizes of millions of records would delay the calls that share this thread.
+    Ok(tokio::task::block_in_place(|| {
+        let trial_balance = Some(snapshot.compute_trial_balance().into());
+        for group in snapshot.groups {
+            let part = Snapshot { groups: vec![group.into()], ..Snapshot::default() };
+            sender.send_completion(id, Completion { is_partial: true, ..part.into() });
+        }
+        Snapshot { logical_time: snapshot.logical_time, groups: Vec::new(), trial_balance }.into()
+    }))
+}

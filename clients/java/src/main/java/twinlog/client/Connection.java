@@ -1,0 +1,148 @@
+package twinlog.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import twinlog.client.Binding.Command;
+import twinlog.client.Binding.Completion;
+import twinlog.client.Binding.CompletionBatch;
+import twinlog.client.Binding.ConnectOptions;
+import twinlog.v1.LogOuterClass;
+
+/** Submits commands to the native library, and completes their futures. */
+final class Connection {
+  private static final AtomicLong LAST_ID = new AtomicLong();
+
+  private final long handle = createId();
+  private final Map<Long, PendingCommand<?>> pendingCommands = new ConcurrentHashMap<>();
+  /** Only the completion thread uses this. */
+  private final Map<Long, Completion.Builder> partialResults = new HashMap<>();
+  private final Executor executor;
+
+  private static final class PendingCommand<T> {
+    final CompletableFuture<T> future = new CompletableFuture<>();
+    final Function<Completion, T> getResult;
+
+    PendingCommand(Function<Completion, T> getResult) {
+      this.getResult = getResult;
+    }
+
+    void completeFuture(Completion completion) {
+      if (completion.getReply().hasError()) {
+        future.completeExceptionally(TwinlogException.fromError(completion.getReply().getError()));
+      } else {
+        future.complete(getResult.apply(completion));
+      }
+    }
+  }
+
+  Connection(ConnectOptions options, Executor executor) {
+    this.executor = executor;
+    byte[] error = NativeLibrary.openConnection(handle, options.toByteArray());
+    if (error != null) {
+      throw TwinlogException.fromError(parseMessage(LogOuterClass.Error.parser(), error));
+    }
+    Thread thread = new Thread(this::receiveCompletions, "twinlog-completions");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  static long createId() {
+    return LAST_ID.incrementAndGet();
+  }
+
+  <T> CompletableFuture<T> submitCommand(Command.Builder command, Function<Completion, T> getResult) {
+    long id = createId();
+    byte[] message = command.setId(id).build().toByteArray();
+    PendingCommand<T> pendingCommand = new PendingCommand<>(getResult);
+    pendingCommands.put(id, pendingCommand);
+    if (!NativeLibrary.submitCommand(handle, message)) {
+      pendingCommands.remove(id);
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    return pendingCommand.future;
+  }
+
+  int findGroup(byte[] key) {
+    return requireOpen(NativeLibrary.findGroup(handle, key));
+  }
+
+  int getGroupCount() {
+    return requireOpen(NativeLibrary.getGroupCount(handle));
+  }
+
+  void close() {
+    NativeLibrary.closeConnection(handle);
+  }
+
+  private static int requireOpen(int result) {
+    if (result < 0) {
+      throw createClosedException();
+    }
+    return result;
+  }
+
+  private static IllegalStateException createClosedException() {
+    return new IllegalStateException("the client is closed");
+  }
+
+  private static <T> T parseMessage(Parser<T> parser, byte[] message) {
+    try {
+      return parser.parseFrom(message);
+    } catch (InvalidProtocolBufferException error) {
+      throw new AssertionError("the native library has the same schema", error);
+    }
+  }
+
+  private void receiveCompletions() {
+    while (true) {
+      try {
+        byte[] batch = NativeLibrary.receiveCompletions(handle);
+        if (batch == null) {
+          return;
+        }
+        parseMessage(CompletionBatch.parser(), batch).getCompletionsList().forEach(this::handleCompletion);
+      } catch (OutOfMemoryError | RuntimeException error) {
+        // It is unknown which results were in the batch, and their callers must not wait for ever.
+        partialResults.clear();
+        failPendingCommands(error);
+      }
+    }
+  }
+
+  private void failPendingCommands(Throwable cause) {
+    Completion.Builder completion = Completion.newBuilder();
+    completion.getReplyBuilder().getErrorBuilder().setMessage("the client has lost results to " + cause);
+    pendingCommands.keySet().forEach(id -> handleCompletion(completion.setId(id).build()));
+  }
+
+  private void handleCompletion(Completion part) {
+    Long id = part.getId();
+    if (part.getIsPartial()) {
+      if (pendingCommands.containsKey(id)) {
+        partialResults.computeIfAbsent(id, key -> Completion.newBuilder()).mergeFrom(part);
+      }
+      return;
+    }
+    Completion.Builder earlierParts = partialResults.remove(id);
+    Completion completion = earlierParts == null ? part : earlierParts.mergeFrom(part).build();
+    PendingCommand<?> command = pendingCommands.get(id);
+    if (command == null) {
+      return;
+    }
+    try {
+      executor.execute(() -> command.completeFuture(completion));
+    } catch (RejectedExecutionException rejection) {
+      // The result of a payment must reach its future also after the executor's shutdown.
+      command.completeFuture(completion);
+    }
+    pendingCommands.remove(id);
+  }
+}
