@@ -41,7 +41,7 @@ pub use status::{
 };
 pub use tail::{
     Holder, HolderContext, HolderOutput, SealedTail, StoredTail, TailAcknowledgement, TailAppend, TailId, TailInfo,
-    TailKey, TailReply, TailReplyBody, TailRequest, TailRequestBody, TailState, TailWrite,
+    TailKey, TailRead, TailReply, TailReplyBody, TailRequest, TailRequestBody, TailState, TailWrite,
 };
 pub use twinlog_core::identifiers::*;
 pub use twinlog_core::{MonotonicTime, prefetch_address, prefetch_front, prefetch_value};

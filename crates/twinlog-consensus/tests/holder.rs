@@ -1,4 +1,4 @@
-//! The limits of a holder, which the model check leaves out: its space, its replies' size, and live leaders.
+//! The limits of a holder, which the model check leaves out: its space, unreadable entries, and live leaders.
 
 use twinlog_consensus::*;
 
@@ -7,7 +7,6 @@ const KEY: TailKey = TailKey { group_id: GroupId(7), tail_id: TailId { generatio
 const HOLDER_BOOT_ID: BootId = BootId(9);
 const LEADER: ProcessId = create_process_id(1);
 const PEER: ProcessId = create_process_id(2);
-const COMMAND_BYTES: usize = 1000;
 
 const fn create_process_id(node_id: u32) -> ProcessId {
     ProcessId { replica_id: ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) }, boot_id: BootId(1) }
@@ -17,10 +16,15 @@ fn create_position(index: u64) -> LogPosition {
     LogPosition { epoch: EPOCH, index: LogIndex(index) }
 }
 
+fn create_entry(index: u64) -> Entry {
+    Entry { index: LogIndex(index), epoch: EPOCH, payload: EntryPayload::Command("command".into()) }
+}
+
 /// A holder whose writes are durable at once, and the leader's end of its tail.
 struct TestHolder {
     holder: Holder,
     has_space: bool,
+    is_readable: bool,
     is_leader_healthy: bool,
     acknowledgement: TailAcknowledgement,
 }
@@ -38,16 +42,22 @@ impl TestHolder {
             read_round: 0,
             is_released: false,
         };
-        let mut holder = Self { holder, has_space: true, is_leader_healthy: false, acknowledgement };
+        let mut holder = Self { holder, has_space: true, is_readable: true, is_leader_healthy: false, acknowledgement };
         assert!(holder.try_append(10, 1));
         holder
     }
 
     fn send_request(&mut self, sender: ProcessId, body: TailRequestBody) -> Option<TailReplyBody> {
-        let ((), outputs) = call_with_context(self.has_space, self.is_leader_healthy, |context| {
+        let ((), mut outputs) = call_with_context(self.has_space, self.is_leader_healthy, |context| {
             self.holder.handle_request(context, sender, KEY.group_id, TailRequest { tail_id: KEY.tail_id, body });
             self.holder.handle_writes_durable(context, WriteId(u64::MAX));
         });
+        if let Some(&HolderOutput::ReadEntries(read)) = outputs.last() {
+            let indexes = (read.previous.index.0 + 1..=self.acknowledgement.durable_index.0).take(3);
+            let entries = self.is_readable.then(|| indexes.map(create_entry).collect());
+            outputs =
+                call_with_context(true, false, |context| self.holder.handle_entries_read(context, read, entries)).1;
+        }
         outputs.into_iter().rev().find_map(|output| match output {
             HolderOutput::Send { recipient, reply, .. } if recipient == sender => Some(reply.body),
             _ => None,
@@ -57,8 +67,6 @@ impl TestHolder {
     /// Returns whether the holder acknowledges `entry_count` further entries.
     fn try_append(&mut self, entry_count: u64, commit_index: u64) -> bool {
         let TailAcknowledgement { durable_index: LogIndex(last_index), checksum, .. } = self.acknowledgement;
-        let payload = EntryPayload::Command(vec![0; COMMAND_BYTES].into());
-        let create_entry = |index| Entry { index: LogIndex(index), epoch: EPOCH, payload: payload.clone() };
         let append = TailAppend {
             holder_boot_id: HOLDER_BOOT_ID,
             previous: create_position(last_index),
@@ -76,7 +84,8 @@ impl TestHolder {
 
     /// Returns the indexes in the reply.
     fn request_seal(&mut self, sender: ProcessId, after_index: u64) -> Option<Vec<u64>> {
-        let reply = self.send_request(sender, TailRequestBody::Seal { after_index: LogIndex(after_index) })?;
+        let reply = self
+            .send_request(sender, TailRequestBody::Seal { after_index: LogIndex(after_index), is_takeover: false })?;
         let TailReplyBody::Sealed(sealed) = reply else { panic!("the reply to a seal is {reply:?}") };
         Some(sealed.entries.iter().map(|entry| entry.index.0).collect())
     }
@@ -90,8 +99,7 @@ fn call_with_context<T>(
     let mut outputs = Vec::new();
     let result = call(&mut HolderContext {
         has_space,
-        retains_committed_entries: false,
-        max_reply_bytes: 3 * COMMAND_BYTES as u64,
+        has_backfill_space: &|| has_space,
         is_leader_healthy: &|_| is_leader_healthy,
         outputs: &mut outputs,
     });
@@ -99,11 +107,31 @@ fn call_with_context<T>(
 }
 
 #[test]
-fn commit_notice_drops_the_entries_of_an_idle_tail() {
+fn trim_drops_only_committed_entries_and_ends_backfill() {
     let mut holder = TestHolder::start();
-    assert!(holder.holder.get_entry_bytes() > 10 * COMMAND_BYTES as u64);
-    assert!(holder.try_append(0, 11));
-    assert_eq!(holder.holder.get_entry_bytes(), 0);
+    assert!(holder.try_append(0, 9));
+    call_with_context(true, false, |context| holder.holder.trim_tail(context, KEY));
+    let backfill = TailRequestBody::Backfill {
+        previous: create_position(8),
+        entries: [9].map(create_entry).into_iter().collect(),
+    };
+    let reply = holder.send_request(LEADER, backfill);
+    assert!(matches!(reply, Some(TailReplyBody::Acknowledge(body)) if body.base_index == LogIndex(9)), "{reply:?}");
+    assert_eq!(holder.request_seal(PEER, 0), Some(vec![10, 11]));
+}
+
+#[test]
+fn unreadable_tail_answers_as_an_old_one_that_ends_at_its_commit_position() {
+    let mut holder = TestHolder { is_readable: false, ..TestHolder::start() };
+    assert!(holder.try_append(0, 9));
+    let reply = holder.send_request(PEER, TailRequestBody::Seal { after_index: LogIndex(1), is_takeover: false });
+    let Some(TailReplyBody::Sealed(sealed)) = reply else { panic!("the reply to a seal is {reply:?}") };
+    assert_eq!(
+        (sealed.state.verification, sealed.last, sealed.entries.len()),
+        (Verification::RolledBack, create_position(9), 0)
+    );
+    holder.is_readable = true;
+    assert_eq!(holder.request_seal(PEER, 1), Some(vec![2, 3, 4]));
 }
 
 #[test]
@@ -142,6 +170,6 @@ fn tail_is_deleted_only_for_a_later_register_of_its_group() {
     ] {
         let mut holder = TestHolder::start().holder;
         call_with_context(true, false, |context| holder.handle_register(context, group_id, register));
-        assert_eq!((holder.iterate_tails().len(), holder.get_entry_bytes() > 0), (expected_count, expected_count > 0));
+        assert_eq!(holder.iterate_tails().len(), expected_count);
     }
 }

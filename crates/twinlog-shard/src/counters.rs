@@ -44,4 +44,7 @@ define_counters! {
     witness_record_writes,
     /// Solo subterms that a leader started to replace, drop or gain the holder of its tail.
     holder_changes,
+    /// Tails of other nodes whose committed entries this node has dropped for lack of space.
+    tail_trims,
+    tail_backfill_bytes,
 }

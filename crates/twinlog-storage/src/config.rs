@@ -36,6 +36,8 @@ pub struct StorageConfig {
     pub move_delay: Duration,
     /// Below this much free disk space, storage reports a full disk. The rest lets trims proceed.
     pub min_free_disk_bytes: u64,
+    /// The share of the free space and the data files that retained tails may take. 0 turns their retention off.
+    pub tail_disk_percent: u64,
     /// Paces merges and the compaction of trimmed records, and checkpoints at half this rate. Both speed up as appends require.
     pub compaction_bytes_per_second: u64,
     /// Limits bulk catch-up and repairs. They get a sixteenth of this, and more while WAL flushes stay fast.
@@ -73,6 +75,7 @@ impl Default for StorageConfig {
             min_base_segment_count: 2048,
             move_delay: Duration::from_secs(8),
             min_free_disk_bytes: 256 << 20,
+            tail_disk_percent: 10,
             compaction_bytes_per_second: 32 << 20,
             transfer_bytes_per_second: 512 << 20,
             step_bytes: 256 << 10,
@@ -162,6 +165,7 @@ impl StorageConfig {
             ("small_run_merge_count", self.small_run_merge_count as u64, 2, 32),
             ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
             ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),
+            ("tail_disk_percent", self.tail_disk_percent, 0, 100),
             ("step_bytes", self.step_bytes, 256, 16 << 20),
             ("transfer_chunk_bytes", self.transfer_chunk_bytes, 64, 4 << 20),
         ];

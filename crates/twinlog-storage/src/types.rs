@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, LogSummary, NodeId};
+use twinlog_consensus::{BootId, Entries, Entry, GroupId, LogIndex, LogSummary, NodeId, TailKey};
 use twinlog_state_machine::IndexValue;
 
 use crate::{LatestRecord, Record, RecordPage, StorageError};
@@ -96,11 +96,41 @@ pub struct RetentionLimits {
     pub max_bytes: Option<u64>,
 }
 
+/// The space of the tails that a node holds.
+#[derive(Clone, Copy, Debug)]
+pub struct TailUsage {
+    pub memory_bytes: u64,
+    /// The size of the tail files and of the entries in memory.
+    pub stored_bytes: u64,
+    pub budget_bytes: u64,
+}
+
+/// Why a read of a tail has no entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TailReadError {
+    /// The first entry cannot be read.
+    Corrupt,
+    /// Another attempt can succeed, unless the tail no longer has the entry.
+    Transient,
+}
+
+/// Something that the node's holder must act on.
+#[derive(Debug)]
+pub enum TailEvent {
+    /// The result of [`crate::Storage::read_tail`].
+    EntriesRead { key: TailKey, result: Result<Entries, TailReadError> },
+    /// These tails must advance their bases to their commit positions, because the budget is exceeded (T8).
+    TrimDue(Vec<TailKey>),
+    /// The scrub has found entries of this tail that cannot be read.
+    Corrupt(TailKey),
+}
+
 /// Something that the owner of storage must act on.
 #[derive(Debug)]
 pub enum Event {
     /// Every write up to this sequence is durable, and the restart marker says so.
     Durable(WriteSequence),
+    Tail(TailEvent),
     /// Exact as of the applied index at the time of [`crate::Storage::poll_event`].
     KeysRead {
         read_id: ReadId,

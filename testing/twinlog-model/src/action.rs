@@ -125,6 +125,8 @@ pub enum HolderAction {
     ResetLink(NodeIndex),
     /// Seals every tail, as a full disk or a late request does.
     Seal,
+    /// Advances the base of every tail, as a full budget does (T8).
+    Trim,
     /// Deletes the tails that the register makes obsolete (T8).
     ReadRegister,
     Restart {
@@ -273,7 +275,7 @@ impl Action {
             Self::SetHolder { .. } => Budget::HolderChange,
             Self::ReportHolderFailure(_) => Budget::HolderFailure,
             Self::Holder(_, HolderAction::Seal) => Budget::Seal,
-            Self::Holder(_, HolderAction::ReadRegister) => Budget::TailDeletion,
+            Self::Holder(_, HolderAction::ReadRegister | HolderAction::Trim) => Budget::TailDeletion,
             Self::RemoveReplica(_) => Budget::RemoveReplica,
             Self::BackUpStore => Budget::StoreBackup,
             Self::RestoreStore => Budget::StoreRestore,

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use twinlog_consensus::{
-    BootId, CommitMode, GroupId, Holder, HolderContext, HolderOutput, NodeId, ProcessId, Register, Replica, ReplicaId,
-    StorageId, StoredTail, TailId, TailKey, TailRequest, TailUse, TailWrite, Verification, WriteId,
+    BootId, CommitMode, Entry, GroupId, Holder, HolderContext, HolderOutput, LogIndex, NodeId, ProcessId, Register,
+    Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey, TailRead, TailRequest, TailUse, TailWrite,
+    Verification, WriteId,
 };
 
 use crate::{Action, Disk, Envelope, HolderAction, NodeIndex, Payload, RestartKind, World, node::Unhashed};
@@ -13,7 +14,14 @@ use crate::{Action, Disk, Envelope, HolderAction, NodeIndex, Payload, RestartKin
 pub const FIRST_HOLDER: NodeIndex = 3;
 const GROUP_ID: GroupId = GroupId(0);
 
-type TailDisk = BTreeMap<TailKey, StoredTail>;
+type TailDisk = BTreeMap<TailKey, DiskTail>;
+
+/// A tail with its entries.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct DiskTail {
+    pub stored: StoredTail,
+    entries: BTreeMap<LogIndex, Entry>,
+}
 
 /// A node that holds tails.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,13 +38,12 @@ pub struct HolderNode {
     is_known_old: bool,
 }
 
-/// Runs `call` in a context whose replies to a seal have one entry each, and whose leaders all seem to have failed.
-fn call_with_context<T>(tail_use: TailUse, call: impl FnOnce(&mut HolderContext) -> T) -> (T, Vec<HolderOutput>) {
+/// Runs `call` in a context whose leaders all seem to have failed.
+fn call_with_context<T>(call: impl FnOnce(&mut HolderContext) -> T) -> (T, Vec<HolderOutput>) {
     let mut outputs = Vec::new();
     let result = call(&mut HolderContext {
         has_space: true,
-        retains_committed_entries: tail_use == TailUse::Takeover,
-        max_reply_bytes: 1,
+        has_backfill_space: &|| true,
         is_leader_healthy: &|_| false,
         outputs: &mut outputs,
     });
@@ -49,7 +56,7 @@ impl HolderNode {
         let recover = |context: &mut HolderContext| Holder::recover(context, boot_id, [], Verification::Verified);
         Self {
             process_id: ProcessId { replica_id, boot_id },
-            holder: call_with_context(TailUse::Detection, recover).0,
+            holder: call_with_context(recover).0,
             disk: TailDisk::new(),
             pending_writes: Vec::new(),
             last_write_id: Unhashed::default(),
@@ -58,10 +65,23 @@ impl HolderNode {
             is_known_old: false,
         }
     }
+
+    /// Returns the first entry that `read` asks for, durable or not. So each reply to a seal has one entry.
+    fn read_entry(&self, read: TailRead) -> Entry {
+        let pending = self.pending_writes.iter().flat_map(|write| match write {
+            TailWrite::Update { key, entries, .. } if *key == read.key => &entries[..],
+            _ => &[],
+        });
+        let mut entries = self.disk.get(&read.key).into_iter().flat_map(|tail| tail.entries.values()).chain(pending);
+        entries
+            .find(|entry| entry.index == read.previous.index.get_next())
+            .expect("the holder has written the entry")
+            .clone()
+    }
 }
 
 impl World {
-    /// Adds `holder_count` holders, and makes every node use the first. With `Takeover` they retain committed entries.
+    /// Adds `holder_count` holders, and makes every node use the first.
     pub fn add_holders(&mut self, holder_count: usize, tail_use: TailUse) {
         self.holders = (FIRST_HOLDER..).take(holder_count).map(|index| Arc::new(HolderNode::new(index))).collect();
         self.tail_use = tail_use;
@@ -101,7 +121,7 @@ impl World {
                 add_action(HolderAction::Restart { kind: RestartKind::Reboot, kept_write_count });
             }
             let Some(first_tail) = node.holder.iterate_tails().next() else { continue };
-            [HolderAction::Seal, HolderAction::BackUpDisk, HolderAction::InvalidateDisk]
+            [HolderAction::Seal, HolderAction::Trim, HolderAction::BackUpDisk, HolderAction::InvalidateDisk]
                 .into_iter()
                 .for_each(&mut add_action);
             if Some(first_tail.key.tail_id) < self.get_register().map(TailId::from_register) {
@@ -170,7 +190,7 @@ impl World {
     pub(crate) fn can_holder_support_survivor(&self, register: &Register, has_peer_vote: bool) -> bool {
         let key = TailKey { group_id: GROUP_ID, tail_id: TailId::from_register(register) };
         let can_support = |node: &HolderNode| match node.disk.get(&key) {
-            Some(tail) => {
+            Some(DiskTail { stored: tail, .. }) => {
                 (has_peer_vote || !tail.state.is_released) && tail.state.verification != Verification::RolledBack
             }
             None => !node.is_known_old,
@@ -182,9 +202,10 @@ impl World {
         match action {
             HolderAction::Flush => self.flush_holder(index)?,
             HolderAction::ResetLink(node) => self.reset_holder_link(node, index)?,
-            HolderAction::Seal => self.call_holder(index, |holder, context| {
+            HolderAction::Seal | HolderAction::Trim => self.call_holder(index, |holder, context| {
+                let call = if action == HolderAction::Seal { Holder::seal_tail } else { Holder::trim_tail };
                 let keys: Vec<_> = holder.iterate_tails().map(|tail| tail.key).collect();
-                keys.into_iter().for_each(|key| holder.seal_tail(context, key));
+                keys.into_iter().for_each(|key| call(holder, context, key));
             }),
             HolderAction::ReadRegister => {
                 let register = self.get_register().cloned().ok_or("the store has no register")?;
@@ -273,14 +294,21 @@ impl World {
     }
 
     fn call_holder(&mut self, index: NodeIndex, call: impl FnOnce(&mut Holder, &mut HolderContext)) {
-        let ((), outputs) =
-            call_with_context(self.tail_use, |context| call(&mut self.get_holder_mut(index).holder, context));
+        let ((), outputs) = call_with_context(|context| call(&mut self.get_holder_mut(index).holder, context));
+        self.perform_holder_outputs(index, outputs);
+    }
+
+    fn perform_holder_outputs(&mut self, index: NodeIndex, outputs: Vec<HolderOutput>) {
         for output in outputs {
             match output {
                 HolderOutput::Write { write_id, write } => {
                     let node = self.get_holder_mut(index);
                     node.last_write_id = Unhashed(write_id);
                     node.pending_writes.push(write);
+                }
+                HolderOutput::ReadEntries(read) => {
+                    let entries = [self.get_holder(index).read_entry(read)].into_iter().collect();
+                    self.call_holder(index, |holder, context| holder.handle_entries_read(context, read, Some(entries)));
                 }
                 HolderOutput::Send { recipient, reply, .. } => {
                     let (sender, payload) = (self.get_holder(index).process_id, Payload::TailReply(reply));
@@ -305,12 +333,16 @@ impl World {
             let disk = &mut self.get_holder_mut(index).disk;
             match write {
                 TailWrite::Delete(key) => drop(disk.remove(&key)),
-                TailWrite::Update { key, base, state, entries } => {
-                    let tail = disk.entry(key).or_insert_with(|| StoredTail::new(base, state));
-                    if !tail.apply_update(base, state, &entries) {
+                TailWrite::Update { key, base, commit, state, entries } => {
+                    let tail = disk
+                        .entry(key)
+                        .or_insert_with(|| DiskTail { stored: StoredTail::new(base, state), entries: BTreeMap::new() });
+                    if !tail.stored.apply_update(base, commit, state, &entries) {
                         return Err("interface: a holder's write does not continue its tail".into());
                     }
-                    let last_index = tail.get_last_position().index;
+                    tail.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
+                    tail.entries.retain(|index, _| *index > base.index);
+                    let last_index = tail.stored.get_last_position().index;
                     let tail_end = self.get_history_mut().tail_ends.entry(key.tail_id).or_default();
                     *tail_end = last_index.max(*tail_end);
                 }
@@ -332,7 +364,12 @@ impl World {
         node.is_known_old |= kind == RestartKind::DetectedOldDisk;
         let (boot_id, tails) = (node.process_id.boot_id, node.disk.clone());
         self.call_holder(index, |holder, context| {
-            *holder = Holder::recover(context, boot_id, tails, kind.get_verification());
+            *holder = Holder::recover(
+                context,
+                boot_id,
+                tails.into_iter().map(|(key, tail)| (key, tail.stored)),
+                kind.get_verification(),
+            );
         });
         self.flush_holder(index)?;
         (0..self.nodes.len()).try_for_each(|node| self.reset_holder_link(node, index))

@@ -85,7 +85,7 @@ impl Replica {
         if let Some(&TailRecovery { tail_id, holder, phase: RecoveryPhase::Fetching { after_index }, .. }) =
             self.tail_recovery.as_deref()
         {
-            let request = TailRequest { tail_id, body: TailRequestBody::Seal { after_index } };
+            let request = TailRequest { tail_id, body: TailRequestBody::Seal { after_index, is_takeover: false } };
             context.outputs.push(Output::SendToHolder { holder, request: Box::new(request) });
         }
     }
@@ -98,8 +98,7 @@ impl Replica {
         tail_id: TailId,
         sealed: SealedTail,
     ) {
-        let SealedTail { after_index: requested_index, verification, is_released, last, previous, mut entries } =
-            sealed;
+        let SealedTail { after_index: requested_index, state, commit, last, previous, mut entries } = sealed;
         let recovery = self.tail_recovery.as_ref().filter(|it| (it.tail_id, it.holder) == (tail_id, sender));
         let (Some(RecoveryPhase::Fetching { after_index }), Ok(received_end)) =
             (recovery.map(|recovery| recovery.phase), Entry::check_sequence(previous, &entries))
@@ -117,12 +116,12 @@ impl Replica {
             let is_survivor = self.get_tail_register().is_some_and(|register| self.is_survivor(register));
             let may_take_commands =
                 is_survivor || self.recovery_generation.is_some() || self.tail_use == TailUse::Takeover;
-            if !is_continued || received_end.index <= after_index {
-                if is_survivor {
-                    self.mark_rolled_back(context);
-                }
-                return self.enter_recovery_phase(context, RecoveryPhase::Failed);
-            } else if !may_take_commands && entries.iter().any(Entry::is_command) {
+            let has_failed = !is_continued || received_end.index <= after_index;
+            // The survivor had flushed every committed entry.
+            if is_survivor && (has_failed || self.log.get_last_position() < commit) {
+                self.mark_rolled_back(context);
+            }
+            if has_failed || (!may_take_commands && entries.iter().any(Entry::is_command)) {
                 return self.enter_recovery_phase(context, RecoveryPhase::Failed);
             } else if !entries.is_empty() {
                 // A forced recovery has not adopted the register's term.
@@ -133,7 +132,7 @@ impl Replica {
         let phase = if self.log.get_last_position() < last {
             RecoveryPhase::Fetching { after_index: received_end.index }
         } else {
-            RecoveryPhase::Complete(TailState { verification, is_released })
+            RecoveryPhase::Complete(TailState { has_commands: false, ..state })
         };
         self.enter_recovery_phase(context, phase);
     }
@@ -141,7 +140,7 @@ impl Replica {
     /// Returns whether an intact tail shows that this log has every committed entry. The survivor's peer must be verified:
     /// a restored leader can pair without a release, and the fence that it has forgotten can land afterwards.
     pub(super) fn is_proven_by_tail(&self, register: &Register) -> bool {
-        let intact = TailState { verification: Verification::Verified, is_released: false };
+        let intact = TailState::new(Verification::Verified);
         self.tail_use >= TailUse::Repair
             && self.get_recovery_phase(register) == Some(RecoveryPhase::Complete(intact))
             && (self.is_survivor(register) || self.hard_state.verification == Verification::Verified)

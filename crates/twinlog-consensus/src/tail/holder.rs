@@ -1,6 +1,6 @@
 //! The tails that one node holds for the solo leaders of other nodes (T1, T3, T7, T8).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 
 use super::message::{
@@ -8,23 +8,14 @@ use super::message::{
     extend_checksum,
 };
 use super::stored::{StoredTail, TailKey, TailState, TailWrite};
-use crate::{
-    BootId, Entries, Entry, EntryPayload, GroupId, LogIndex, LogPosition, ProcessId, Register, Verification, WriteId,
-};
-
-/// What an entry counts for, beside its command.
-const ENTRY_OVERHEAD_BYTES: u64 = 64;
-/// Committed entries up to this size are not worth a write that only drops them.
-const MAX_IDLE_TAIL_BYTES: u64 = 4096;
+use crate::{BootId, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Register, Verification, WriteId};
 
 /// The environment of one call on a [`Holder`].
 pub struct HolderContext<'a> {
-    /// False if the disk or the budget for tails is full. An append with entries then seals its tail.
+    /// False if the disk is full. An append with entries then seals its tail.
     pub has_space: bool,
-    /// Whether committed entries stay in their tail. Otherwise each append drops them.
-    pub retains_committed_entries: bool,
-    /// The reply to a seal ends with the entry that reaches this size.
-    pub max_reply_bytes: u64,
+    /// Returns false if the tails are near their budget. A backfill is then ignored, so that it causes no trim.
+    pub has_backfill_space: &'a dyn Fn() -> bool,
     /// Returns whether the node hears this leader process. Only that replica can then seal its tails.
     pub is_leader_healthy: &'a dyn Fn(ProcessId) -> bool,
     /// The holder appends to this. The caller must perform the outputs in order.
@@ -39,6 +30,18 @@ pub enum HolderOutput {
     Write { write_id: WriteId, write: TailWrite },
     /// Sends `reply` now, or drops it if no link to `recipient` is up.
     Send { recipient: ProcessId, group_id: GroupId, reply: TailReply },
+    /// Reads the first entries after `previous`, durable or not. Report them with [`Holder::handle_entries_read`], or
+    /// drop the read, because its request is repeated.
+    ReadEntries(TailRead),
+}
+
+/// A request for a part of a sealed tail, which waits for its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TailRead {
+    pub recipient: ProcessId,
+    pub key: TailKey,
+    pub previous: LogPosition,
+    after_index: LogIndex,
 }
 
 /// One tail of a holder, including the writes that are not durable yet.
@@ -50,7 +53,7 @@ pub struct TailInfo<'a> {
     pub leader: Option<ProcessId>,
 }
 
-/// All tails of one node, as a state machine without I/O. It keeps their entries in memory.
+/// All tails of one node, as a state machine without I/O. It keeps positions, and no entries.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Holder {
     boot_id: BootId,
@@ -60,7 +63,8 @@ pub struct Holder {
     /// The highest tail of each group that this process has sealed. No append creates a tail up to that one.
     sealed_tail_ids: BTreeMap<GroupId, TailId>,
     writes: PendingWrites,
-    entry_bytes: u64,
+    /// The groups whose missing tails may have been destroyed by corruption.
+    corrupt_group_ids: BTreeSet<GroupId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -79,6 +83,8 @@ struct Session {
     /// The running checksum up to the last entry.
     checksum: u64,
     acknowledgement: TailAcknowledgement,
+    /// A backfill would only take the space again.
+    is_trimmed: bool,
 }
 
 /// The writes after `durable_write_id`, each with the acknowledgement that waits for it.
@@ -113,6 +119,13 @@ impl HolderContext<'_> {
         let reply = TailReply { tail_id: key.tail_id, body };
         self.outputs.push(HolderOutput::Send { recipient, group_id: key.group_id, reply });
     }
+
+    fn send_sealed_tail(&mut self, read: TailRead, stored: &StoredTail, entries: Entries) {
+        let TailRead { recipient, key, previous, after_index } = read;
+        let (state, commit, last) = (stored.state, stored.commit, stored.get_last_position());
+        let sealed = SealedTail { after_index, state, commit, last, previous, entries };
+        self.send_reply(recipient, key, TailReplyBody::Sealed(Box::new(sealed)));
+    }
 }
 
 impl Holder {
@@ -133,7 +146,7 @@ impl Holder {
         let mut holder = Self {
             boot_id,
             disk_verification,
-            entry_bytes: tails.values().map(|tail| count_bytes(&tail.stored.entries)).sum(),
+            corrupt_group_ids: BTreeSet::new(),
             tails,
             sealed_tail_ids: BTreeMap::new(),
             writes: PendingWrites::default(),
@@ -151,6 +164,49 @@ impl Holder {
         self.save_disk_verification(context);
     }
 
+    /// Reports that corruption may have destroyed a write or an entry of any tail of `group_id`, which makes them old.
+    pub fn invalidate_group(&mut self, context: &mut HolderContext, group_id: GroupId) {
+        self.corrupt_group_ids.insert(group_id);
+        let keys = self.tails.range(TailKey { group_id, tail_id: TailId::default() }..).map(|(key, _)| *key);
+        for key in keys.take_while(|key| key.group_id == group_id).collect::<Vec<_>>() {
+            self.invalidate_tail(context, key);
+        }
+    }
+
+    /// Reports that entries of the tail of `key` are corrupt, which seals it and makes it old.
+    pub fn invalidate_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+        self.seal_tail(context, key);
+        self.lower_verification(context, key, Verification::RolledBack);
+    }
+
+    /// Advances the base of the tail of `key` to its commit position, which frees its space (T8). This is safe at any time.
+    pub fn trim_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+        if let Some(Tail { stored, session, .. }) = self.tails.get_mut(&key)
+            && stored.base < stored.commit
+        {
+            session.iter_mut().for_each(|session| session.is_trimmed = true);
+            let (base, state) = (stored.commit, stored.state);
+            self.update_tail(context, key, base, state, Entries::new());
+        }
+    }
+
+    /// Answers `read` with `entries`, of which there is at least one. `None` means that the first is corrupt.
+    pub fn handle_entries_read(&mut self, context: &mut HolderContext, read: TailRead, entries: Option<Entries>) {
+        if entries.is_none() && self.get_tail(read.key).is_some_and(|tail| tail.stored.base <= read.previous) {
+            self.invalidate_tail(context, read.key);
+        }
+        match (self.get_tail(read.key).filter(|tail| tail.stored.base <= read.previous), entries) {
+            // The entries were trimmed or deleted during the read.
+            (None, _) => self.handle_seal(context, read.recipient, read.key, read.after_index),
+            (Some(tail), Some(entries)) => context.send_sealed_tail(read, tail.stored, entries),
+            // The commit position still shows a restored survivor, and an intact one has it.
+            (Some(TailInfo { stored: &StoredTail { commit, state, .. }, .. }), None) => {
+                let read = TailRead { previous: commit, ..read };
+                context.send_sealed_tail(read, &StoredTail::new(commit, state), Entries::new());
+            }
+        }
+    }
+
     /// Handles a message. `sender` is the process at the other end of the link.
     pub fn handle_request(
         &mut self,
@@ -162,7 +218,7 @@ impl Holder {
         let key = TailKey { group_id, tail_id: request.tail_id };
         match request.body {
             TailRequestBody::Append(append) => self.handle_append(context, sender, key, append),
-            TailRequestBody::Seal { after_index } => self.handle_seal(context, sender, key, after_index),
+            TailRequestBody::Seal { after_index, .. } => self.handle_seal(context, sender, key, after_index),
             TailRequestBody::DeleteEarlierTails => self.delete_tails_before(context, key),
             TailRequestBody::Backfill { previous, entries } => {
                 self.handle_backfill(context, sender, key, previous, entries)
@@ -194,8 +250,7 @@ impl Holder {
 
     fn delete_tails_before(&mut self, context: &mut HolderContext, end: TailKey) {
         let start = TailKey { tail_id: TailId::default(), ..end };
-        while let Some((&key, tail)) = self.tails.range(start..end).next() {
-            self.entry_bytes -= count_bytes(&tail.stored.entries);
+        while let Some((&key, _)) = self.tails.range(start..end).next() {
             self.seal_tail(context, key);
             self.tails.remove(&key);
             self.writes.start_write(context, TailWrite::Delete(key), None);
@@ -224,23 +279,22 @@ impl Holder {
         Some(self.tails.get(&key)?.get_info(key))
     }
 
-    /// Returns the approximate memory that the entries of all tails take.
-    pub fn get_entry_bytes(&self) -> u64 {
-        self.entry_bytes
-    }
-
     /// Returns whether some write has not been reported durable.
     pub fn has_pending_writes(&self) -> bool {
         !self.writes.acknowledgements.is_empty()
     }
 
     fn save_disk_verification(&mut self, context: &mut HolderContext) {
-        for (&key, Tail { stored, .. }) in &mut self.tails {
-            if stored.state.verification < self.disk_verification {
-                stored.state.verification = self.disk_verification;
-                let write = TailWrite::Update { key, base: stored.base, state: stored.state, entries: Entries::new() };
-                self.writes.start_write(context, write, None);
-            }
+        for key in self.tails.keys().copied().collect::<Vec<_>>() {
+            self.lower_verification(context, key, self.disk_verification);
+        }
+    }
+
+    fn lower_verification(&mut self, context: &mut HolderContext, key: TailKey, verification: Verification) {
+        if let Some(Tail { stored, .. }) =
+            self.tails.get(&key).filter(|tail| tail.stored.state.verification < verification)
+        {
+            self.update_tail(context, key, stored.base, TailState { verification, ..stored.state }, Entries::new());
         }
     }
 
@@ -259,6 +313,7 @@ impl Holder {
         };
         let is_acceptable = session.leader == leader
             && (context.has_space || entries.is_empty())
+            && commit.index <= previous.index
             && Entry::check_sequence(previous, &entries).is_ok();
         let stored_count = stored.get_last_position().index.0.checked_sub(previous.index.0);
         let Some(stored_count) = stored_count.filter(|_| is_acceptable) else { return self.seal_tail(context, key) };
@@ -268,25 +323,28 @@ impl Holder {
         let continues_tail = entries
             .get(..stored_count as usize)
             .is_some_and(|repeated| repeated.iter().fold(previous_checksum, extend_checksum) == session.checksum);
-        if continues_tail {
-            entries.drain(..stored_count as usize);
-            session.acknowledgement.read_round = read_round;
-        }
-        let state = TailState { is_released: is_released || stored.state.is_released, ..stored.state };
-        let dropped_count = if context.retains_committed_entries { 0 } else { count_droppable_entries(stored, commit) };
-        let dropped_bytes = count_bytes(stored.entries.range(..dropped_count));
-        let is_write_needed = !entries.is_empty() || state != stored.state || dropped_bytes > MAX_IDLE_TAIL_BYTES;
-        if !continues_tail || !is_write_needed {
+        if !continues_tail {
             return context.send_reply(leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
         }
-
-        let base = stored.entries.range(..dropped_count).next_back().map_or(stored.base, Entry::get_position);
-        self.entry_bytes -= dropped_bytes;
+        entries.drain(..stored_count as usize);
+        session.acknowledgement.read_round = read_round;
+        let state = TailState {
+            is_released: stored.state.is_released || is_released,
+            has_commands: stored.state.has_commands || entries.iter().any(Entry::is_command),
+            ..stored.state
+        };
+        // The first commit of the epoch proves its fence. Any other waits for the next write.
+        let is_first_commit = stored.commit.epoch < key.tail_id.epoch && commit.epoch == key.tail_id.epoch;
+        stored.commit = stored.commit.max(commit);
+        if entries.is_empty() && state == stored.state && !is_first_commit {
+            return context.send_reply(leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
+        }
         session.checksum = entries.iter().fold(session.checksum, extend_checksum);
-        self.update_open_tail(context, key, base, state, entries);
+        let base = stored.base;
+        self.update_tail(context, key, base, state, entries);
     }
 
-    /// A holder that cannot keep the entries ignores them, which costs no commit.
+    /// A holder that cannot keep the entries only reports its base, which costs no commit.
     fn handle_backfill(
         &mut self,
         context: &mut HolderContext,
@@ -295,17 +353,20 @@ impl Holder {
         base: LogPosition,
         entries: Entries,
     ) {
-        let Some(tail) = self.get_tail(key).filter(|tail| tail.leader == Some(leader)) else { return };
-        if context.has_space
-            && context.retains_committed_entries
-            && Entry::check_sequence(base, &entries) == Ok(tail.stored.base)
-        {
-            self.update_open_tail(context, key, base, tail.stored.state, entries);
+        let Some(Tail { stored, session: Some(session), .. }) = self.tails.get(&key) else { return };
+        if session.leader != leader {
+            return;
+        }
+        let ends_at_base = !entries.is_empty() && Entry::check_sequence(base, &entries) == Ok(stored.base);
+        if (context.has_backfill_space)() && !session.is_trimmed && ends_at_base {
+            self.update_tail(context, key, base, stored.state, entries);
+        } else {
+            context.send_reply(leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
         }
     }
 
-    /// Applies and writes an update whose `entries` are all new, and acknowledges it once it is durable.
-    fn update_open_tail(
+    /// Applies and writes an update whose `entries` are all new. An open tail acknowledges it once it is durable.
+    fn update_tail(
         &mut self,
         context: &mut HolderContext,
         key: TailKey,
@@ -313,17 +374,22 @@ impl Holder {
         state: TailState,
         entries: Entries,
     ) {
-        let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key) else { return };
-        self.entry_bytes += count_bytes(&entries);
-        stored.apply_update(base, state, &entries);
-        let acknowledgement = TailAcknowledgement {
-            base_index: base.index,
-            durable_index: stored.get_last_position().index,
-            checksum: session.checksum,
-            read_round: session.acknowledgement.read_round,
-            is_released: state.is_released,
-        };
-        self.writes.start_write(context, TailWrite::Update { key, base, state, entries }, Some((key, acknowledgement)));
+        let Some(Tail { stored, session, .. }) = self.tails.get_mut(&key) else { return };
+        let commit = stored.commit;
+        if !stored.apply_update(base, commit, state, &entries) {
+            return self.seal_tail(context, key);
+        }
+        let acknowledgement = session.as_ref().map(|session| {
+            let acknowledgement = TailAcknowledgement {
+                base_index: base.index,
+                durable_index: stored.get_last_position().index,
+                checksum: session.checksum,
+                read_round: session.acknowledgement.read_round,
+                is_released: state.is_released,
+            };
+            (key, acknowledgement)
+        });
+        self.writes.start_write(context, TailWrite::Update { key, base, commit, state, entries }, acknowledgement);
     }
 
     /// The checksum comes first, or a leader that was reverted with its memory would go on with another holder.
@@ -341,28 +407,19 @@ impl Holder {
             return;
         }
         self.seal_tail(context, key);
-        let missing_state =
-            TailState { verification: self.disk_verification.max(Verification::Unverified), is_released: false };
-        let missing = StoredTail::new(LogPosition::default(), missing_state);
-        let stored = self.tails.get(&key).map_or(&missing, |tail| &tail.stored);
-        let skipped_count = stored.entries.partition_point(|entry| entry.index <= after_index);
-        let (mut entries, mut reply_bytes) = (Entries::new(), 0);
-        for entry in stored.entries.range(skipped_count..) {
-            entries.push(entry.clone());
-            reply_bytes += count_bytes([entry]);
-            if reply_bytes >= context.max_reply_bytes {
-                break;
-            }
+        let missing_state = TailState::new(self.disk_verification.max(Verification::Unverified));
+        let mut missing = StoredTail::new(LogPosition::default(), missing_state);
+        if self.corrupt_group_ids.contains(&key.group_id) {
+            missing.state.verification = Verification::RolledBack;
         }
-        let sealed = SealedTail {
-            after_index,
-            verification: stored.state.verification,
-            is_released: stored.state.is_released,
-            last: stored.get_last_position(),
-            previous: stored.entries.range(..skipped_count).next_back().map_or(stored.base, Entry::get_position),
-            entries,
-        };
-        context.send_reply(sender, key, TailReplyBody::Sealed(Box::new(sealed)));
+        let stored = self.tails.get(&key).map_or(&missing, |tail| &tail.stored);
+        let read =
+            TailRead { recipient: sender, key, after_index, previous: stored.find_nearest_position(after_index) };
+        if read.previous == stored.get_last_position() {
+            context.send_sealed_tail(read, stored, Entries::new());
+        } else {
+            context.outputs.push(HolderOutput::ReadEntries(read));
+        }
     }
 }
 
@@ -376,8 +433,8 @@ impl Tail {
             is_released: false,
         };
         Self {
-            stored: StoredTail::new(base, TailState { verification: Verification::Verified, is_released: false }),
-            session: Some(Session { leader, checksum, acknowledgement }),
+            stored: StoredTail::new(base, TailState::new(Verification::Verified)),
+            session: Some(Session { leader, checksum, acknowledgement, is_trimmed: false }),
             final_acknowledgement: None,
         }
     }
@@ -385,19 +442,4 @@ impl Tail {
     fn get_info(&self, key: TailKey) -> TailInfo<'_> {
         TailInfo { key, stored: &self.stored, leader: self.session.as_ref().map(|session| session.leader) }
     }
-}
-
-/// Counts the entries up to the last committed command. Later starts of epochs stay, so that the tail still continues
-/// the log of a peer that has every command.
-fn count_droppable_entries(stored: &StoredTail, commit: LogPosition) -> usize {
-    let committed_count = stored.entries.partition_point(|entry| entry.index <= commit.index);
-    stored.entries.range(..committed_count).rposition(Entry::is_command).map_or(0, |offset| offset + 1)
-}
-
-fn count_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
-    let count_entry_bytes = |entry: &Entry| match &entry.payload {
-        EntryPayload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len() as u64,
-        EntryPayload::EpochStart(_) => ENTRY_OVERHEAD_BYTES,
-    };
-    entries.into_iter().map(count_entry_bytes).sum()
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::format::deserialize_entries;
-use crate::{BootId, Entries, Entry, EntryPayload, Epoch, Generation, LogIndex, LogPosition, Register, Verification};
+use crate::{BootId, Entries, Entry, EntryPayload, Epoch, Generation, LogIndex, LogPosition, Register, TailState};
 
 /// Identifies a tail within its group. A register only ever moves to a higher ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub enum TailRequestBody {
     /// Seals the tail (T3), and asks for its entries after `after_index`.
     Seal {
         after_index: LogIndex,
+        /// The sender is not the survivor, and would be elected on the evidence of the reply (T5).
+        is_takeover: bool,
     },
     /// The register has reached the ID of this request, so it can name no earlier tail any more (T8).
     DeleteEarlierTails,
@@ -95,8 +97,9 @@ pub struct TailAcknowledgement {
 pub struct SealedTail {
     /// The index in the request.
     pub after_index: LogIndex,
-    pub verification: Verification,
-    pub is_released: bool,
+    pub state: TailState,
+    /// The highest position that the holder knows to be committed.
+    pub commit: LogPosition,
     /// The end of the whole tail.
     pub last: LogPosition,
     /// The position before the first of `entries`. It has `after_index`, unless that is outside the tail.

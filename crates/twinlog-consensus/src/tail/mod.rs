@@ -6,7 +6,7 @@ mod holder;
 mod message;
 mod stored;
 
-pub use holder::{Holder, HolderContext, HolderOutput, TailInfo};
+pub use holder::{Holder, HolderContext, HolderOutput, TailInfo, TailRead};
 pub use message::{
     SealedTail, TailAcknowledgement, TailAppend, TailId, TailReply, TailReplyBody, TailRequest, TailRequestBody,
 };

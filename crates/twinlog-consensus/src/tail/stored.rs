@@ -1,11 +1,9 @@
 //! What a holder keeps on its disk.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
 
 use super::message::TailId;
-use crate::{Entries, Entry, GroupId, LogPosition, Verification};
+use crate::{Entries, Entry, GroupId, LogIndex, LogPosition, Verification};
 
 /// Identifies a tail on its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +19,15 @@ pub struct TailState {
     pub verification: Verification,
     /// Entries that the tail lacks may have committed in a paired epoch (T7).
     pub is_released: bool,
+    /// An append has had a command. Neither a trim nor a backfill changes this.
+    pub has_commands: bool,
+}
+
+impl TailState {
+    /// Returns the state of a tail that has had no append.
+    pub const fn new(verification: Verification) -> Self {
+        Self { verification, is_released: false, has_commands: false }
+    }
 }
 
 /// A change of a holder's durable state. Each is atomic.
@@ -30,55 +37,76 @@ pub enum TailWrite {
     Update {
         key: TailKey,
         base: LogPosition,
+        commit: LogPosition,
         state: TailState,
         entries: Entries,
     },
     Delete(TailKey),
 }
 
-/// The contents of a tail.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// Everything about a tail but its entries, which only the disk has.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredTail {
-    /// A committed position.
+    /// The tail has the consecutive entries after this committed position.
     pub base: LogPosition,
+    /// The highest position that the leader has reported as committed, from `base` to the last position.
+    pub commit: LogPosition,
     pub state: TailState,
-    /// The consecutive entries after `base`.
-    pub entries: VecDeque<Entry>,
+    last: LogPosition,
+    /// The last position of each epoch before that of `last`, from `base` on.
+    epoch_ends: Vec<LogPosition>,
 }
 
 impl StoredTail {
     /// Returns a tail without entries.
     pub fn new(base: LogPosition, state: TailState) -> Self {
-        Self { base, state, entries: VecDeque::new() }
+        Self { base, commit: base, state, last: base, epoch_ends: Vec::new() }
     }
 
     /// Returns the position of the last entry, or the base.
     pub fn get_last_position(&self) -> LogPosition {
-        self.entries.back().map_or(self.base, Entry::get_position)
+        self.last
     }
 
-    /// Drops the entries up to `base`, sets `state`, and appends those of `entries` that are new. If `base` is lower
-    /// than before, `entries` start after it, and reach at least the previous base.
+    /// Returns the position from the base to the last one that is nearest to `index`.
+    pub fn find_nearest_position(&self, index: LogIndex) -> LogPosition {
+        let index = index.max(self.base.index).min(self.last.index);
+        let end = self.epoch_ends.get(self.epoch_ends.partition_point(|end| end.index < index));
+        LogPosition { epoch: end.unwrap_or(&self.last).epoch, index }
+    }
+
+    /// Sets `base`, `commit` and `state`, and adds `entries`. If `base` is lower than before, they lead from it to the
+    /// previous base. Otherwise they follow the last position.
     ///
-    /// Returns false if `entries` leave a gap, which means that an earlier update is lost. They are then ignored.
-    pub fn apply_update(&mut self, base: LogPosition, state: TailState, entries: &[Entry]) -> bool {
-        if base.index < self.base.index {
-            let Some(last_offset) = entries
-                .iter()
-                .position(|entry| entry.index == self.base.index)
-                .filter(|_| entries[0].index == base.index.get_next())
-            else {
-                return false;
-            };
-            entries[..=last_offset].iter().rev().for_each(|entry| self.entries.push_front(entry.clone()));
+    /// Returns false and changes nothing if the update does not fit, which means that an earlier one is lost.
+    pub fn apply_update(
+        &mut self,
+        base: LogPosition,
+        commit: LogPosition,
+        state: TailState,
+        entries: &[Entry],
+    ) -> bool {
+        let is_backfill = base.index < self.base.index;
+        let previous = if is_backfill { base } else { self.last };
+        let last = match Entry::check_sequence(previous, entries) {
+            Ok(end) if !is_backfill => end,
+            Ok(end) if end == self.base => self.last,
+            _ => return false,
+        };
+        if !(base.index..=last.index).contains(&commit.index) {
+            return false;
         }
-        while self.entries.pop_front_if(|entry| entry.index <= base.index).is_some() {}
-        (self.base, self.state) = (base, state);
-        let next_index = self.get_last_position().index.get_next();
-        let is_continued = entries.first().is_none_or(|first| first.index <= next_index);
-        if is_continued {
-            self.entries.extend(entries.iter().skip_while(|entry| entry.index < next_index).cloned());
+        let predecessors = [previous].into_iter().chain(entries.iter().map(Entry::get_position));
+        let new_ends = predecessors.zip(entries).filter(|(_, entry)| !entry.is_command()).map(|(end, _)| end);
+        if is_backfill {
+            self.epoch_ends.splice(..0, new_ends);
+        } else {
+            self.epoch_ends.extend(new_ends);
         }
-        is_continued
+        if base.index > self.base.index {
+            self.epoch_ends.retain(|end| end.index >= base.index);
+        }
+        (self.base, self.commit, self.state, self.last) = (base, commit, state, last);
+        true
     }
 }

@@ -246,6 +246,7 @@ impl Shard {
                         .record_flush(self.context.now.monotonic, self.context.storage.get_last_flush_duration());
                     self.handle_writes_durable(sequence);
                 }
+                Event::Tail(event) => self.handle_tail_event(event),
                 Event::KeysRead { read_id, result } => self.handle_keys_read(read_id, result),
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),

@@ -23,12 +23,15 @@ impl Shard {
             ("witness_unknown", witness.unknown_count),
         ];
         let writer = self.get_rollback_guard();
+        let tail_usage = context.storage.get_tail_usage();
         let gauges = [
             ("record_counter", writer.get_confirmed_counter()),
             ("inactive", writer.get_inactive_reason().is_some().into()),
             ("store_lost", writer.get_store_loss().is_some().into()),
             ("held_tails", self.get_holder().iterate_tails().len() as u64),
-            ("held_tail_bytes", self.get_holder().get_entry_bytes()),
+            ("held_tail_bytes", tail_usage.stored_bytes),
+            ("held_tail_memory_bytes", tail_usage.memory_bytes),
+            ("held_tail_budget_bytes", tail_usage.budget_bytes),
             ("pending_call_bytes", context.calls.get_pending_bytes() as u64),
             ("witness_queued_calls", witness.queued_calls as u64),
             ("witness_calls_in_flight", witness.calls_in_flight as u64),

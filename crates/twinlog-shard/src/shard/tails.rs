@@ -4,7 +4,7 @@ use twinlog_consensus::{
     GroupId, Holder, HolderContext, ProcessId, RegisterReply, RegisterRequest, TailReply, TailReplyBody, TailRequest,
     TailRequestBody,
 };
-use twinlog_storage::WriteSequence;
+use twinlog_storage::{TailEvent, WriteSequence};
 use twinlog_witness_scheduler::Priority;
 
 use super::Shard;
@@ -26,6 +26,14 @@ impl Shard {
     pub(super) fn handle_tail_writes_durable(&mut self, sequence: WriteSequence) {
         let (holder, io) = self.borrow_holder();
         holder.handle_writes_durable(io, sequence);
+    }
+
+    pub(super) fn handle_tail_event(&mut self, event: TailEvent) {
+        if let TailEvent::TrimDue(keys) = &event {
+            self.context.counters.tail_trims += keys.len() as u64;
+        }
+        let (holder, io) = self.borrow_holder();
+        holder.handle_storage_event(io, event);
     }
 
     pub(super) fn handle_tail_request(&mut self, sender: ProcessId, group_id: GroupId, request: TailRequest) {
@@ -53,6 +61,8 @@ impl Shard {
                 LocalMessage::Reply(reply) => self.handle_tail_reply(self.context.process_id, group_id, reply),
             }
         }
+        let (holder, io) = self.borrow_holder();
+        holder.start_entry_reads(io);
         let context = &mut self.context;
         let (now, durable_sequence) = (context.now.monotonic, context.storage.get_durable_sequence());
         for group_id in context.holder.take_due_reads(now) {

@@ -6,16 +6,12 @@ use twinlog_consensus::{
     GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, ProcessId, TailReply, TailRequest, Verification,
     WriteId,
 };
-use twinlog_storage::{DiskStatus, Storage, WriteSequence};
+use twinlog_storage::{DiskStatus, Storage, TailEvent, TailReadError, WriteSequence};
 
 use super::cleanup::CleanupSchedule;
+use super::reads::TailReadQueue;
 use crate::peers::PeerTable;
 use crate::peers::frame::Item;
-
-/// Tails may take this fraction of the memory budget, as the unconfirmed entries of solo leaders may.
-const MEMORY_BUDGET_DIVISOR: u64 = 16;
-/// The size of one part of a sealed tail.
-const MAX_REPLY_BYTES: u64 = 256 << 10;
 
 /// The environment of one call on the holder.
 pub(crate) struct HolderIo<'a> {
@@ -42,18 +38,20 @@ struct OutputExecutor {
     /// In ascending order.
     unflushed_writes: VecDeque<(WriteSequence, WriteId)>,
     local_messages: VecDeque<(GroupId, LocalMessage)>,
+    reads: TailReadQueue,
     /// An empty buffer that is reused.
     outputs: Vec<HolderOutput>,
 }
 
 impl OutputExecutor {
-    fn execute_call<T>(&mut self, io: HolderIo, held_bytes: u64, call: impl FnOnce(&mut HolderContext) -> T) -> T {
+    fn execute_call<T>(&mut self, io: HolderIo, call: impl FnOnce(&mut HolderContext) -> T) -> T {
         let HolderIo { storage, peers } = io;
         let result = call(&mut HolderContext {
-            has_space: held_bytes < storage.get_memory_budget_bytes() / MEMORY_BUDGET_DIVISOR
-                && !storage.get_pressure().is_disk_full,
-            retains_committed_entries: false,
-            max_reply_bytes: MAX_REPLY_BYTES,
+            has_space: !storage.get_pressure().is_disk_full,
+            has_backfill_space: &|| {
+                let usage = storage.get_tail_usage();
+                usage.stored_bytes < usage.budget_bytes / 8 * 7
+            },
             is_leader_healthy: &|leader| {
                 peers.get_healthy_replica(leader.replica_id.node_id) == Some(leader.replica_id)
             },
@@ -64,6 +62,7 @@ impl OutputExecutor {
                 HolderOutput::Write { write_id, write } => {
                     self.unflushed_writes.push_back((storage.write_tail(write), write_id))
                 }
+                HolderOutput::ReadEntries(read) => self.reads.push_read(read),
                 HolderOutput::Send { recipient, group_id, reply } if recipient == self.process_id => {
                     self.local_messages.push_back((group_id, LocalMessage::Reply(reply)));
                 }
@@ -84,7 +83,6 @@ impl HolderDriver {
     /// Restores the tails that storage has recovered. The first flush of the process records `disk_status` in them.
     pub fn recover(io: HolderIo, process_id: ProcessId, disk_status: DiskStatus) -> Self {
         let verification = match disk_status {
-            _ if io.storage.has_lost_tail_write() => Verification::RolledBack,
             DiskStatus::Intact => Verification::Verified,
             DiskStatus::Unverified => Verification::Unverified,
             DiskStatus::RolledBack => Verification::RolledBack,
@@ -94,10 +92,15 @@ impl HolderDriver {
             process_id,
             unflushed_writes: VecDeque::new(),
             local_messages: VecDeque::new(),
+            reads: TailReadQueue::default(),
             outputs: Vec::new(),
         };
-        let holder =
-            executor.execute_call(io, 0, |context| Holder::recover(context, process_id.boot_id, tails, verification));
+        let corrupt_group_ids = io.storage.list_groups_with_lost_tail_writes();
+        let holder = executor.execute_call(io, |context| {
+            let mut holder = Holder::recover(context, process_id.boot_id, tails, verification);
+            corrupt_group_ids.into_iter().for_each(|group_id| holder.invalidate_group(context, group_id));
+            holder
+        });
         Self { holder, executor, cleanup: CleanupSchedule::default() }
     }
 
@@ -107,7 +110,7 @@ impl HolderDriver {
 
     /// Makes one call on the holder, and performs its outputs.
     pub fn step_holder(&mut self, io: HolderIo, call: impl FnOnce(&mut Holder, &mut HolderContext)) {
-        self.executor.execute_call(io, self.holder.get_entry_bytes(), |context| call(&mut self.holder, context));
+        self.executor.execute_call(io, |context| call(&mut self.holder, context));
     }
 
     /// Sends the acknowledgements that have waited for the writes up to `sequence`.
@@ -117,6 +120,27 @@ impl HolderDriver {
         if let Some((_, write_id)) = last_write {
             self.step_holder(io, |holder, context| holder.handle_writes_durable(context, write_id));
         }
+    }
+
+    pub fn handle_storage_event(&mut self, io: HolderIo, event: TailEvent) {
+        match event {
+            TailEvent::EntriesRead { key, result } => {
+                if let Some(read) =
+                    self.executor.reads.finish_read(key).filter(|_| result != Err(TailReadError::Transient))
+                {
+                    self.step_holder(io, |holder, context| holder.handle_entries_read(context, read, result.ok()));
+                }
+            }
+            TailEvent::TrimDue(keys) => {
+                self.step_holder(io, |holder, context| keys.into_iter().for_each(|key| holder.trim_tail(context, key)));
+            }
+            TailEvent::Corrupt(key) => self.step_holder(io, |holder, context| holder.invalidate_tail(context, key)),
+        }
+    }
+
+    /// Starts to read the parts of sealed tails that candidates wait for.
+    pub fn start_entry_reads(&mut self, io: HolderIo) {
+        self.executor.reads.start_due_reads(io.storage, io.peers);
     }
 
     /// Queues the `request` of one of this node's replicas.

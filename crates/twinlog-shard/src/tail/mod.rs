@@ -3,6 +3,7 @@
 mod candidates;
 mod cleanup;
 mod holder;
+mod reads;
 
 pub(crate) use self::candidates::HolderCandidates;
 pub(crate) use self::holder::{HolderDriver, HolderIo, LocalMessage};

@@ -31,8 +31,8 @@ pub(crate) struct Segment {
     /// The lowest and the highest timestamp of the appends.
     pub timestamps_ms: Option<(u64, u64)>,
     pub idempotency_keys: IdempotencyKeys,
-    pub(super) block_count: u64,
-    pub(super) index_checksum: u32,
+    pub block_count: u64,
+    pub index_checksum: u32,
 }
 
 /// The idempotency keys of a segment's entries.
@@ -43,6 +43,21 @@ pub(crate) struct IdempotencyKeys {
 }
 
 impl Segment {
+    /// Returns a segment that starts at `first_index`, and has no block and no extent yet.
+    pub fn new_empty(first_index: LogIndex) -> Self {
+        Self {
+            extent: Extent { file_id: 0, position: 0, length: 0 },
+            first_index,
+            last_index: first_index,
+            end_offset: 0,
+            record_count: 0,
+            timestamps_ms: None,
+            idempotency_keys: IdempotencyKeys::default(),
+            block_count: 0,
+            index_checksum: 0,
+        }
+    }
+
     /// Returns the number of records and idempotency keys, which bounds the segment's live rows in the key index.
     pub fn count_items(&self) -> u64 {
         self.record_count + self.idempotency_keys.count
@@ -123,17 +138,7 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
             }
             self.writer.start_extent();
         }
-        let segment = self.current.get_or_insert(Segment {
-            extent: Extent { file_id: 0, position: 0, length: 0 },
-            first_index: entry.index,
-            last_index: entry.index,
-            end_offset: 0,
-            record_count: 0,
-            timestamps_ms: None,
-            idempotency_keys: IdempotencyKeys::default(),
-            block_count: 0,
-            index_checksum: 0,
-        });
+        let segment = self.current.get_or_insert(Segment::new_empty(entry.index));
         segment.last_index = entry.index;
         if let Some(timestamp_ms) = summary.timestamp_ms {
             let (first, last) = segment.timestamps_ms.unwrap_or((timestamp_ms, timestamp_ms));
@@ -174,9 +179,14 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
     pub async fn push_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
         for entry in entries {
             self.push_entry(entry)?;
-            self.writer.disk.yield_if_due().await;
+            self.yield_if_due().await;
         }
         Ok(())
+    }
+
+    /// Ends the job's step if it has reached its size.
+    pub fn yield_if_due(&self) -> impl Future<Output = ()> + use<> {
+        self.writer.disk.yield_if_due()
     }
 
     fn finish_block(&mut self) -> io::Result<()> {

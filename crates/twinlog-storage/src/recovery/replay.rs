@@ -11,7 +11,8 @@ use crate::disk::detached_entries::{DetachedEntries, Fragment, get_last_generati
 use crate::disk::key_run::KeyHasher;
 use crate::disk::manifest::{Manifest, StoredReplica};
 use crate::memory::ReplicaTable;
-use crate::wal::format::{NO_GROUP, TAIL_GROUP, WalRecord};
+use crate::tails::TailTable;
+use crate::wal::format::{NO_GROUP, WalRecord, decode_tail_group};
 use crate::wal::reader::WalItem;
 use crate::wal::sectors::FileEncoding;
 use crate::{DecodeError, DiskStatus, WriteSequence};
@@ -32,8 +33,6 @@ pub(super) struct Replay {
     collectors: BTreeMap<GroupId, FragmentCollector>,
     /// The results of the finished collectors, in the order of the WAL, each with the sequence of its checkpoint.
     detached_entries: Vec<(GroupId, DetachedEntries, WriteSequence)>,
-    /// The last write that the manifest's tails include.
-    tails_sequence: WriteSequence,
     has_corruption: bool,
     /// True unless an earlier start has made the replicas old after all the corruption.
     has_new_corruption: bool,
@@ -50,7 +49,6 @@ impl Replay {
             corrupt_group_ids: BTreeSet::new(),
             collectors: BTreeMap::new(),
             detached_entries: Vec::new(),
-            tails_sequence: WriteSequence(0),
             has_corruption: false,
             has_new_corruption: false,
             has_gap: false,
@@ -62,7 +60,7 @@ impl Replay {
         self.replicas.load_archives(manifest.archived_replicas.clone());
         self.references = ReferenceLoader::new(&mut manifest);
         self.replicas.node_state = manifest.node_state;
-        (self.replicas.tails, self.tails_sequence) = (manifest.tails, manifest.durable_sequence);
+        self.replicas.tails = TailTable::from_manifest(manifest.tails);
         manifest.replicas.into_iter().try_for_each(|replica| self.replicas.insert_replica(replica))
     }
 
@@ -76,6 +74,7 @@ impl Replay {
             self.finish_fragments(group_id);
             let _ = self.replicas.raise_disk_status(group_id, DiskStatus::RolledBack);
         }
+        self.replicas.tails.finish_recovery(self.has_gap);
         let (archives, detached) = self.references.finish();
         self.replicas.load_archives(archives);
         detached.into_iter().for_each(|(group_id, entries)| self.replicas.set_detached_entries(group_id, entries));
@@ -96,27 +95,20 @@ impl Replay {
                 for group_id in affected.map(|log| log.get_group_id()).collect::<Vec<_>>() {
                     self.record_loss(group_id, first_sequence);
                 }
-                self.replicas.tails.has_lost_write |= last_sequence > self.tails_sequence;
                 (self.has_corruption, self.has_new_corruption, self.has_gap) = (true, true, true);
             }
             WalItem::Record(_, (_, Ok(WalRecord::Empty))) => {}
             WalItem::Record(_, (_, Ok(WalRecord::NodeState(state)))) => {
                 self.replicas.node_state = Bytes::copy_from_slice(&state);
             }
-            WalItem::Record(sequence, (TAIL_GROUP, record)) => match record {
-                _ if sequence <= self.tails_sequence => {}
-                Ok(WalRecord::Tail(write)) => self.replicas.tails.apply_write(&write),
-                _ => {
-                    tracing::warn!(sequence = sequence.0, "a WAL record of a tail is corrupt");
-                    self.replicas.tails.has_lost_write = true;
-                    (self.has_corruption, self.has_new_corruption) = (true, true);
-                }
-            },
             WalItem::Record(sequence, (NO_GROUP, _)) => {
                 tracing::warn!(sequence = sequence.0, "one of the two copies of the node's state is damaged");
                 (self.has_corruption, self.has_new_corruption) = (true, true);
             }
             WalItem::Record(sequence, (group_id, record)) => {
+                if let Some(group_id) = decode_tail_group(group_id) {
+                    return self.apply_tail_record(sequence, group_id, record.ok());
+                }
                 match self.replicas.get_log(group_id) {
                     Ok(log) if sequence <= log.stored.checkpoint.sequence => return,
                     Ok(_) => {}
@@ -137,6 +129,18 @@ impl Replay {
                     self.record_loss(group_id, sequence);
                     (self.has_corruption, self.has_new_corruption) = (true, true);
                 }
+            }
+        }
+    }
+
+    fn apply_tail_record(&mut self, sequence: WriteSequence, group_id: GroupId, record: Option<WalRecord<Vec<Entry>>>) {
+        match record {
+            _ if sequence <= self.replicas.tails.get_manifest().sequence => {}
+            Some(WalRecord::Tail(write)) => self.replicas.tails.apply_write(&write, sequence),
+            _ => {
+                tracing::warn!(%group_id, sequence = sequence.0, "a WAL record of a tail is corrupt");
+                self.replicas.tails.record_lost_write(group_id);
+                (self.has_corruption, self.has_new_corruption) = (true, true);
             }
         }
     }

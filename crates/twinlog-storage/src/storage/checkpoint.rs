@@ -22,6 +22,7 @@ use super::wal::Wal;
 use super::{RETRY_DELAY, is_disk_full_error};
 use crate::codec::get_payload_bytes;
 use crate::disk::Disk;
+use crate::disk::data_file::DataWriter;
 use crate::disk::detached_entries::{Fragment, FragmentLocation};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
 use crate::disk::manifest::WalStart;
@@ -29,6 +30,7 @@ use crate::disk::pacing::PacedDisk;
 use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::memory::Capture;
 use crate::memory::memtable::Slot;
+use crate::tails::checkpoint::{TailCapture, WrittenTails};
 use crate::{ClusterVersion, JobClass, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
@@ -58,7 +60,7 @@ pub(super) enum CheckpointCompletion {
         captures: Vec<Capture>,
         reservation: Reservation,
         freed_bytes: u64,
-        result: io::Result<Vec<WrittenCapture>>,
+        result: io::Result<(Vec<WrittenCapture>, WrittenTails)>,
     },
 }
 
@@ -116,7 +118,7 @@ impl Checkpointer {
         }
         self.rate_sample = (context.timers.get_time(), wal.get_logged_bytes());
         let append_rate = (wal.get_logged_bytes() - sample_bytes) * 1000 / elapsed.as_millis() as u64;
-        let excess_bytes = context.replicas.get_memtable_bytes().saturating_sub(2 * checkpoint_bytes);
+        let excess_bytes = context.replicas.get_entry_memory_bytes().saturating_sub(2 * checkpoint_bytes);
         let mut demand = append_rate * 3 / 2 + 2 * excess_bytes;
         if context.space.is_full() {
             // No append waits for a flush, and all wait for compaction.
@@ -194,7 +196,8 @@ impl Checkpointer {
         }
         let prefixes = captures.iter().filter_map(|capture| capture.trimmed_prefix.as_ref());
         let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
-        let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes;
+        let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes
+            + context.replicas.tails.get_memory_bytes();
         let growth_bytes = estimate_manifest_growth(context, &captures);
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
         let peak_bytes = data_bytes + 2 * growth_bytes.max(0).unsigned_abs() + 2 * PAGE_BYTES as u64;
@@ -217,11 +220,12 @@ impl Checkpointer {
         };
         self.first_file_id = Some(context.disk.get_next_file_id());
 
+        let tails = context.replicas.tails.capture_tails(wal.get_last_sequence());
         let written_bytes = self.written_bytes.clone();
         let metadata_bytes = context.space.get_metadata_bytes_after(growth_bytes);
         let write = move |disk: PacedDisk| async move {
             let result = match check_manifest_space(&disk, growth_bytes, data_bytes + metadata_bytes) {
-                Ok(()) => write_captures(&disk, metadata_bytes, &mut captures, &written_bytes).await,
+                Ok(()) => write_captures(&disk, metadata_bytes, &mut captures, tails, &written_bytes).await,
                 Err(error) => Err(error),
             };
             CheckpointCompletion::Written { captures, reservation, freed_bytes, result }
@@ -233,7 +237,8 @@ impl Checkpointer {
     pub fn complete_job(&mut self, context: &mut Context, wal: &Wal, completion: CheckpointCompletion) {
         self.phase = match completion {
             CheckpointCompletion::Compacted(captures) => Phase::Capturing { group_ids: Vec::new(), captures },
-            CheckpointCompletion::Written { captures, result: Ok(extensions), .. } => {
+            CheckpointCompletion::Written { captures, result: Ok((extensions, tails)), .. } => {
+                context.replicas.tails.release_capture(tails);
                 Phase::Releasing(captures.into_iter().zip(extensions).collect())
             }
             CheckpointCompletion::Written { captures, reservation, freed_bytes, result: Err(error) } => {
@@ -386,8 +391,12 @@ async fn write_captures(
     disk: &PacedDisk,
     metadata_bytes: u64,
     captures: &mut [Capture],
+    tails: TailCapture,
     written_bytes: &AtomicU64,
-) -> io::Result<Vec<WrittenCapture>> {
+) -> io::Result<(Vec<WrittenCapture>, WrittenTails)> {
+    // Tails are rarely read, so they bypass the page cache.
+    let mut tail_writer = DataWriter::new(disk, OpenMode::Create);
+    let tails = tails.write_file(&mut tail_writer).await?;
     // The small groups come first, so that they share one file.
     captures.sort_by_key(|capture| capture.byte_count);
     let mut writer = LayoutWriter::new(disk, OpenMode::CreateCached);
@@ -410,5 +419,6 @@ async fn write_captures(
         let uncompacted = writer.write_extension(entries, byte_count, last_index, Some(capture.cache_id)).await?;
         extensions.push(WrittenCapture { compacted, uncompacted });
     }
-    finish_data_files(writer, metadata_bytes).map(|()| extensions)
+    finish_data_files(writer, metadata_bytes)?;
+    tail_writer.finish().map(|()| (extensions, tails))
 }

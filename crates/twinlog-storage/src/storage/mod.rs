@@ -18,6 +18,7 @@ mod scheduler;
 mod scrub;
 mod space;
 mod space_checks;
+mod tails;
 mod timers;
 mod transfer;
 mod trim_limits;
@@ -43,6 +44,7 @@ use self::repair::reattachment::Reattachment;
 use self::repair::{RecheckCompletion, RepairManager};
 use self::scrub::{ScrubCompletion, Scrubber};
 use self::space_checks::SpaceCompletion;
+use self::tails::{TailCompletion, TailManager};
 use self::timers::Timer;
 use self::transfer::TICK_INTERVAL;
 use self::transfer::fetcher::{RangeFetcher, StagingCompletion};
@@ -76,6 +78,7 @@ pub struct Storage {
     snapshots: SnapshotReceiver,
     repair: RepairManager,
     reattachment: Reattachment,
+    tail_manager: TailManager,
     previous_writer: BootId,
 }
 
@@ -109,6 +112,7 @@ define_completion! {
     GapRead(GapCompletion),
     Staging(StagingCompletion),
     Recheck(RecheckCompletion),
+    Tail(TailCompletion),
 }
 
 impl Storage {
@@ -164,6 +168,7 @@ impl Storage {
         self.wal.start_due_jobs(&mut self.context, lacks_space, self.checkpointer.is_running());
         space_checks::start_due_jobs(&mut self.context, self.checkpointer.get_written_bytes());
         self.reads.start_due_jobs(&mut self.context);
+        self.tail_manager.start_due_jobs(&mut self.context, lacks_space);
         self.checkpointer.start_due_jobs(&mut self.context, &self.wal, &mut self.manifest_writer);
         self.poll_transfers();
         self.compactor.start_due_jobs(&mut self.context, &self.manifest_writer, &mut self.fetcher, &mut self.repair);
@@ -240,6 +245,7 @@ impl Storage {
             Completion::ChunkRead(completion) => self.sender.complete_job(context, completion),
             Completion::GapRead(completion) => self.gap_server.complete_job(context, completion),
             Completion::Recheck(completion) => repair.complete_job(context, fetcher, completion),
+            Completion::Tail(completion) => self.tail_manager.complete_job(context, completion),
             Completion::Staging(mut completion) => {
                 for group_id in fetcher.release_staging_space(context, &mut completion) {
                     repair.free_space_for_repair(context, fetcher, group_id);

@@ -111,6 +111,7 @@ impl Storage {
             snapshots: Default::default(),
             repair: Default::default(),
             reattachment: Default::default(),
+            tail_manager: Default::default(),
             previous_writer: writer_boot_id,
         };
         storage.file_checker.check_files_now(&mut storage.context, &mut storage.wal)?;

@@ -41,7 +41,8 @@ pub(super) fn start_due_jobs(context: &mut Context, checkpointed_bytes: &Arc<Ato
     }
     if context.space.start_check_if_due(&context.timers) {
         // A checkpoint puts the entries that are not applied into both copies of the manifest.
-        let memtable_bytes = 2 * context.replicas.get_memtable_bytes() - context.replicas.get_applied_memtable_bytes();
+        let memtable_bytes = 2 * context.replicas.get_memtable_bytes() - context.replicas.get_applied_memtable_bytes()
+            + context.replicas.tails.get_memory_bytes();
         let checkpointed_bytes = checkpointed_bytes.clone();
         context.jobs.start_job(JobClass::Background, "check free space", move |disk| SpaceCompletion::Measured {
             unwritten_memtable_bytes: memtable_bytes.saturating_sub(checkpointed_bytes.load(Relaxed)),

@@ -27,6 +27,9 @@ pub(super) enum Timer {
     LongManifestInterval,
     DeletionRetry,
     PacedStep,
+    TailCheck,
+    /// Runs between two passes of the scrub over the tails.
+    TailScrub,
 }
 
 impl Timer {

@@ -15,7 +15,7 @@ use crate::codec::{
     put_varint, read_value,
 };
 use crate::disk::manifest::{StoredReplica, v2};
-use crate::tails::{decode_tail_write, put_tail_write};
+use crate::tails::encoding::{decode_tail_write, put_tail_write};
 use crate::{DiskStatus, WriteSequence};
 
 pub(crate) const FRAME_HEADER_BYTES: usize = 56;
@@ -41,8 +41,19 @@ const KIND_TAIL: u8 = 17;
 
 /// The group ID of the records that belong to no group.
 pub(crate) const NO_GROUP: GroupId = GroupId(u32::MAX);
-/// The group ID of the records of all tails, so that their corruption affects no replica.
-pub(crate) const TAIL_GROUP: GroupId = GroupId(u32::MAX - 1);
+/// Set in the group ID of a tail's record, so that its corruption affects no replica and no other group's tail.
+const TAIL_GROUP_FLAG: u32 = 1 << 31;
+
+/// Returns the group ID in the records of the tails of `group_id`.
+pub(crate) fn encode_tail_group(group_id: GroupId) -> GroupId {
+    GroupId(group_id.0 | TAIL_GROUP_FLAG)
+}
+
+/// Returns the group whose tail a record with `record_group_id` belongs to, if any.
+pub(crate) fn decode_tail_group(record_group_id: GroupId) -> Option<GroupId> {
+    let is_tail = record_group_id != NO_GROUP && record_group_id.0 & TAIL_GROUP_FLAG != 0;
+    is_tail.then_some(GroupId(record_group_id.0 & !TAIL_GROUP_FLAG))
+}
 
 /// One write. `E` holds the entries of an append.
 #[derive(Debug)]
@@ -74,7 +85,7 @@ pub(crate) enum WalRecord<E> {
     LogEnd(LogPosition),
     /// Replaces the state of the node, which is opaque to storage. Its group is [`NO_GROUP`].
     NodeState(Bytes),
-    /// From format version 5. Its group is [`TAIL_GROUP`].
+    /// From format version 5. Its group is that of [`encode_tail_group`].
     Tail(TailWrite),
 }
 
@@ -138,7 +149,7 @@ impl WalRecord<Vec<Entry>> {
             KIND_REPLACE_V1 => Self::Replace(decode_value(decoder.remaining)?),
             KIND_REPLACE_V2 => Self::Replace(v2::decode_replica(decoder.remaining)?),
             KIND_NODE_STATE => Self::NodeState(decode_value(decoder.remaining)?),
-            KIND_TAIL => Self::Tail(decode_tail_write(decoder.remaining)?),
+            KIND_TAIL => Self::Tail(decode_tail_write(&body.slice_ref(decoder.remaining))?),
             KIND_LOG_END => Self::LogEnd(decode_value(decoder.remaining)?),
             KIND_REMOVE => Self::Remove,
             KIND_ARCHIVE => Self::Archive,

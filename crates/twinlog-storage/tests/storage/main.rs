@@ -22,6 +22,7 @@ mod scans;
 mod space;
 mod space_for_downloads;
 mod space_for_manifests;
+mod tail_faults;
 mod tails;
 mod trim;
 mod verification;

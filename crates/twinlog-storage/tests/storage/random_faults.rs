@@ -490,6 +490,7 @@ impl Simulation {
                 );
                 member.node.storage.start_repair(group_id, &[NodeId(1 - member_index as u32)]);
             }
+            Event::Tail(_) => unreachable!("the members hold no tail"),
             Event::Failed { .. } => self.crash_member(member_index),
             Event::IndexRead { .. } => unreachable!("only verify_group reads expiries and results"),
         }

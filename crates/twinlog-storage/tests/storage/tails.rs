@@ -1,69 +1,178 @@
 //! The tails that a node holds for other nodes.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use twinlog_consensus::{
-    Entry, EntryPayload, Epoch, Generation, LogIndex, StoredTail, Subterm, TailId, TailKey, TailState, TailWrite, Term,
-    Verification,
+    Entry, EntryPayload, Epoch, Generation, GroupId, LogIndex, StoredTail, Subterm, TailId, TailKey, TailState,
+    TailWrite, Term, Verification,
 };
-use twinlog_storage::{DiskStatus, SimulatedFileSystem};
+use twinlog_storage::{DiskStatus, Event, FileSystem, SimulatedFileSystem, TailEvent, TailReadError};
 
 use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes};
 
 const EPOCH: Epoch = Epoch { term: Term(3), subterm: Subterm(1) };
-const KEY: TailKey = TailKey { group_id: GROUP, tail_id: TailId { generation: Generation(1), epoch: EPOCH } };
-const STATE: TailState = TailState { verification: Verification::Unverified, is_released: true };
+const KEY: TailKey = create_key(0);
+const OTHER_KEY: TailKey = create_key(1);
+const STATE: TailState = TailState { is_released: true, ..TailState::new(Verification::Unverified) };
 
-fn create_entry(index: u64) -> Entry {
-    let payload = EntryPayload::Command(format!("tail entry {index}").into());
+pub const fn create_key(group: u32) -> TailKey {
+    TailKey { group_id: GroupId(group), tail_id: TailId { generation: Generation(1), epoch: EPOCH } }
+}
+
+fn format_command(key: TailKey, index: u64) -> String {
+    format!("entry {index} of tail {}.", key.group_id)
+}
+
+pub fn create_entry(key: TailKey, index: u64) -> Entry {
+    let payload = EntryPayload::Command(format!("{:100}", format_command(key, index)).into());
     Entry { index: LogIndex(index), epoch: EPOCH, payload }
 }
 
-fn create_tail(base_index: u64, last_index: u64) -> StoredTail {
-    let entries = (base_index + 1..=last_index).map(create_entry).collect();
-    StoredTail { state: STATE, base: create_entry(base_index).get_position(), entries }
+pub fn create_update(
+    key: TailKey,
+    base_index: u64,
+    commit_index: u64,
+    indexes: impl IntoIterator<Item = u64>,
+) -> TailWrite {
+    let [base, commit] = [base_index, commit_index].map(|index| create_entry(key, index).get_position());
+    let entries = indexes.into_iter().map(|index| create_entry(key, index)).collect();
+    TailWrite::Update { key, base, commit, state: STATE, entries }
 }
 
-fn append_to_tail(node: &mut TestNode, base_index: u64, indexes: RangeInclusive<u64>) {
-    let (base, entries) = (create_entry(base_index).get_position(), indexes.map(create_entry).collect());
-    node.storage.write_tail(TailWrite::Update { key: KEY, base, state: STATE, entries });
-    node.run_jobs();
+pub fn find_tail(node: &TestNode, key: TailKey) -> Option<StoredTail> {
+    node.storage.iterate_tails().find(|(other, _)| *other == key).map(|(_, tail)| tail.clone())
 }
 
-/// Returns the tails on `disk`, and whether a write may be lost.
-fn recover_tails(disk: &SimulatedFileSystem) -> (Vec<StoredTail>, bool) {
-    let storage = TestNode::open(disk).storage;
-    (storage.iterate_tails().map(|(_, tail)| tail.clone()).collect(), storage.has_lost_tail_write())
+/// Appends each of `indexes` in its own flush, with its predecessor as committed.
+fn append_to_tail(node: &mut TestNode, key: TailKey, indexes: RangeInclusive<u64>) {
+    for index in indexes {
+        let base_index = find_tail(node, key).map_or(index - 1, |tail| tail.base.index.0);
+        node.storage.write_tail(create_update(key, base_index, index - 1, [index]));
+        run_with_trims(node, Duration::from_millis(10));
+    }
+}
+
+/// Lets `duration` pass, and then trims the tails that storage has selected.
+fn run_with_trims(node: &mut TestNode, duration: Duration) {
+    node.run_for(duration);
+    while let Some(event) = node.events.pop_front() {
+        let Event::Tail(TailEvent::TrimDue(keys)) = event else { continue };
+        for key in keys {
+            let commit_index = find_tail(node, key).unwrap().commit.index.0;
+            node.storage.write_tail(create_update(key, commit_index, commit_index, []));
+        }
+    }
+}
+
+/// Reads and compares the tail of `key`, and returns its indexes. An error has the first unreadable one.
+pub fn read_tail(node: &mut TestNode, key: TailKey) -> Result<RangeInclusive<u64>, (u64, TailReadError)> {
+    let tail = find_tail(node, key).unwrap();
+    let indexes = tail.base.index.0 + 1..=tail.get_last_position().index.0;
+    let mut next_index = *indexes.start();
+    while indexes.contains(&next_index) {
+        node.storage.read_tail(key, LogIndex(next_index), 3000);
+        node.run_jobs();
+        let result = node.events.drain(..).rev().find_map(|event| match event {
+            Event::Tail(TailEvent::EntriesRead { result, .. }) => Some(result),
+            _ => None,
+        });
+        for entry in result.unwrap().map_err(|error| (next_index, error))? {
+            assert_eq!(entry, create_entry(key, next_index));
+            next_index += 1;
+        }
+    }
+    Ok(indexes)
+}
+
+fn count_file_bytes(disk: &SimulatedFileSystem, suffix: &str) -> u64 {
+    disk.list_files().unwrap().iter().filter(|(name, _)| name.ends_with(suffix)).map(|(_, size)| size).sum()
 }
 
 #[test]
-fn tail_outlives_its_wal_file_until_it_is_deleted() {
+fn entries_leave_the_wal_and_the_memory_without_enlarging_the_manifest() {
     let disk = SimulatedFileSystem::default();
     let mut node = TestNode::open(&disk);
-    let mut log = node.create_group(GROUP);
-    append_to_tail(&mut node, 10, 11..=13);
-    node.put_keys(GROUP, &mut log, 0..2000);
-    assert_eq!(find_all_bytes(&disk, ".wal", b"tail entry 13"), []);
-    append_to_tail(&mut node, 12, 14..=15);
+    for index in 11..=60 {
+        (0..40).for_each(|group| append_to_tail(&mut node, create_key(group), index..=index));
+    }
+    assert_eq!(find_all_bytes(&disk, ".wal", format_command(KEY, 13).as_bytes()), []);
+    let usage = node.storage.get_tail_usage();
+    assert!(usage.stored_bytes > 200_000 && usage.memory_bytes < 16 << 10, "{usage:?}");
+    assert!(count_file_bytes(&disk, "manifest") <= 8 << 10);
     disk.lose_power(0);
-    assert_eq!(recover_tails(&disk), (vec![create_tail(12, 15)], false));
 
     let mut node = TestNode::open(&disk);
-    node.storage.write_tail(TailWrite::Delete(KEY));
-    node.run_jobs();
-    assert_eq!(recover_tails(&disk), (vec![], false));
+    for key in (0..40).map(create_key) {
+        assert_eq!(read_tail(&mut node, key), Ok(11..=60));
+        node.storage.write_tail(TailWrite::Delete(key));
+    }
+    node.run_for(Duration::from_secs(2));
+    assert_eq!((count_file_bytes(&disk, ".data"), node.storage.get_tail_usage().stored_bytes), (0, 0));
+    assert_eq!(TestNode::open(&disk).storage.iterate_tails().count(), 0);
 }
 
 #[test]
-fn corrupt_record_is_reported_and_leaves_the_replicas_intact() {
-    for (corrupt_index, expected_last_index) in [(11, 10), (12, 11)] {
+fn budget_trims_the_oldest_tail_up_to_its_commit_position() {
+    let disk = SimulatedFileSystem::default();
+    disk.set_capacity(Some(2 << 20));
+    let mut node = TestNode::open(&disk);
+    append_to_tail(&mut node, KEY, 11..=1000);
+    assert_eq!(read_tail(&mut node, KEY), Ok(11..=1000));
+    append_to_tail(&mut node, OTHER_KEY, 11..=1000);
+    assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(1000..=1000), Ok(11..=1000)]);
+    assert!(count_file_bytes(&disk, ".data") < (2 << 20) / 10);
+}
+
+#[test]
+fn tails_give_up_their_space_on_a_full_disk() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    append_to_tail(&mut node, KEY, 11..=3000);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    node.run_for(Duration::from_secs(1));
+    assert!(node.storage.get_pressure().is_disk_full);
+    (0..10).for_each(|_| run_with_trims(&mut node, Duration::from_secs(1)));
+    assert!(!node.storage.get_pressure().is_disk_full);
+    assert_eq!(read_tail(&mut TestNode::open(&disk), KEY), Ok(3000..=3000));
+}
+
+#[test]
+fn corrupt_record_makes_only_the_tail_of_its_group_old() {
+    for corrupt_index in 11..=13 {
         let disk = SimulatedFileSystem::default();
         let mut node = TestNode::open(&disk);
         node.create_group(GROUP);
-        (11..=13).for_each(|index| append_to_tail(&mut node, 10, index..=index));
-        let (name, position) = find_bytes(&disk, ".wal", format!("tail entry {corrupt_index}").as_bytes());
+        [KEY, OTHER_KEY].into_iter().for_each(|key| append_to_tail(&mut node, key, 11..=13));
+        let (name, position) = find_bytes(&disk, ".wal", format_command(KEY, corrupt_index).as_bytes());
         disk.flip_bit(&name, position);
-        assert_eq!(recover_tails(&disk), (vec![create_tail(10, expected_last_index)], true));
-        assert_eq!(TestNode::open(&disk).list_disk_statuses(), [DiskStatus::Intact]);
+        let mut node = TestNode::open(&disk);
+        assert_eq!(node.storage.list_groups_with_lost_tail_writes(), [GROUP]);
+        assert_eq!(node.list_disk_statuses(), [DiskStatus::Intact]);
+        node.run_checkpoint();
+
+        let mut node = TestNode::open(&disk);
+        let verifications = [KEY, OTHER_KEY].map(|key| find_tail(&node, key).unwrap().state.verification);
+        assert_eq!(verifications, [Verification::RolledBack, STATE.verification]);
+        assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(11..=corrupt_index - 1), Ok(11..=13)]);
     }
+}
+
+#[test]
+fn scrub_reports_only_the_tail_with_a_corrupt_block() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    for index in 11..=200 {
+        [KEY, OTHER_KEY].into_iter().for_each(|key| append_to_tail(&mut node, key, index..=index));
+    }
+    let (name, position) = find_bytes(&disk, ".data", format_command(KEY, 11).as_bytes());
+    disk.flip_bit(&name, position);
+    node.run_for(Duration::from_secs(5));
+    let is_reported =
+        |key| node.events.iter().any(|event| matches!(event, Event::Tail(TailEvent::Corrupt(other)) if *other == key));
+    assert_eq!([KEY, OTHER_KEY].map(is_reported), [true, false]);
+    assert_eq!(
+        [KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)),
+        [Err((11, TailReadError::Corrupt)), Ok(11..=200)]
+    );
 }

@@ -26,7 +26,7 @@ use super::pacing::PacedDisk;
 use super::parse_file_number;
 use crate::codec::decode_value;
 use crate::disk::detached_entries::{DetachedEntries, Fragment, WalRange};
-use crate::tails::TailTable;
+use crate::tails::encoding::TailManifest;
 use crate::{
     DecodeError, DiskStatus, FileSystem, NodeFile, OpenError, OpenMode, PAGE_BYTES, StoredVersion, WriteSequence,
 };
@@ -106,8 +106,8 @@ pub(crate) struct Manifest {
     /// The last `WalRecord::NodeState` up to `durable_sequence`.
     pub node_state: Bytes,
     pub detached_entries: BTreeMap<GroupId, Arc<DetachedEntries>>,
-    /// The tails after the writes up to `durable_sequence`. Empty before format version 5.
-    pub tails: TailTable,
+    /// Empty before format version 5.
+    pub tails: TailManifest,
 }
 
 /// The use of the data files after a manifest was committed.
@@ -201,11 +201,15 @@ impl Manifest {
         self.replicas.iter().flat_map(StoredReplica::get_extents).chain(self.get_immovable_extents())
     }
 
-    /// Iterates over the extents of the archives and of the detached entries, which no rewrite moves.
+    /// Iterates over the extents of the archives, the detached entries and the tails, which no rewrite moves.
     pub fn get_immovable_extents(&self) -> impl Iterator<Item = Extent> {
         let fragments = self.detached_entries.values().flat_map(|detached| &detached.fragments);
         let detached = fragments.flat_map(Fragment::get_segments).map(|segment| segment.extent);
-        self.archived_replicas.iter().flat_map(|replica| replica.layout.get_extents()).chain(detached)
+        self.archived_replicas
+            .iter()
+            .flat_map(|replica| replica.layout.get_extents())
+            .chain(detached)
+            .chain(self.tails.get_extents())
     }
 
     /// Writes the manifest, and then finds the data files that it does not refer to. If they were

@@ -11,7 +11,7 @@ use super::{ArchivedReplica, Checkpoint, Manifest, StagedData, StoredReplica, Wa
 use crate::codec::{decode_entries, decode_value, encode_value, put_entry};
 use crate::disk::detached_entries::{DetachedEntries, Fragment, FragmentLocation, WalRange};
 use crate::disk::layout::Layout;
-use crate::tails::TailTable;
+use crate::tails::encoding::TailManifest;
 use crate::{DecodeError, WriteSequence};
 
 const MALFORMED: DecodeError = DecodeError("a protobuf message is malformed");
@@ -58,9 +58,9 @@ struct ManifestV2 {
     node_state: Bytes,
     #[prost(message, repeated, tag = "7")]
     detached_entries: Vec<DetachedEntriesV4>,
-    /// From format version 5, in the encoding of their WAL records.
-    #[prost(bytes = "bytes", repeated, tag = "8")]
-    tails: Vec<Bytes>,
+    /// From format version 5, an encoded [`TailManifest`].
+    #[prost(bytes = "bytes", tag = "8")]
+    tails: Bytes,
 }
 
 #[derive(Message)]
@@ -174,7 +174,7 @@ impl From<&Manifest> for ManifestV2 {
             replicas: manifest.replicas.iter().map(Into::into).collect(),
             archived_replicas: manifest.archived_replicas.iter().map(|replica| replica.as_ref().into()).collect(),
             node_state: manifest.node_state.clone(),
-            tails: manifest.tails.encode_tails(),
+            tails: manifest.tails.encode(),
             detached_entries: manifest.detached_entries.iter().map(Into::into).collect(),
         }
     }
@@ -194,7 +194,7 @@ impl TryFrom<ManifestV2> for Manifest {
             replicas: stored.replicas.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             archived_replicas: archived_replicas.collect::<Result<_, _>>()?,
             node_state: stored.node_state,
-            tails: TailTable::decode_tails(&stored.tails)?,
+            tails: TailManifest::decode(&stored.tails)?,
             detached_entries: stored.detached_entries.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
         })
     }

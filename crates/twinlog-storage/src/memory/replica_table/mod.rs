@@ -113,6 +113,11 @@ impl ReplicaTable {
         self.garbage.push(Box::new(value));
     }
 
+    /// Returns the size of the memtable and of the entries that tails have in memory, which share its limit.
+    pub fn get_entry_memory_bytes(&self) -> u64 {
+        self.get_memtable_bytes() + self.tails.get_memory_bytes()
+    }
+
     pub fn take_garbage(&mut self) -> Option<Garbage> {
         (!self.garbage.is_empty()).then(|| std::mem::take(&mut self.garbage))
     }
@@ -311,7 +316,7 @@ impl ReplicaTable {
             replicas,
             archived_replicas: self.archived.clone(),
             node_state: self.node_state.clone(),
-            tails: self.tails.clone(),
+            tails: self.tails.get_manifest().clone(),
             detached_entries,
         }
     }

@@ -18,8 +18,9 @@ impl Storage {
     /// Returns whether the memtable is full and a checkpoint is going to free a good part of it, without any input.
     pub fn is_checkpoint_behind(&self) -> bool {
         // This much makes a checkpoint due. On a full disk that may have to wait for a trim.
-        let is_checkpoint_due =
-            self.context.replicas.get_applied_memtable_bytes() >= self.context.disk.config.memory_budget_bytes / 8;
+        let freeable_bytes =
+            self.context.replicas.get_applied_memtable_bytes() + self.context.replicas.tails.get_memory_bytes();
+        let is_checkpoint_due = freeable_bytes >= self.context.disk.config.memory_budget_bytes / 8;
         self.is_memtable_full() && is_checkpoint_due && !self.context.space.is_full()
     }
 
@@ -29,7 +30,7 @@ impl Storage {
     }
 
     fn is_memtable_full(&self) -> bool {
-        self.context.replicas.get_memtable_bytes() >= self.context.disk.config.memory_budget_bytes / 8 * 3
+        self.context.replicas.get_entry_memory_bytes() >= self.context.disk.config.memory_budget_bytes / 8 * 3
     }
 
     /// Returns whether the entries that no checkpoint can free have taken their share of the memtable.

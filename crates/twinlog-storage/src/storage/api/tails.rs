@@ -1,9 +1,10 @@
 //! Reads and writes the tails that the node holds.
 
-use twinlog_consensus::{StoredTail, TailKey, TailWrite};
+use twinlog_consensus::{GroupId, LogIndex, StoredTail, TailKey, TailWrite};
 
-use crate::wal::format::{TAIL_GROUP, WalRecord};
-use crate::{Storage, WriteSequence};
+use crate::storage::tails::compute_budget_bytes;
+use crate::wal::format::{WalRecord, encode_tail_group};
+use crate::{Storage, TailUsage, WriteSequence};
 
 impl Storage {
     /// Iterates over the tails in ascending order of key, including writes that are not durable yet.
@@ -11,15 +12,31 @@ impl Storage {
         self.context.replicas.tails.iterate_tails()
     }
 
-    /// Returns whether the recovery found corruption that may have destroyed a write of any tail. The next checkpoint
-    /// removes that evidence, so the caller must record it in the states of the tails.
-    pub fn has_lost_tail_write(&self) -> bool {
-        self.context.replicas.tails.has_lost_write
+    /// Returns the groups of which the recovery found a corrupt write of a tail. Their tails are old, or missing.
+    pub fn list_groups_with_lost_tail_writes(&self) -> Vec<GroupId> {
+        self.context.replicas.tails.get_corrupt_group_ids().iter().copied().collect()
     }
 
-    /// Creates, changes or deletes a tail. It needs format version 5.
+    /// Creates, changes or deletes a tail. It needs format version 5. A base that has advanced must not be lowered, and
+    /// a deleted tail must not be created again.
     pub fn write_tail(&mut self, write: TailWrite) -> WriteSequence {
-        self.context.replicas.tails.apply_write(&write);
-        self.wal.write_record(&mut self.context, TAIL_GROUP, &WalRecord::Tail(write))
+        let (TailWrite::Update { key, .. } | TailWrite::Delete(key)) = write;
+        self.context.replicas.tails.apply_write(&write, self.wal.get_next_sequence());
+        self.wal.write_record(&mut self.context, encode_tail_group(key.group_id), &WalRecord::Tail(write))
+    }
+
+    /// Starts to read about `max_bytes` of the tail of `key`. Exactly one [`crate::TailEvent::EntriesRead`] follows.
+    pub fn read_tail(&mut self, key: TailKey, first_index: LogIndex, max_bytes: u64) {
+        self.tail_manager.start_read(&mut self.context, key, first_index, max_bytes);
+    }
+
+    /// Returns the space that the tails take, and their budget.
+    pub fn get_tail_usage(&self) -> TailUsage {
+        let tails = &self.context.replicas.tails;
+        TailUsage {
+            memory_bytes: tails.get_memory_bytes(),
+            stored_bytes: tails.get_stored_bytes(),
+            budget_bytes: compute_budget_bytes(&self.context, self.lacks_space()),
+        }
     }
 }

@@ -275,6 +275,11 @@ impl SpaceManager {
         self.measurement.available_bytes
     }
 
+    /// Returns the free space and that of the data files.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.get_available_bytes().saturating_add(self.data_bytes)
+    }
+
     /// Returns the spare bytes beyond the margin. They are negative on a full disk.
     pub fn get_usable_bytes(&self) -> i64 {
         let usable_bytes = self.get_spare_bytes_after(self.get_margin_bytes());

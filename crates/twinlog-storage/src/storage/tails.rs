@@ -1,0 +1,147 @@
+//! Keeps the tails within their budget, reads them for candidates, and verifies them in a loop.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use twinlog_consensus::{Entries, LogIndex, MonotonicTime, TailKey};
+
+use super::context::Context;
+use super::scheduler::IoClass;
+use super::timers::Timer;
+use crate::codec::decode_entries;
+use crate::disk::{ReadError, ReadErrorKind};
+use crate::tails::EntryLocation;
+use crate::tails::chain::ChainReader;
+use crate::{Event, JobClass, TailEvent, TailReadError};
+
+/// The deletions within this time share one pass over the tails, and one manifest.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the links of a chain stay in memory after a read.
+const READER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the manifest. A day has fewer checkpoints, unless they are large enough to reach the budget first.
+const MAX_FILE_COUNT: usize = 50_000;
+
+/// `base_index` is that of the tail when the job started.
+pub(super) enum TailCompletion {
+    Read { key: TailKey, base_index: LogIndex, reader: ChainReader, result: Result<Entries, ReadError> },
+    Verified { key: TailKey, base_index: LogIndex, result: Result<(), ReadError> },
+}
+
+#[derive(Default)]
+pub(super) struct TailManager {
+    /// Each with the time of its last read.
+    readers: BTreeMap<TailKey, (ChainReader, MonotonicTime)>,
+    /// The tails that the current pass of the scrub has not started.
+    unverified_keys: Vec<TailKey>,
+    is_verifying: bool,
+}
+
+/// Returns the disk space that tails may take. They leave the replicas as much again as `min_free_disk_bytes`.
+pub(super) fn compute_budget_bytes(context: &Context, lacks_space: bool) -> u64 {
+    let config = &context.disk.config;
+    let share_bytes = context.space.get_capacity_bytes() / 100 * config.tail_disk_percent;
+    let unused_bytes =
+        context.replicas.tails.get_stored_bytes().saturating_add_signed(context.space.get_usable_bytes());
+    if lacks_space { 0 } else { share_bytes.min(unused_bytes.saturating_sub(config.min_free_disk_bytes)) }
+}
+
+impl TailManager {
+    pub fn start_due_jobs(&mut self, context: &mut Context, lacks_space: bool) {
+        if context.timers.has_expired(Timer::TailCheck) {
+            self.readers.retain(|_, (_, read_at)| context.timers.get_time() < *read_at + READER_TIMEOUT);
+            free_space(context, lacks_space);
+        }
+        if context.replicas.tails.is_empty() && self.readers.is_empty() {
+            return;
+        }
+        context.timers.ensure_started(Timer::TailCheck, CHECK_INTERVAL);
+        if !self.is_verifying && context.disk.config.scrub_bytes_per_second > 0 {
+            self.continue_scrub(context);
+        }
+    }
+
+    fn continue_scrub(&mut self, context: &mut Context) {
+        if context.timers.has_expired(Timer::TailScrub) {
+            self.unverified_keys = context.replicas.tails.iterate_chains().map(|(key, _)| key).collect();
+        }
+        while let Some(key) = self.unverified_keys.pop() {
+            if let Some((base_index, chain)) = context.replicas.tails.find_chain(key) {
+                self.is_verifying = true;
+                return context.jobs.start_paced_job(IoClass::Scrub, "scrub tail", move |disk| async move {
+                    TailCompletion::Verified { key, base_index, result: chain.verify(&disk).await }
+                });
+            }
+        }
+        context.timers.ensure_started(Timer::TailScrub, context.disk.config.scrub_interval.max(CHECK_INTERVAL));
+    }
+
+    pub fn start_read(&mut self, context: &mut Context, key: TailKey, first_index: LogIndex, max_bytes: u64) {
+        let result = match context.replicas.tails.locate_entry(key, first_index) {
+            None => Err(TailReadError::Transient),
+            Some(EntryLocation::Memory(bytes)) => {
+                let entries =
+                    decode_entries(&bytes).filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.index < first_index));
+                entries.collect::<Result<_, _>>().map_err(|_| TailReadError::Corrupt)
+            }
+            Some(EntryLocation::Disk { base_index, chain }) => {
+                let cached = self.readers.remove(&key).filter(|(reader, _)| reader.get_chain() == chain);
+                let mut reader = cached.map_or_else(|| ChainReader::new(chain), |(reader, _)| reader);
+                context.timers.request_poll();
+                return context.jobs.start_job(JobClass::Read, "read tail", move |disk| {
+                    let result = reader.read_entries(disk, first_index, max_bytes);
+                    TailCompletion::Read { key, base_index, reader, result }
+                });
+            }
+        };
+        context.events.push_back(Event::Tail(TailEvent::EntriesRead { key, result }));
+    }
+
+    pub fn complete_job(&mut self, context: &mut Context, completion: TailCompletion) {
+        match completion {
+            TailCompletion::Read { key, base_index, reader, result } => {
+                self.readers.insert(key, (reader, context.timers.get_time()));
+                let result = match result {
+                    Ok(entries) if entries.is_empty() => Err(TailReadError::Transient),
+                    result => result.map_err(|error| classify_error(context, key, base_index, &error)),
+                };
+                context.events.push_back(Event::Tail(TailEvent::EntriesRead { key, result }));
+            }
+            TailCompletion::Verified { key, base_index, result } => {
+                self.is_verifying = false;
+                if result.is_err_and(|error| classify_error(context, key, base_index, &error) == TailReadError::Corrupt)
+                {
+                    context.events.push_back(Event::Tail(TailEvent::Corrupt(key)));
+                }
+            }
+        }
+    }
+}
+
+fn classify_error(context: &mut Context, key: TailKey, base_index: LogIndex, error: &ReadError) -> TailReadError {
+    let may_be_deleted = context.replicas.tails.find_chain(key).is_none_or(|(index, _)| index > base_index);
+    if may_be_deleted || error.kind == ReadErrorKind::Transient {
+        return TailReadError::Transient;
+    }
+    tracing::error!(group_id = %key.group_id, %error, "entries of a tail cannot be read");
+    context.counters.detected_corruption += 1;
+    TailReadError::Corrupt
+}
+
+/// Frees what deletions and trims have left unused. Beyond the budget, it asks for a trim of the oldest tails.
+fn free_space(context: &mut Context, lacks_space: bool) {
+    if context.replicas.tails.release_unused_files() {
+        context.requests.request_manifest();
+    }
+    if let Some(garbage) = context.replicas.tails.take_garbage() {
+        context.jobs.drop_in_background(garbage);
+    }
+    let (tails, budget_bytes) = (&context.replicas.tails, compute_budget_bytes(context, lacks_space));
+    if tails.get_stored_bytes() <= budget_bytes && tails.get_manifest().files.len() <= MAX_FILE_COUNT {
+        return;
+    }
+    let candidates = tails.list_trimmable_tails();
+    if let Some(oldest_file_id) = candidates.iter().map(|(_, file_id)| *file_id).min() {
+        let selected = candidates.into_iter().filter(|(_, file_id)| budget_bytes == 0 || *file_id == oldest_file_id);
+        context.events.push_back(Event::Tail(TailEvent::TrimDue(selected.map(|(key, _)| key).collect())));
+    }
+}

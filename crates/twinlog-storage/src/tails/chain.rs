@@ -1,0 +1,224 @@
+//! The entries of one tail on disk. In each tail file, its segments are followed by a *link*, which lists them and names
+//! the link in the previous file. So neither memory nor the manifest has anything for each segment.
+
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use twinlog_consensus::{Entries, LogIndex};
+
+use crate::OpenMode;
+use crate::codec::{DecodeError, compute_checksum, decode_value, encode_value, get_payload_bytes};
+use crate::disk::data_file::{DataWriter, Extent, ExtentReader};
+use crate::disk::pacing::PacedDisk;
+use crate::disk::segment::{Scan, Segment, scan_paced};
+use crate::disk::{Disk, ReadError};
+
+/// Limits the duration of one read. The next one continues the search.
+const MAX_LINKS_PER_READ: usize = 4096;
+const MAX_SEGMENTS_PER_READ: usize = 64;
+
+/// The file ID, the position and the length of an extent.
+type StoredExtent = (u64, u64, u64);
+
+fn create_extent((file_id, position, length): StoredExtent) -> Extent {
+    Extent { file_id, position, length }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct LinkLocation {
+    extent: StoredExtent,
+    checksum: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Link {
+    previous: Option<LinkLocation>,
+    segments: Vec<TailSegment>,
+}
+
+/// The fields of a [`Segment`] that a read by index needs. The segments of a tail are disjoint, and in any order.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct TailSegment {
+    extent: StoredExtent,
+    first_index: LogIndex,
+    last_index: LogIndex,
+    block_count: u32,
+    index_checksum: u32,
+}
+
+impl From<&Segment> for TailSegment {
+    fn from(&Segment { extent, first_index, last_index, block_count, index_checksum, .. }: &Segment) -> Self {
+        let extent = (extent.file_id, extent.position, extent.length);
+        Self { extent, first_index, last_index, block_count: block_count as u32, index_checksum }
+    }
+}
+
+impl From<TailSegment> for Segment {
+    fn from(TailSegment { extent, first_index, last_index, block_count, index_checksum }: TailSegment) -> Self {
+        let (extent, block_count) = (create_extent(extent), block_count.into());
+        Self { extent, last_index, block_count, index_checksum, ..Self::new_empty(first_index) }
+    }
+}
+
+impl LinkLocation {
+    fn read_link(self, disk: &Disk) -> Result<Link, ReadError> {
+        let extent = create_extent(self.extent);
+        let bytes = ExtentReader::open_with_mode(disk, extent, OpenMode::ReadRandom)?.read_range(0, extent.length)?;
+        let link = if compute_checksum(&bytes) == self.checksum {
+            decode_value(&bytes)
+        } else {
+            Err(DecodeError("the checksum of a tail's link does not match"))
+        };
+        link.map_err(|error| extent.describe_corruption(error))
+    }
+}
+
+/// Locates the entries of a tail from `first_index` to `last_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    head: LinkLocation,
+    first_index: LogIndex,
+    last_index: LogIndex,
+    first_file_id: u64,
+    /// The files before this one have no entry after `settled_index`, which is committed.
+    recent_file_id: u64,
+    settled_index: LogIndex,
+}
+
+impl Chain {
+    /// Appends the link of `segments`, and returns `previous` with them. `commit_index` is that of the tail.
+    pub fn write_link(
+        writer: &mut DataWriter,
+        previous: Option<Self>,
+        segments: &[Segment],
+        commit_index: LogIndex,
+    ) -> std::io::Result<Option<Self>> {
+        let Some(&Segment { extent: Extent { file_id, .. }, first_index, last_index, .. }) = segments.first() else {
+            return Ok(previous);
+        };
+        let link =
+            Link { previous: previous.map(|chain| chain.head), segments: segments.iter().map(Into::into).collect() };
+        let bytes = encode_value(&link);
+        writer.append_bytes(&bytes)?;
+        let extent = writer.finish_extent().expect("an encoded link is not empty");
+        let head =
+            LinkLocation { extent: (file_id, extent.position, extent.length), checksum: compute_checksum(&bytes) };
+        let mut chain = match previous {
+            Some(chain) if chain.last_index > commit_index => Self { head, ..chain },
+            Some(chain) => Self { head, recent_file_id: file_id, settled_index: chain.last_index, ..chain },
+            None => Self {
+                head,
+                first_index,
+                last_index,
+                first_file_id: file_id,
+                recent_file_id: file_id,
+                settled_index: LogIndex(0),
+            },
+        };
+        for segment in segments {
+            chain.first_index = chain.first_index.min(segment.first_index);
+            chain.last_index = chain.last_index.max(segment.last_index);
+        }
+        Ok(Some(chain))
+    }
+
+    /// Returns what remains after the base has advanced to `base_index`.
+    pub fn trim(self, base_index: LogIndex) -> Option<Self> {
+        let first_file_id = if base_index >= self.settled_index { self.recent_file_id } else { self.first_file_id };
+        (base_index < self.last_index).then(|| Self {
+            first_file_id,
+            first_index: self.first_index.max(base_index.get_next()),
+            ..self
+        })
+    }
+
+    pub fn get_first_file_id(self) -> u64 {
+        self.first_file_id
+    }
+
+    pub fn get_head_extent(self) -> Extent {
+        create_extent(self.head.extent)
+    }
+
+    /// Reads every entry from the device.
+    pub async fn verify(self, disk: &PacedDisk) -> Result<(), ReadError> {
+        let mut unverified_count = self.last_index.0.saturating_sub(self.first_index.0) + 1;
+        let mut next_link = Some(self.head);
+        while unverified_count > 0 {
+            let link = next_link.ok_or_else(|| self.describe_gap())?.read_link(disk)?;
+            for segment in link.segments.into_iter().filter(|segment| segment.last_index >= self.first_index) {
+                scan_paced::<ReadError>(disk, &[segment.into()], |entry| {
+                    unverified_count = unverified_count.saturating_sub(u64::from(entry.index >= self.first_index));
+                    Ok(())
+                })
+                .await?;
+                ExtentReader::open(disk, create_extent(segment.extent))?.evict_cache();
+            }
+            next_link = link.previous;
+        }
+        Ok(())
+    }
+
+    fn describe_gap(self) -> ReadError {
+        self.get_head_extent().describe_corruption(DecodeError("the chain of a tail lacks entries"))
+    }
+}
+
+/// Reads a chain, and keeps the links that it has passed for the next read.
+pub(crate) struct ChainReader {
+    chain: Chain,
+    next_link: Option<LinkLocation>,
+    segments: Vec<TailSegment>,
+}
+
+impl ChainReader {
+    pub fn new(chain: Chain) -> Self {
+        Self { chain, next_link: Some(chain.head), segments: Vec::new() }
+    }
+
+    pub fn get_chain(&self) -> Chain {
+        self.chain
+    }
+
+    /// Returns about `max_bytes` of entries from `first_index` on, or none if the search must be continued.
+    pub fn read_entries(&mut self, disk: &Disk, first_index: LogIndex, max_bytes: u64) -> Result<Entries, ReadError> {
+        let (mut entries, mut remaining_bytes) = (Entries::new(), max_bytes.max(1));
+        for _ in 0..MAX_SEGMENTS_PER_READ {
+            let next_index = LogIndex(first_index.0 + entries.len() as u64);
+            if remaining_bytes == 0 || (!entries.is_empty() && next_index > self.chain.last_index) {
+                break;
+            }
+            let scan = Scan { expected_bytes: remaining_bytes, ..Scan::new_from_index(next_index) };
+            let Some(segment) = self.find_segment(disk, next_index).transpose() else { break };
+            let result = segment.and_then(|segment| {
+                scan.visit_entries(disk, &[segment.into()], |entry| {
+                    remaining_bytes = remaining_bytes.saturating_sub(get_payload_bytes(&entry) as u64);
+                    entries.push(entry);
+                    Ok(if remaining_bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+                })
+            });
+            match result {
+                Ok(()) => {}
+                Err(error) if entries.is_empty() => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Ok(entries)
+    }
+
+    fn find_segment(&mut self, disk: &Disk, index: LogIndex) -> Result<Option<TailSegment>, ReadError> {
+        let mut searched_count = 0;
+        for _ in 0..MAX_LINKS_PER_READ {
+            let mut segments = self.segments[searched_count..].iter();
+            if let Some(segment) = segments.find(|segment| (segment.first_index..=segment.last_index).contains(&index))
+            {
+                return Ok(Some(*segment));
+            }
+            searched_count = self.segments.len();
+            let link = self.next_link.ok_or_else(|| self.chain.describe_gap())?.read_link(disk)?;
+            self.segments.extend(link.segments);
+            self.next_link = link.previous;
+        }
+        Ok(None)
+    }
+}
