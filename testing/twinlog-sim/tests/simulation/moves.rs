@@ -78,3 +78,26 @@ fn former_pair_is_recovered_after_the_loss_of_the_elected_learner() -> TestResul
     assert_eq!(simulation.take_statistics().get_count("forced_recoveries"), 1);
     Ok(())
 }
+
+/// The learner cannot replace the peer of a tail epoch without a register, and only a pair creates one in a new store.
+#[test]
+fn survivor_without_a_register_pairs_with_its_old_peer_although_the_learner_is_ready() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig::new(0, 4, 1))?;
+    simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Node(NODE_B) });
+    wait_until_solo(&mut simulation, NODE_A)?;
+    simulation.start_fault(Fault::SlowDisk { node_id: LEARNER, delay: SECOND / 10 });
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
+    simulation.run_until("the learner has read the register", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.get_replica(LEARNER, 0).is_some_and(|replica| replica.get_hard_state().newest_register.is_some()))
+    })?;
+    let learner_cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Node(LEARNER) });
+    simulation.start_fault(Fault::EmptyStore);
+    simulation.rebuild_store();
+    simulation.run_for(SECOND * 2)?;
+    simulation.end_fault(learner_cut);
+    simulation.run_for(SECOND * 5)?;
+    assert!(simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).is_some());
+    simulation.end_all_faults();
+    wait_until_paired(&mut simulation)?;
+    simulation.finish()
+}

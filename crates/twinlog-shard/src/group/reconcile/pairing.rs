@@ -57,7 +57,8 @@ impl Group {
         now >= *timers.register_deadline.get_or_insert(now + timeout)
     }
 
-    /// Starts a paired subterm with `follower` if it is nearly caught up (R7, R11). Returns whether it did.
+    /// Requests a paired subterm with `follower` if it is nearly caught up (R7, R11). Returns whether a subterm has
+    /// started. An accepted request may only read the register, which stays missing until the old peer is paired (R13).
     pub(super) fn pair_if_caught_up(&mut self, context: &mut ShardContext, follower: ReplicaId) -> bool {
         let Some(commit_mode) = self.replica.get_commit_mode() else { return false };
         let is_peer = self.replica.get_peer() == Some(follower);
@@ -83,11 +84,12 @@ impl Group {
             is_rejoin_check_unanswered,
         };
         let start_pairing = if is_peer { Replica::pair_with } else { Replica::replace_peer };
-        is_pairing_due(input)
-            && self.may_leave_solo_mode(context, follower)
-            && self
-                .step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower))
-                .is_ok()
+        let epoch = self.replica.get_epoch();
+        if is_pairing_due(input) && self.may_leave_solo_mode(context, follower) {
+            // After a rejection, the next tick tries again.
+            self.step_replica(context, |replica, step_context| start_pairing(replica, step_context, follower)).ok();
+        }
+        self.replica.get_epoch() != epoch
     }
 }
 
