@@ -18,6 +18,13 @@ pub struct ShardConfig {
     /// busy ones, so that the side that clients can reach wins.
     #[serde(with = "humantime_serde")]
     pub campaign_timeout: Duration,
+    /// Whether one rack takes over all groups in a cut. Otherwise each leader fences its peer, which needs a third of the
+    /// register calls, but leaves leaders that cannot reach each other (journal/failover-to-one-rack.md).
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub fail_over_to_one_rack: bool,
+    /// The rack that takes over if clients reach both. The default is the one whose name sorts first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub preferred_rack: Option<String>,
     /// A peer whose flush takes this long counts as silent for `fence_timeout`.
     #[serde(with = "humantime_serde")]
     pub disk_stall_timeout: Duration,
@@ -67,6 +74,8 @@ impl Default for ShardConfig {
             heartbeat_interval: Duration::from_millis(50),
             fence_timeout: Duration::from_millis(200),
             campaign_timeout: Duration::from_millis(400),
+            fail_over_to_one_rack: true,
+            preferred_rack: None,
             disk_stall_timeout: Duration::from_millis(500),
             startup_grace: Duration::from_secs(1),
             trust_restart_marker: false,

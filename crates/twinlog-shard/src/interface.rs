@@ -210,4 +210,6 @@ pub enum UnreadyReason {
     CutOff,
     #[error("the node reaches no peer, and the witness store is lost")]
     StoreLost,
+    #[error("the node reaches no peer in the other rack, which leads all its groups")]
+    TakenOver,
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{MonotonicTime, NodeId};
+use twinlog_consensus::MonotonicTime;
 use twinlog_witness_scheduler::ProbeSequence;
 
 use super::ShardContext;
@@ -34,13 +34,13 @@ impl ShardContext {
         self.readiness.unready_reason
     }
 
-    pub fn update_unready_reason(&mut self) {
+    /// `is_taken_over` says that the other rack has fenced every replica of this node in a cut.
+    pub fn update_unready_reason(&mut self, is_taken_over: bool) {
         let unanswered_call_count = self.witness.get_rollback_driver().count_unanswered_calls();
         self.update_contact_check(unanswered_call_count);
 
         // A move leaves a link within the rack, which survives a cut and lets no group commit.
-        let get_rack = |node_id: NodeId| self.metadata.find_node(node_id.0).map(|node| &node.rack);
-        let mut healthy_peers = self.peers.nodes.iter().filter(|(_, peer)| peer.get_healthy_link().is_some());
+        let mut healthy_peers = self.peers.nodes.values().filter(|peer| peer.get_healthy_link().is_some());
         let unanswered_since = self.readiness.contact_check.and_then(|check| check.record_unanswered_since);
         let is_record_failing =
             unanswered_since.is_some_and(|time| self.now.monotonic >= time + RECORD_FAILURE_TIMEOUT);
@@ -48,9 +48,9 @@ impl ShardContext {
         let store_reason = (self.is_store_silent() || is_record_failing)
             .then_some(UnreadyReason::CutOff)
             .or(is_store_lost.then_some(UnreadyReason::StoreLost))
-            .filter(|_| healthy_peers.all(|(node_id, _)| get_rack(*node_id) == get_rack(self.get_node_id())));
+            .filter(|_| healthy_peers.all(|peer| !peer.is_in_other_rack));
         let inactive_reason = self.witness.get_rollback_guard().get_inactive_reason().map(UnreadyReason::Inactive);
-        let reason = inactive_reason.or(store_reason);
+        let reason = inactive_reason.or(store_reason).or(is_taken_over.then_some(UnreadyReason::TakenOver));
         if std::mem::replace(&mut self.readiness.unready_reason, reason) != reason {
             self.outputs.push(Output::SetUnreadyReason(reason));
         }

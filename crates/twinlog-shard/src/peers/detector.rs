@@ -11,7 +11,7 @@ use super::report::LinkReport;
 use super::short_connections::ShortConnections;
 use crate::config::ShardConfig;
 use crate::policy::failure::{FailureCause, PeerFailure, UnansweredPing};
-use crate::policy::timeouts::{FailureTimeouts, PingTimeouts, get_max_jitter, get_ping_delay};
+use crate::policy::timeouts::{FailureTimeouts, PingTimeouts, get_max_jitter, get_ping_delay, get_rack_timeout};
 
 /// An unanswered ping is checked this many times per ping delay, which also measures this node's own jitter.
 const CHECKS_PER_PING_DELAY: u32 = 4;
@@ -114,6 +114,19 @@ impl FailureDetector {
         self.ping_timer.expect_frame(self.last_frame_at);
     }
 
+    /// Like [`Self::request_ping`], and a missing answer starts the check for a rack cut.
+    pub fn request_urgent_ping(&mut self) {
+        self.ping_timer.expect_urgent_frame(self.last_frame_at);
+    }
+
+    /// Requests a ping if the heartbeat that the peer has announced is late. So a rack without calls notices a cut too.
+    pub fn check_heartbeat(&mut self, now: MonotonicTime, config: &ShardConfig) {
+        let interval = Duration::from_millis(self.report.extension.next_frame_ms.into());
+        if !interval.is_zero() && self.get_silence(now) >= interval + get_ping_delay(config) {
+            self.request_urgent_ping();
+        }
+    }
+
     /// Returns whether the ping has been unanswered for much longer than this link's recent answers took.
     pub fn is_answer_late(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
         self.ping_timer.is_overdue(now, config)
@@ -175,9 +188,16 @@ impl FailureDetector {
         self.report = report;
     }
 
-    /// Returns whether the ping has been unanswered for long enough to count as part of a rack cut.
-    pub fn has_reached_rack_timeout(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> bool {
-        let timeout = self.get_ping_timeouts(now, config, own_health).rack_timeout;
+    /// Returns whether the ping has been unanswered for long enough to count as part of a rack cut. Without
+    /// `own_health`, no jitter prolongs that.
+    pub fn has_reached_rack_timeout(
+        &self,
+        now: MonotonicTime,
+        config: &ShardConfig,
+        own_health: Option<OwnHealth>,
+    ) -> bool {
+        let timeout = own_health
+            .map_or(get_rack_timeout(config), |health| self.get_ping_timeouts(now, config, health).rack_timeout);
         self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeout)
     }
 

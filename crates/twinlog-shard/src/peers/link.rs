@@ -9,6 +9,7 @@ use twinlog_proto::format::ClusterVersion;
 use twinlog_storage::WriteSequence;
 
 use super::frame::{Item, encode_item, finish_frame};
+use super::rack_cut::RackNotice;
 use super::report::LinkReport;
 use crate::interface::{LinkId, Output};
 
@@ -37,6 +38,7 @@ pub(crate) struct Link {
     /// For each unflushed frame, the last storage write after handling it, and `received_bytes` at its end.
     unflushed_frames: VecDeque<(WriteSequence, u64)>,
     pub is_report_due: bool,
+    unsent_notice: Option<RackNotice>,
     /// Set if a frame was output since the last tick, which then needs no heartbeat.
     pub has_sent_frame: bool,
 }
@@ -57,6 +59,7 @@ impl Link {
             reported_bytes: 0,
             unflushed_frames: VecDeque::new(),
             is_report_due: true,
+            unsent_notice: None,
             has_sent_frame: false,
         }
     }
@@ -69,6 +72,11 @@ impl Link {
         if self.buffer.len() >= TARGET_FRAME_BYTES {
             self.full_buffers.push(mem::take(&mut self.buffer));
         }
+    }
+
+    /// Adds `notice` to the report of the next frame.
+    pub fn send_notice(&mut self, notice: RackNotice) {
+        (self.unsent_notice, self.is_report_due) = (Some(notice), true);
     }
 
     pub fn get_sent_bytes(&self) -> u64 {
@@ -114,7 +122,10 @@ impl Link {
 
     /// Outputs the assembled frames, or a heartbeat if a report is due.
     pub fn output_frames(&mut self, version: ClusterVersion, report: LinkReport, outputs: &mut Vec<Output>) {
-        let report = LinkReport { flushed_bytes: self.flushed_bytes, ..report };
+        let mut report = LinkReport { flushed_bytes: self.flushed_bytes, ..report };
+        if let Some(RackNotice { is_takeover, hop_limit }) = self.unsent_notice.take() {
+            (report.extension.is_takeover_notice, report.extension.notice_hop_limit) = (is_takeover, hop_limit);
+        }
         for mut buffer in self.full_buffers.drain(..) {
             finish_frame(&mut buffer, version, &report);
             outputs.push(Output::SendFrame { link_id: self.id, frame: buffer.into() });

@@ -8,6 +8,7 @@ pub(crate) mod frame_error;
 mod jitter;
 mod link;
 mod ping;
+mod rack_cut;
 pub(crate) mod report;
 mod short_connections;
 
@@ -22,12 +23,15 @@ pub(crate) use self::detector::FailureChange;
 use self::detector::{FailureDetector, OwnHealth};
 use self::frame::Item;
 pub(crate) use self::link::Link;
+use self::rack_cut::RackCutMonitor;
+pub(crate) use self::rack_cut::{RackFailure, RackNotice};
 use crate::config::ShardConfig;
 use crate::interface::{ConnectionKind, LinkId};
 use crate::policy::failure::{FailureCause, PeerFailure};
 
 /// Another node.
 pub(crate) struct Peer {
+    pub is_in_other_rack: bool,
     pub link: Option<Link>,
     pub bulk_link_id: Option<LinkId>,
     /// When the first frame was sent on the bulk connection after the last bytes had arrived on it.
@@ -43,6 +47,10 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    pub fn is_linked_across_racks(&self) -> bool {
+        self.is_in_other_rack && self.link.is_some()
+    }
+
     /// Returns the connection, unless the peer is suspected.
     pub fn get_healthy_link(&self) -> Option<&Link> {
         self.link.as_ref().filter(|_| !self.detector.is_suspected())
@@ -66,7 +74,7 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     pub is_outdated: bool,
     pub own_health: OwnHealth,
-    pub rack_cut: RackCutDetector,
+    pub rack_cut: RackCutMonitor,
     pub reception_check: Option<ReceptionCheck>,
     /// Until then the event loop is busy with a failover or a recovery, so its delays are no jitter.
     pub storm_end_time: MonotonicTime,
@@ -82,6 +90,7 @@ impl PeerTable {
     /// Returns the peer, which is created if necessary. The silence of a new one counts from `grace_end`.
     pub fn get_or_insert(&mut self, node_id: NodeId, grace_end: MonotonicTime) -> &mut Peer {
         self.nodes.entry(node_id).or_insert_with(|| Peer {
+            is_in_other_rack: true,
             link: None,
             bulk_link_id: None,
             bulk_unanswered_since: None,
@@ -158,7 +167,7 @@ impl PeerTable {
     /// Records that a client waits for the node of `replica_id`, which is pinged unless it sends a frame soon.
     pub fn expect_frame(&mut self, now: MonotonicTime, replica_id: ReplicaId) {
         if let Some(peer) = self.get_healthy_peer(replica_id) {
-            peer.detector.get_ping_timer_mut().expect_frame_for_client(now);
+            peer.detector.get_ping_timer_mut().expect_urgent_frame(now);
         }
     }
 
@@ -238,16 +247,15 @@ impl PeerTable {
         }
     }
 
+    pub fn send_to_own_rack(&mut self, notice: RackNotice) {
+        self.activate_all_peers();
+        let own_rack_peers = self.nodes.values_mut().filter(|peer| !peer.is_in_other_rack);
+        own_rack_peers.filter_map(|peer| peer.link.as_mut()).for_each(|link| link.send_notice(notice));
+    }
+
     pub fn get_link(&mut self, node_id: NodeId) -> Option<&mut Link> {
         self.activate_peer(node_id)?.link.as_mut()
     }
-}
-
-/// The evidence for a cut.
-#[derive(Default)]
-pub(crate) struct RackCutDetector {
-    /// Taken when the pings of all peers became overdue.
-    pub probe_sequence: Option<ProbeSequence>,
 }
 
 /// The probe that follows the start of the other rack's silence.

@@ -14,14 +14,15 @@ use crate::policy::timeouts::get_ping_delay;
 pub(crate) struct PingTimer {
     expected_since: Option<MonotonicTime>,
     ping_sent_at: Option<MonotonicTime>,
-    has_waiting_client: bool,
+    /// Set if a missing answer should start the check for a rack cut.
+    is_urgent: bool,
 }
 
 impl PingTimer {
-    /// Records that a client waits for the peer's next frame.
-    pub fn expect_frame_for_client(&mut self, now: MonotonicTime) {
-        self.has_waiting_client = true;
-        self.expect_frame(now);
+    /// Like [`Self::expect_frame`], for a waiting client or another sign of a cut.
+    pub fn expect_urgent_frame(&mut self, start_time: MonotonicTime) {
+        self.is_urgent = true;
+        self.expect_frame(start_time);
     }
 
     /// Starts the wait at `start_time`, unless it has started.
@@ -29,8 +30,8 @@ impl PingTimer {
         self.expected_since.get_or_insert(start_time);
     }
 
-    pub fn has_waiting_client(&self) -> bool {
-        self.has_waiting_client
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// Returns when the ping is due, unless it has been sent or no frame is expected.

@@ -10,6 +10,7 @@ use prost::Message;
 use twinlog_proto::format::ClusterVersion;
 
 use super::frame_error::FrameError;
+use super::rack_cut::RackNotice;
 
 const FIXED_FIELD_BYTES: usize = 25;
 
@@ -65,9 +66,22 @@ pub(crate) struct ReportExtension {
     /// The sender's WAL has a gap until its next checkpoint. Version 5.
     #[prost(bool, tag = "26")]
     pub is_wal_corrupt: bool,
+    /// The fields of a [`RackNotice`], unless the limit is 0. Version 5.
+    #[prost(uint32, tag = "40")]
+    pub notice_hop_limit: u32,
+    #[prost(bool, tag = "41")]
+    pub is_takeover_notice: bool,
+    /// The sender's next frame on this link follows within this time. Version 5.
+    #[prost(uint32, tag = "15")]
+    pub next_frame_ms: u32,
 }
 
 impl LinkReport {
+    pub fn get_rack_notice(&self) -> Option<RackNotice> {
+        let ReportExtension { notice_hop_limit: hop_limit, is_takeover_notice: is_takeover, .. } = self.extension;
+        (hop_limit > 0).then_some(RackNotice { is_takeover, hop_limit })
+    }
+
     /// Appends the report to the items in `buffer`.
     pub(super) fn encode(&self, version: ClusterVersion, buffer: &mut Vec<u8>) {
         let start = buffer.len();

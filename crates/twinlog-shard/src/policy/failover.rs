@@ -2,10 +2,12 @@
 //!
 //! These are the table and the list under "Failure detection" in `docs/internals/architecture.md`. The order is the same
 //! for every failure: a leader with waiting calls, a follower with waiting calls, an idle leader, an idle follower.
+//! In a rack cut, the node's [`TakeoverStage`] overrides it.
 
 use std::time::Duration;
 
 use super::failure::{FailureCause, PeerFailure};
+use super::rack::TakeoverStage;
 use crate::config::ShardConfig;
 use crate::lifecycle::Lifecycle;
 
@@ -35,6 +37,7 @@ pub(crate) struct WitnessLoad {
 pub(crate) struct FenceInput {
     pub lifecycle: Lifecycle,
     pub calls: WaitingCalls,
+    pub takeover_stage: TakeoverStage,
     /// `None` after a forced recovery.
     pub peer: Option<FollowerState>,
 }
@@ -70,20 +73,32 @@ impl FenceCause {
 
 /// Returns why the leader must start a solo subterm now, if it must (R1, R3).
 pub(crate) fn find_fence_cause(config: &ShardConfig, input: FenceInput) -> Option<FenceCause> {
-    let FenceInput { lifecycle, calls, peer } = input;
+    let FenceInput { lifecycle, calls, takeover_stage, peer } = input;
     // The fence of a node that stops makes the group wait for that node, so only a waiting call justifies it.
     if lifecycle != Lifecycle::Running && !(lifecycle.is_serving() && calls.has_single_copy_call) {
         return None;
     }
     let Some(peer) = peer else { return Some(FenceCause::NoPeer) };
     match peer.failure {
-        Some(failure) if is_fence_due(config, failure, calls) => Some(FenceCause::Failure(failure.cause)),
+        Some(failure) if is_fence_due(config, failure, calls, takeover_stage) => {
+            Some(FenceCause::Failure(failure.cause))
+        }
         _ if peer.lacks_space => Some(FenceCause::FullDisk),
         _ => peer.is_far_behind.then_some(FenceCause::ReplicationLag),
     }
 }
 
-fn is_fence_due(config: &ShardConfig, failure: PeerFailure, calls: WaitingCalls) -> bool {
+/// A peer that has exited cannot take over, and a takeover at each flap would overload the witness.
+fn get_applicable_stage(failure: PeerFailure, stage: TakeoverStage) -> TakeoverStage {
+    if failure.cause.is_silence() && !failure.is_flapping { stage } else { TakeoverStage::PerGroup }
+}
+
+fn is_fence_due(config: &ShardConfig, failure: PeerFailure, calls: WaitingCalls, stage: TakeoverStage) -> bool {
+    match get_applicable_stage(failure, stage) {
+        TakeoverStage::Waiting => return false,
+        TakeoverStage::PerGroup => {}
+        TakeoverStage::Fencing | TakeoverStage::Campaigning => return true,
+    }
     // Other calls can only fail sooner after a fence, and they succeed if a flapping peer returns instead.
     let is_busy = if failure.is_flapping { calls.has_single_copy_call } else { calls.has_any_call };
     is_busy || failure.duration >= failure.get_timeouts(config).idle_fence
@@ -97,11 +112,18 @@ pub(crate) struct CampaignInput {
     pub witness: WitnessLoad,
     /// This node's disk is full, and the peer's was not.
     pub has_only_full_disk: bool,
+    pub is_corrupt: bool,
+    pub takeover_stage: TakeoverStage,
 }
 
 /// Returns whether the replica must ask the witness for its vote now (R5).
 pub(crate) fn is_witness_campaign_due(config: &ShardConfig, input: CampaignInput) -> bool {
-    let CampaignInput { failure, calls, witness, has_only_full_disk } = input;
+    let CampaignInput { failure, calls, witness, has_only_full_disk, is_corrupt, takeover_stage } = input;
+    match get_applicable_stage(failure, takeover_stage) {
+        TakeoverStage::Waiting => return false,
+        TakeoverStage::Campaigning if !has_only_full_disk && !is_corrupt => return true,
+        _ => {}
+    }
     let timeouts = failure.get_timeouts(config);
     // A full follower would reject every append, so an idle leader with free space must fence first.
     if !calls.has_any_call || has_only_full_disk {
@@ -159,7 +181,8 @@ mod tests {
         ] {
             let due_ms = find_due_ms(ping_timeout_ms, is_flapping, |failure| {
                 let peer = Some(FollowerState { failure: Some(failure), ..FollowerState::default() });
-                let input = FenceInput { lifecycle: Lifecycle::Running, calls, peer };
+                let input =
+                    FenceInput { lifecycle: Lifecycle::Running, calls, takeover_stage: TakeoverStage::PerGroup, peer };
                 find_fence_cause(&ShardConfig::default(), input).is_some()
             });
             assert_eq!(due_ms, expected_ms, "{case:?}");
@@ -191,8 +214,32 @@ mod tests {
             (Lifecycle::Stopping { deadline }, TWO_COPIES, Some(exited), None),
             (Lifecycle::Redirecting { deadline }, BUSY, Some(exited), None),
         ] {
-            let input = FenceInput { lifecycle, calls, peer };
+            let input = FenceInput { lifecycle, calls, takeover_stage: TakeoverStage::PerGroup, peer };
             assert_eq!(find_fence_cause(&ShardConfig::default(), input), expected, "{input:?}");
+        }
+    }
+
+    #[test]
+    fn takeover_stage_overrides_the_calls_only_for_a_silent_peer_that_does_not_flap() {
+        use TakeoverStage::*;
+        let exit = PeerFailure::new_certain(FailureCause::ProcessExit);
+        let cut = PeerFailure { cause: FailureCause::RackCut, duration: Duration::from_millis(400), ..exit };
+        for case @ (failure, takeover_stage, calls, has_only_full_disk, is_corrupt, expected) in [
+            (cut, Waiting, BUSY, false, false, (false, false)),
+            (cut, Fencing, IDLE, false, false, (true, false)),
+            (cut, Fencing, BUSY, false, false, (true, true)),
+            (cut, Campaigning, IDLE, false, false, (true, true)),
+            (cut, Campaigning, IDLE, true, false, (true, false)),
+            (cut, Campaigning, IDLE, false, true, (true, false)),
+            (PeerFailure { is_flapping: true, ..cut }, Campaigning, IDLE, false, false, (false, false)),
+            (exit, Waiting, IDLE, false, false, (true, true)),
+        ] {
+            let (config, witness) = (ShardConfig::default(), WitnessLoad::default());
+            let peer = Some(FollowerState { failure: Some(failure), ..FollowerState::default() });
+            let fence = FenceInput { lifecycle: Lifecycle::Running, calls, takeover_stage, peer };
+            let campaign = CampaignInput { failure, calls, witness, has_only_full_disk, is_corrupt, takeover_stage };
+            let results = (find_fence_cause(&config, fence).is_some(), is_witness_campaign_due(&config, campaign));
+            assert_eq!(results, expected, "{case:?}");
         }
     }
 
@@ -217,7 +264,14 @@ mod tests {
             let [current_latency, round_trip, busy_duration] = witness_ms.map(Duration::from_millis);
             let witness = WitnessLoad { current_latency, round_trip, busy_duration };
             let due_ms = find_due_ms(ping_timeout_ms, is_flapping, |failure| {
-                let input = CampaignInput { failure, calls, witness, has_only_full_disk };
+                let input = CampaignInput {
+                    failure,
+                    calls,
+                    witness,
+                    has_only_full_disk,
+                    is_corrupt: false,
+                    takeover_stage: TakeoverStage::PerGroup,
+                };
                 is_witness_campaign_due(&ShardConfig::default(), input)
             });
             assert_eq!(due_ms, expected_ms, "{case:?}");

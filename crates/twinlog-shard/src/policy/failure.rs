@@ -19,6 +19,11 @@ pub(crate) enum FailureCause {
 }
 
 impl FailureCause {
+    /// Returns whether the peer may be running behind a cut.
+    pub fn is_silence(self) -> bool {
+        matches!(self, Self::Silence | Self::RackCut)
+    }
+
     pub fn get_description(self) -> &'static str {
         match self {
             Self::ShortConnections => "each connection to the peer ends soon after its handshake",

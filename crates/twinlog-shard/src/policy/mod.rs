@@ -7,5 +7,6 @@ pub(crate) mod failover;
 pub(crate) mod failure;
 pub(crate) mod leadership;
 pub(crate) mod pairing;
+pub(crate) mod rack;
 pub(crate) mod removal;
 pub(crate) mod timeouts;

@@ -27,7 +27,7 @@ impl PingTimeouts {
             Duration::try_from_secs_f64(timeout.as_secs_f64() * factor).map_or(max, |scaled| scaled.min(max))
         };
         Self {
-            rack_timeout: scale(config.fence_timeout / 4, max_timeout),
+            rack_timeout: scale(get_rack_timeout(config), max_timeout),
             peer_timeout: scale(config.fence_timeout / 2, max_timeout),
             campaign_delay: scale(max_campaign_delay / 5, max_campaign_delay),
         }
@@ -70,6 +70,11 @@ impl FailureTimeouts {
 /// Returns `base_timeout`, prolonged by the time that a call with its retries can take at the witness's `round_trip`.
 pub(crate) fn get_witness_timeout(base_timeout: Duration, round_trip: Duration) -> Duration {
     base_timeout + round_trip * 4
+}
+
+/// Returns `PingTimeouts::rack_timeout` without jitter.
+pub(crate) fn get_rack_timeout(config: &ShardConfig) -> Duration {
+    config.fence_timeout / 4
 }
 
 /// Returns for how long a request may stay without any frame before the peer is pinged: 10 ms.

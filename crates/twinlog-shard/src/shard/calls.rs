@@ -1,6 +1,6 @@
 //! Validates each call, finds its group, charges it to the node's memory limit, and enforces its deadline.
 
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{BlockedReason, GroupId};
 use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
@@ -8,7 +8,19 @@ use twinlog_proto::v1::{self as api, ErrorCode};
 use super::Shard;
 use super::prefetch::PREFETCH_BATCH_SIZE;
 use crate::calls::{Call, Caller};
+use crate::group::Group;
 use crate::interface::ClientId;
+
+/// Returns whether `request` shows that a client reaches this rack now. Nodes repeat other reads by themselves, for
+/// subscriptions and forwarded calls. Their query for the leader has a `max_bytes`, and that of the client library has none.
+fn is_sent_by_client(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Append(_)
+            | Request::Get(_)
+            | Request::Read(api::ReadRequest { from_offset: u64::MAX, max_bytes: 0, .. })
+    )
+}
 
 impl Shard {
     pub(crate) fn handle_calls(&mut self, client_id: ClientId, calls: Vec<api::Call>) {
@@ -28,6 +40,9 @@ impl Shard {
     fn admit_call(&mut self, mut caller: Caller, request: Option<Request>) -> Result<(), api::Error> {
         let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
+        if is_sent_by_client(&request) {
+            context.peers.rack_cut.record_client_call(context.now.monotonic);
+        }
         let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
         caller.is_redirectable = !request.get_no_forward();
@@ -46,7 +61,9 @@ impl Shard {
     /// Answers the calls whose deadline has passed, and those that a replica that is cut off must not hold.
     pub(crate) fn expire_calls(&mut self) {
         let context = &mut self.context;
-        context.update_unready_reason();
+        let is_fenced =
+            |group: &Group| matches!(group.replica.get_status().blocked_reason, Some(BlockedReason::Fenced { .. }));
+        context.update_unready_reason(context.peers.rack_cut.is_cut() && self.groups.list_groups().all(is_fenced));
         for group_id in context.scheduler.take_call_timers() {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
             group.expire_calls(context);

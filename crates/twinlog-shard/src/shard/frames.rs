@@ -73,6 +73,9 @@ impl Shard {
                 link.record_frame(report, item_length, context.storage.get_last_sequence());
             }
         }
+        if let Some(notice) = report.get_rack_notice() {
+            context.handle_rack_notice(notice);
+        }
         Ok(())
     }
 

@@ -29,7 +29,7 @@ impl Shard {
     pub(crate) fn handle_link_established(&mut self, link_id: LinkId, kind: ConnectionKind, remote: ProcessId) {
         let node_id = remote.replica_id.node_id;
         let now = self.context.now.monotonic;
-        let peer = self.context.peers.get_or_insert(node_id, now);
+        let peer = self.context.add_peer(node_id, Duration::ZERO);
         let previous_link_id = match kind {
             ConnectionKind::Replication => peer.link.as_ref().map(|link| link.id),
             ConnectionKind::Bulk => peer.bulk_link_id,
@@ -128,7 +128,7 @@ impl Shard {
         node_ids.extend(context.holder_candidates.list_node_ids());
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
-            context.peers.get_or_insert(node_id, context.now.monotonic + grace);
+            context.add_peer(node_id, grace);
         }
         context
             .peers
@@ -156,7 +156,8 @@ impl Shard {
             self.context.peers.own_health.slow_flush_duration = flush_duration;
             self.context.peers.own_health.flush_slow_at = now;
         }
-        if std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline {
+        let is_full_check = std::mem::take(&mut self.context.peers.is_full_check_due) || now >= self.detection_deadline;
+        if is_full_check {
             self.context.peers.activate_all_peers();
             self.context.detect_rack_cut();
             self.update_reception_check();
@@ -177,6 +178,7 @@ impl Shard {
                 group.mark_ready(&mut self.context);
             }
         }
+        self.advance_takeover(is_full_check || !changes.is_empty());
         for (node_id, change) in changes {
             let detector = &self.context.peers.nodes[&node_id].detector;
             self.context.peers.storm_end_time = now + self.context.config.campaign_timeout;
@@ -231,6 +233,7 @@ impl Shard {
             }
             let Some(link) = &mut peer.link else { continue };
             link.is_report_due |= !link.has_sent_frame;
+            peer.detector.check_heartbeat(now, &context.config);
             // A large frame would start again from its first byte on a new connection.
             if peer.detector.get_silence(now).min(now.duration_since(link.partial_frame_at))
                 >= context.config.link_timeout
@@ -267,6 +270,9 @@ impl Shard {
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
         if format_version >= twinlog_core::ClusterVersion::V5 {
             report.extension.is_disk_space_low = self.maintenance.is_disk_space_low;
+            let skipped_tick = if is_tick { Duration::ZERO } else { context.config.heartbeat_interval };
+            report.extension.next_frame_ms =
+                (self.next_tick_at.duration_since(context.now.monotonic) + skipped_tick).as_millis() as u32;
             report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
         }
         report.extension.has_fragmented_key_index = context.storage.has_fragmented_key_index();
@@ -308,8 +314,14 @@ impl Shard {
             // An unanswered ping may be part of a rack cut, which involves the other peers.
             peers.is_full_check_due |= peer.detector.is_timing_ping(now, config);
         }
-        self.detection_deadline =
-            peers.deadlines.values().flatten().copied().fold(self.next_tick_at, MonotonicTime::min);
+        let takeover_deadline = peers.rack_cut.get_next_deadline(now, config);
+        self.detection_deadline = peers
+            .deadlines
+            .values()
+            .flatten()
+            .copied()
+            .chain(takeover_deadline)
+            .fold(self.next_tick_at, MonotonicTime::min);
         peers.deactivate_peers();
     }
 

@@ -1,36 +1,47 @@
-//! Recognizes a cut: no peer in the other rack answers, while this node runs and reaches the witness.
+//! Recognizes a cut, and starts the takeover: no peer in the other rack answers, while this node runs and reaches the witness.
 //!
 //! Independent peers rarely pause together, so this needs a shorter silence than the failure of one peer.
 
+use twinlog_consensus::{CommitMode, NodeId};
+use twinlog_core::ClusterVersion;
+
+use super::Shard;
 use crate::context::ShardContext;
-use crate::peers::Peer;
+use crate::peers::{Peer, RackFailure, RackNotice};
+use crate::policy::rack::{TakeoverStage, is_rack_preferred};
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
 const MIN_SILENT_PEER_COUNT: usize = 2;
 
 impl ShardContext {
+    /// Returns an empty name for a node that the metadata does not list.
+    fn get_rack(&self, node_id: NodeId) -> &str {
+        self.metadata.find_node(node_id.0).map_or("", |node| &node.rack)
+    }
+
+    /// Returns the peer, which is created if necessary. The silence of a new one counts after `grace`.
+    pub(super) fn add_peer(&mut self, node_id: NodeId, grace: std::time::Duration) -> &mut Peer {
+        let is_in_other_rack = self.get_rack(node_id) != self.get_rack(self.get_node_id());
+        let peer = self.peers.get_or_insert(node_id, self.now.monotonic + grace);
+        peer.is_in_other_rack = is_in_other_rack;
+        peer
+    }
+
     /// Collects the evidence for a cut, and marks the peers in the other rack as cut off once it is complete.
     pub(super) fn detect_rack_cut(&mut self) {
         let (now, config) = (self.now.monotonic, &self.config);
         let probe_sequence = self.peers.rack_cut.probe_sequence.take();
         let is_overdue = |peer: &Peer| peer.detector.get_ping_timer().is_overdue(now, config);
-        let has_delayed_client = self.peers.nodes.values().any(|peer| {
-            is_overdue(peer) && peer.detector.get_ping_timer().has_waiting_client() && !peer.detector.is_suspected()
+        let has_late_peer = self.peers.nodes.values().any(|peer| {
+            is_overdue(peer) && peer.detector.get_ping_timer().is_urgent() && !peer.detector.is_suspected()
         });
-        if !has_delayed_client {
+        if !has_late_peer {
             return;
         }
 
-        let get_rack = |node_id: u32| self.metadata.find_node(node_id).map(|node| &node.rack);
-        let own_rack = get_rack(self.get_node_id().0);
-        let own_health = self.peers.own_health;
-        let mut remote_peers = Vec::new();
-        for (node_id, peer) in &mut self.peers.nodes {
-            if peer.link.is_some() && get_rack(node_id.0) != own_rack {
-                peer.detector.request_ping();
-                remote_peers.push(peer);
-            }
-        }
+        let mut remote_peers: Vec<_> =
+            self.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks()).collect();
+        remote_peers.iter_mut().for_each(|peer| peer.detector.request_ping());
         if remote_peers.len() < MIN_SILENT_PEER_COUNT || !remote_peers.iter().all(|peer| is_overdue(peer)) {
             return;
         }
@@ -39,9 +50,69 @@ impl ShardContext {
         let probe_sequence = probe_sequence.unwrap_or(self.witness.get_probes().take_sequence());
         self.peers.rack_cut.probe_sequence = Some(probe_sequence);
         if self.witness.get_probes().get_proven_sequence() < probe_sequence {
-            self.witness.request_contact(probe_sequence);
-        } else if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
-            remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, own_health));
+            return self.witness.request_contact(probe_sequence);
+        }
+        // A node that waited for its own jitter would lose its groups to the other rack.
+        let own_health = Some(self.peers.own_health).filter(|_| !self.peers.rack_cut.has_takeover_notice(now, config));
+        if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
+            remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, self.peers.own_health));
+        } else if remote_peers.iter().all(|peer| peer.detector.is_answer_late(now, config)) {
+            self.notify_own_rack(false);
+        }
+    }
+
+    fn notify_own_rack(&mut self, is_takeover: bool) {
+        // The links of a rack form a ring, on which no node is further away than this.
+        let hop_limit = self.metadata.nodes.len() as u32 / 2;
+        self.peers.rack_cut.accept_notice(self.now.monotonic, &self.config, RackNotice { is_takeover, hop_limit });
+    }
+
+    pub(super) fn handle_rack_notice(&mut self, notice: RackNotice) {
+        let notice = RackNotice { hop_limit: notice.hop_limit - 1, ..notice };
+        if self.peers.rack_cut.accept_notice(self.now.monotonic, &self.config, notice) {
+            let remote_peers = self.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks());
+            remote_peers.for_each(|peer| peer.detector.request_urgent_ping());
+            self.peers.is_full_check_due = true;
+        }
+    }
+
+    /// Nodes of an older format fence without waiting for the preferred rack, so they get no takeover.
+    fn find_rack_failure(&self) -> Option<RackFailure> {
+        let mut remote_peers = self.peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack);
+        if self.get_format_version() < ClusterVersion::V5
+            || remote_peers.clone().any(|(_, peer)| peer.get_healthy_link().is_some())
+            || remote_peers.clone().filter(|(_, peer)| peer.detector.is_suspected()).count() < MIN_SILENT_PEER_COUNT
+        {
+            return None;
+        }
+        let silence = remote_peers.clone().map(|(_, peer)| peer.detector.get_silence(self.now.monotonic)).min()?;
+        let (own_rack, other_rack) = (self.get_rack(self.get_node_id()), self.get_rack(*remote_peers.next()?.0));
+        Some(RackFailure { silence, is_own_rack_preferred: is_rack_preferred(&self.config, own_rack, other_rack) })
+    }
+}
+
+impl Shard {
+    /// Enters the stage of the takeover that is due. Without `has_checked_peers`, no suspicion has changed.
+    pub(super) fn advance_takeover(&mut self, has_checked_peers: bool) {
+        let (now, context) = (self.context.now.monotonic, &mut self.context);
+        let previous_stage = context.peers.rack_cut.get_stage();
+        if has_checked_peers {
+            let failure = context.find_rack_failure();
+            context.peers.rack_cut.set_failure(now, failure);
+        }
+        let has_unfinished_fence =
+            || self.groups.list_groups().any(|group| group.replica.get_commit_mode() == Some(CommitMode::Fencing));
+        if context.peers.rack_cut.advance_stage(now, &context.config, has_unfinished_fence) {
+            context.notify_own_rack(true);
+        }
+        if let Some(notice) = context.peers.rack_cut.take_unsent_notice()
+            && context.get_format_version() >= ClusterVersion::V5
+        {
+            context.peers.send_to_own_rack(notice);
+        }
+        let stage = context.peers.rack_cut.get_stage();
+        if stage != previous_stage && stage != TakeoverStage::Waiting {
+            self.groups.for_each_group(|group| group.request_reconcile(context));
         }
     }
 }

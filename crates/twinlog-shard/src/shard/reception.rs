@@ -13,12 +13,7 @@ impl Shard {
     pub(super) fn update_reception_check(&mut self) {
         let context = &mut self.context;
         let (now, config) = (context.now.monotonic, &context.config);
-        let get_rack = |node_id: u32| context.metadata.find_node(node_id).map(|node| &node.rack);
-        let own_rack = get_rack(context.get_node_id().0);
-        let list_remote_peers = || {
-            let peers = context.peers.nodes.iter();
-            peers.filter(|(node_id, peer)| peer.link.is_some() && get_rack(node_id.0) != own_rack).map(|(_, peer)| peer)
-        };
+        let list_remote_peers = || context.peers.nodes.values().filter(|peer| peer.is_linked_across_racks());
         // The last frames of the peers are up to a heartbeat apart, and the first fence does not wait for the latest.
         let has_failed_peer = list_remote_peers().any(|peer| peer.detector.get_silence(now) >= config.fence_timeout);
         let min_silence = if has_failed_peer { config.fence_timeout / 2 } else { config.fence_timeout };

@@ -17,4 +17,5 @@ mod scenarios;
 mod seeds;
 mod support;
 mod tails;
+mod takeover;
 mod upgrade;

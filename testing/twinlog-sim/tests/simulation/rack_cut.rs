@@ -12,17 +12,20 @@ const CUT_DURATION: Duration = Duration::from_secs(2);
 
 /// Cuts the rack link, requires that every group commits alone and is paired again after the heal,
 /// and returns the statistics of the cut.
-fn run_rack_cut(node_count: u32) -> Result<Statistics, Violation> {
+fn run_rack_cut(node_count: u32, fail_over_to_one_rack: bool) -> Result<Statistics, Violation> {
     let group_count = node_count * GROUPS_PER_NODE;
     let request_rate = REQUESTS_PER_NODE_AND_SECOND * f64::from(node_count);
-    let mut simulation =
-        start_cluster(SimulationConfig { request_rate, ..SimulationConfig::new(1, node_count, group_count) })?;
+    let mut config = SimulationConfig { request_rate, ..SimulationConfig::new(1, node_count, group_count) };
+    config.shard.fail_over_to_one_rack = fail_over_to_one_rack;
+    let mut simulation = start_cluster(config)?;
     let cut = simulation.start_fault(RACK_CUT);
     simulation.run_for(CUT_DURATION)?;
     let statistics = simulation.take_statistics();
     assert_eq!(simulation.get_cluster_status()?.groups.solo, group_count as usize);
     let register_call_count = statistics.get_count("witness_reads") + statistics.get_count("witness_cas");
-    assert!(register_call_count <= 3 * u64::from(group_count), "{statistics:?}");
+    // Half of the groups then also need a read, a vote and the old leader's rejected fence.
+    let max_calls_per_group = if fail_over_to_one_rack { 4 } else { 3 };
+    assert!(register_call_count <= max_calls_per_group * u64::from(group_count), "{statistics:?}");
 
     simulation.run_for(SECOND)?;
     let converged_statistics = simulation.take_statistics();
@@ -32,8 +35,15 @@ fn run_rack_cut(node_count: u32) -> Result<Statistics, Violation> {
     Ok(statistics)
 }
 
-fn assert_constant_work_per_node(small_node_count: u32, large_node_count: u32) -> TestResult {
-    let (small, large) = (run_rack_cut(small_node_count)?, run_rack_cut(large_node_count)?);
+fn assert_constant_work_per_node(
+    small_node_count: u32,
+    large_node_count: u32,
+    fail_over_to_one_rack: bool,
+) -> TestResult {
+    let (small, large) = (
+        run_rack_cut(small_node_count, fail_over_to_one_rack)?,
+        run_rack_cut(large_node_count, fail_over_to_one_rack)?,
+    );
     for name in ["steps", "frames", "storage_jobs", "witness_reads", "witness_cas", "witness_probes"] {
         let small_work = small.get_count(name) as f64 / f64::from(small_node_count);
         let large_work = large.get_count(name) as f64 / f64::from(large_node_count);
@@ -46,13 +56,18 @@ fn assert_constant_work_per_node(small_node_count: u32, large_node_count: u32) -
 
 #[test]
 fn work_per_node_is_constant_up_to_100_nodes() -> TestResult {
-    assert_constant_work_per_node(20, 100)
+    assert_constant_work_per_node(20, 100, true)
+}
+
+#[test]
+fn work_per_node_is_constant_up_to_100_nodes_if_each_leader_stays() -> TestResult {
+    assert_constant_work_per_node(20, 100, false)
 }
 
 #[test]
 #[ignore = "takes about 6 minutes with --profile simulation"]
 fn work_per_node_is_constant_up_to_2000_nodes() -> TestResult {
-    assert_constant_work_per_node(20, 2000)
+    assert_constant_work_per_node(20, 2000, true)
 }
 
 #[test]

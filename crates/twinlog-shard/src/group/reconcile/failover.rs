@@ -25,7 +25,12 @@ impl Group {
             lacks_space,
             is_far_behind: self.is_far_behind(context, peer),
         });
-        let input = FenceInput { lifecycle: context.lifecycle, calls: self.summarize_waiting_calls(), peer };
+        let input = FenceInput {
+            lifecycle: context.lifecycle,
+            calls: self.summarize_waiting_calls(),
+            takeover_stage: context.peers.rack_cut.get_stage(),
+            peer,
+        };
         if let Some(cause) = find_fence_cause(&context.config, input) {
             self.status_observer.set_fence_cause(cause.get_description());
             self.full_peer_fence.record_start(context);
@@ -86,6 +91,8 @@ impl Group {
                 busy_duration: registers.get_busy_duration(now),
             },
             has_only_full_disk: context.storage.get_pressure().is_disk_full && !context.peers.is_disk_full(peer),
+            is_corrupt: context.damage.has_lasting_corruption(now, self.id),
+            takeover_stage: context.peers.rack_cut.get_stage(),
         };
         is_witness_campaign_due(&context.config, input)
     }

@@ -221,7 +221,7 @@ impl Group {
             else {
                 return;
             };
-            peer.detector.get_ping_timer_mut().expect_frame_for_client(context.now.monotonic);
+            peer.detector.get_ping_timer_mut().expect_urgent_frame(context.now.monotonic);
             if peer
                 .link
                 .as_ref()

@@ -1,0 +1,133 @@
+//! Which rack leads after a cut. Rack 0 is the preferred one, unless a test sets the other.
+
+use std::time::Duration;
+
+use twinlog_consensus::{CommitMode, Replica};
+use twinlog_shard::UnreadyReason;
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
+
+use crate::support::*;
+
+const GROUPS_PER_NODE: u32 = 8;
+
+fn create_config(seed: u64, node_count: u32, request_rate: f64) -> SimulationConfig {
+    SimulationConfig {
+        request_rate,
+        library_share: 1.0,
+        client_count: 2,
+        has_client_trims: false,
+        has_two_copy_appends: false,
+        network_latency: Duration::from_micros(100),
+        disk_latency: Duration::from_micros(200),
+        ..SimulationConfig::new(seed, node_count, node_count * GROUPS_PER_NODE)
+    }
+}
+
+/// Returns the percentage of the groups that commit alone in each rack.
+fn measure_solo_percentages(simulation: &Simulation) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for (group, placement) in simulation.get_metadata().list_placements() {
+        for node_id in placement.list_node_ids() {
+            let mode = simulation.get_replica(node_id, group).and_then(Replica::get_commit_mode);
+            counts[node_id as usize % 2] += usize::from(mode == Some(CommitMode::Solo));
+        }
+    }
+    counts.map(|count| count * 100 / simulation.get_metadata().get_group_count())
+}
+
+/// Runs a rack cut together with `faults` for a second.
+fn run_cut(config: SimulationConfig, faults: &[Fault]) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(config)?;
+    for fault in faults.iter().chain([&RACK_CUT]) {
+        simulation.start_fault(*fault);
+    }
+    simulation.run_for(SECOND)?;
+    Ok(simulation)
+}
+
+fn assert_winner(create_config: impl Fn(u64) -> SimulationConfig, faults: &[Fault], rack: usize) -> TestResult {
+    for seed in 0..3 {
+        let mut simulation = run_cut(create_config(seed), faults)?;
+        let statistics = simulation.take_statistics();
+        let call_count = statistics.get_count("witness_reads") + statistics.get_count("witness_cas");
+        println!("{faults:?}: stall {:?}, {call_count} register calls", statistics.max_append_latency);
+        assert_eq!(measure_solo_percentages(&simulation)[rack], 100, "seed {seed}, {faults:?}");
+        assert_eq!(simulation.get_unready_reason(rack as u32), None);
+        if faults.is_empty() {
+            assert_eq!(simulation.get_unready_reason(1 - rack as u32), Some(UnreadyReason::TakenOver));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn preferred_rack_takes_over_every_group_under_load_and_without_any() -> TestResult {
+    [0.0, 400.0, 2500.0].into_iter().try_for_each(|rate| assert_winner(|seed| create_config(seed, 8, rate), &[], 0))
+}
+
+#[test]
+fn nodes_without_a_call_take_over_together_with_their_rack() -> TestResult {
+    assert_winner(|seed| create_config(seed, 60, 400.0), &[], 0)
+}
+
+#[test]
+fn setting_selects_the_preferred_rack() -> TestResult {
+    let rack = Simulation::start(create_config(0, 8, 0.0))?.get_metadata().nodes[1].rack.clone();
+    let create_config = |seed| {
+        let mut config = create_config(seed, 8, 1000.0);
+        config.shard.preferred_rack = Some(rack.clone());
+        config
+    };
+    assert_winner(create_config, &[], 1)
+}
+
+#[test]
+fn other_rack_takes_over_if_the_preferred_one_lacks_the_clients_or_the_witness() -> TestResult {
+    for to in [Target::Clients, Target::Witness] {
+        for (node_count, rate) in [(8, 2500.0), (60, 400.0)] {
+            assert_winner(
+                |seed| create_config(seed, node_count, rate),
+                &[Fault::Cut { from: Target::Rack(0), to }],
+                1,
+            )?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn other_rack_takes_over_if_the_preferred_one_has_lost_power() -> TestResult {
+    assert_winner(|seed| create_config(seed, 8, 1000.0), &[0, 2, 4, 6].map(|node_id| Fault::PowerLoss { node_id }), 1)
+}
+
+#[test]
+fn each_leader_stays_without_the_setting_or_on_a_slow_witness() -> TestResult {
+    let mut config = create_config(0, 8, 1000.0);
+    let slow_witness = Fault::WitnessDelay { delay: Duration::from_millis(60), reply_loss: 0.0 };
+    let slow_simulation = run_cut(config.clone(), &[slow_witness])?;
+    config.shard.fail_over_to_one_rack = false;
+    for simulation in [slow_simulation, run_cut(config, &[])?] {
+        for (group, placement) in simulation.get_metadata().list_placements() {
+            let mode = simulation.get_replica(placement.primary_node_id, group).and_then(Replica::get_commit_mode);
+            assert_eq!(mode, Some(CommitMode::Solo), "group {group}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn leadership_returns_after_the_heal_without_a_stall() -> TestResult {
+    let mut simulation = run_cut(create_config(0, 8, 1000.0), &[])?;
+    simulation.end_all_faults();
+    wait_until_paired(&mut simulation)?;
+    simulation.take_statistics();
+    simulation.run_until("every primary leads", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.get_metadata().list_placements().all(|(group, placement)| {
+            simulation.get_replica(placement.primary_node_id, group).is_some_and(Replica::is_leader)
+        }))
+    })?;
+    let statistics = simulation.take_statistics();
+    assert!(statistics.max_append_latency < Duration::from_millis(40), "{statistics:?}");
+    assert_eq!(statistics.get_count("single_copy_appends"), 0);
+    simulation.finish()
+}
