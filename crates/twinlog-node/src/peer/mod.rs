@@ -15,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 use twinlog_consensus::{BootId, NodeId};
+use twinlog_core::Backoff;
 use twinlog_net::{Listener, Network};
 use twinlog_shard::{ConnectionKind, Input, LinkId};
 
@@ -30,6 +31,10 @@ pub(crate) use self::{event::PeerEvent, handshake::PeerIdentity};
 /// So the replacement of a link that was younger than this waits for a random time, up to [`MAX_REDIAL_JITTER`].
 const STABLE_LINK_AGE: Duration = Duration::from_secs(1);
 const MAX_REDIAL_JITTER: Duration = Duration::from_millis(20);
+/// After this many such links in a row the jitter doubles, up to [`MAX_REJECTED_REDIAL_JITTER`]. A peer that is connected
+/// to another process of this node closes each connection after its handshake.
+const MAX_FAST_REDIAL_COUNT: u32 = 8;
+const MAX_REJECTED_REDIAL_JITTER: Duration = Duration::from_millis(500);
 
 /// A peer node and a kind. Each has at most one link.
 type Route = (NodeId, ConnectionKind);
@@ -51,6 +56,8 @@ pub(crate) struct PeerTransport {
     link_ids: BTreeMap<Route, LinkId>,
     dial_tasks: BTreeMap<Route, AbortOnDropHandle<()>>,
     next_link_id: u64,
+    /// The consecutive links of each route that ended before [`STABLE_LINK_AGE`].
+    short_link_counts: BTreeMap<Route, u32>,
     /// The nodes for which a second process has dialed, and whose listed address is being asked for its boot ID.
     identification_tasks: BTreeMap<NodeId, AbortOnDropHandle<()>>,
     is_own_address_checked: bool,
@@ -82,6 +89,7 @@ impl PeerTransport {
             link_ids: BTreeMap::new(),
             dial_tasks: BTreeMap::new(),
             next_link_id: 1,
+            short_link_counts: BTreeMap::new(),
         }
     }
 
@@ -124,8 +132,10 @@ impl PeerTransport {
             tracing::info!(peer = route.0.0, reason, "the peer link ended");
         }
         self.link_ids.remove(&route);
-        let is_stable = adoption_time.elapsed() >= STABLE_LINK_AGE;
-        self.start_dialing(route, if is_stable { Duration::ZERO } else { MAX_REDIAL_JITTER.mul_f64(rand::random()) });
+        let count = self.short_link_counts.entry(route).or_default();
+        *count = if adoption_time.elapsed() >= STABLE_LINK_AGE { 0 } else { count.saturating_add(1) };
+        let delay = get_max_redial_jitter(*count).mul_f64(rand::random());
+        self.start_dialing(route, delay);
         true
     }
 
@@ -222,4 +232,12 @@ impl PeerTransport {
         }
         Some(Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id })
     }
+}
+
+fn get_max_redial_jitter(short_link_count: u32) -> Duration {
+    if short_link_count == 0 {
+        return Duration::ZERO;
+    }
+    let failure_count = short_link_count.saturating_sub(MAX_FAST_REDIAL_COUNT) + 1;
+    Backoff::new(MAX_REDIAL_JITTER, MAX_REJECTED_REDIAL_JITTER).with_failure_count(failure_count).get_delay()
 }

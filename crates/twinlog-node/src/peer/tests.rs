@@ -186,6 +186,26 @@ async fn second_process_of_a_node_replaces_its_link_only_at_the_listed_address()
 }
 
 #[tokio::test]
+async fn rejected_second_process_backs_off() {
+    let mut peers = [TestPeer::start(1).await, TestPeer::start(0).await];
+    let [own, first] = &mut peers;
+    own.dial_peer(first);
+    exchange_frames(&mut peers).await;
+    let mut second = TestPeer::start_process(PeerIdentity { boot_id: BootId(10), ..create_identity(0) }).await;
+    second.dial_peer(&peers[0]);
+    let run_peers = async {
+        loop {
+            tokio::select! {
+                _ = peers[0].receive_input() => {}
+                _ = second.receive_input() => {}
+            }
+        }
+    };
+    timeout(Duration::from_secs(1), run_peers).await.unwrap_err();
+    assert!(second.transport.next_link_id < 70, "the second process made {} links", second.transport.next_link_id);
+}
+
+#[tokio::test]
 async fn stopped_peer_is_reported_as_refused() {
     let mut peers = [TestPeer::start(1).await, TestPeer::start(2).await];
     let [first, second] = &mut peers;
