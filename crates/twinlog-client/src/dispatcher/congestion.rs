@@ -12,7 +12,7 @@ use crate::{CallResult, Error, ErrorCode};
 /// Small, because a node can have thousands of clients.
 const MIN_WINDOW: usize = 4;
 /// The window grows by 1 after this many successes, which is a quarter per round trip.
-const SUCCESSES_PER_GROWTH: usize = 4;
+pub const SUCCESSES_PER_GROWTH: usize = 4;
 /// The most calls that a group sends in one turn.
 const TURN_CALL_COUNT: usize = 16;
 /// A call that waits for the window fails after its timeout divided by this. That bounds the backlog.
@@ -31,10 +31,34 @@ pub struct Congestion {
     attempts_before_reduction: usize,
     /// The groups that wait for their turn.
     blocked_groups: VecDeque<u32>,
-    /// Since when groups have waited for their turn without interruption, moved forward by each stall of the node.
-    backlog_start_ms: Option<u64>,
+    /// Runs while `blocked_groups` is not empty.
+    backlog: BacklogTimer,
+}
+
+/// Measures for how long calls have waited for a window while the node decided others.
+#[derive(Default)]
+pub struct BacklogTimer {
+    /// Moved forward by each stall.
+    start_ms: Option<u64>,
     /// When the node last decided a call.
     progress_time_ms: u64,
+}
+
+impl BacklogTimer {
+    pub fn set_running(&mut self, is_running: bool, now_ms: u64) {
+        self.start_ms = is_running.then(|| self.start_ms.unwrap_or(now_ms));
+    }
+
+    /// Records a decided call. The time beyond `stall_ms` since the previous one was a stall, and no overload.
+    pub fn record_progress(&mut self, now_ms: u64, stall_ms: u64) {
+        let stalled_ms = now_ms.saturating_sub(self.progress_time_ms + stall_ms);
+        self.start_ms = self.start_ms.map(|start_ms| (start_ms + stalled_ms).min(now_ms));
+        self.progress_time_ms = now_ms;
+    }
+
+    fn get_duration_ms(&self) -> u64 {
+        self.start_ms.map_or(0, |start_ms| self.progress_time_ms.saturating_sub(start_ms))
+    }
 }
 
 impl Congestion {
@@ -58,11 +82,8 @@ impl Congestion {
         }
     }
 
-    /// Records a decided call. The time beyond `stall_ms` since the previous one was a stall, and no overload.
     pub fn record_success(&mut self, now_ms: u64, stall_ms: u64) {
-        let stalled_ms = now_ms.saturating_sub(self.progress_time_ms + stall_ms);
-        self.backlog_start_ms = self.backlog_start_ms.map(|start_ms| (start_ms + stalled_ms).min(now_ms));
-        self.progress_time_ms = now_ms;
+        self.backlog.record_progress(now_ms, stall_ms);
         self.scaled_window = self.scaled_window.map(|window| window.saturating_add(1));
     }
 
@@ -72,11 +93,7 @@ impl Congestion {
     }
 
     pub fn get_progress_time_ms(&self) -> u64 {
-        self.progress_time_ms
-    }
-
-    fn get_backlog_duration_ms(&self) -> u64 {
-        self.backlog_start_ms.map_or(0, |start_ms| self.progress_time_ms.saturating_sub(start_ms))
+        self.backlog.progress_time_ms
     }
 
     pub fn is_window_open(&self) -> bool {
@@ -95,7 +112,7 @@ impl Dispatcher {
             return true;
         }
         if state.blocking_node_id.replace(node_id) != Some(node_id) {
-            congestion.backlog_start_ms.get_or_insert(self.now_ms);
+            congestion.backlog.set_running(true, self.now_ms);
             congestion.blocked_groups.push_back(group);
             if state.in_flight_count == 0 {
                 self.reset_hedge_delay(group);
@@ -108,7 +125,7 @@ impl Dispatcher {
     /// group would otherwise fill the window, and block all groups.
     pub(super) fn reopen_window(&mut self, node_id: u32) {
         let congestion = &mut self.links.entry(node_id).or_default().congestion;
-        if !congestion.is_window_open() && self.now_ms > congestion.progress_time_ms + self.hedge_delay_ms {
+        if !congestion.is_window_open() && self.now_ms > congestion.get_progress_time_ms() + self.hedge_delay_ms {
             congestion.scaled_window = Some((congestion.outstanding_count + 1) * SUCCESSES_PER_GROWTH);
             self.resume_blocked_groups(node_id);
         }
@@ -124,7 +141,7 @@ impl Dispatcher {
             }
         }
         if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.congestion.blocked_groups.is_empty()) {
-            link.congestion.backlog_start_ms = None;
+            link.congestion.backlog.set_running(false, self.now_ms);
         }
     }
 
@@ -133,7 +150,8 @@ impl Dispatcher {
     pub(super) fn shed_call(&mut self, group: u32, call_id: CallId) -> bool {
         let (call, node_id) = (&self.calls[&call_id], self.groups[group as usize].target_node_id);
         let age_ms = call.get_age_ms(self.now_ms);
-        let wait_ms = age_ms.min(self.links[&node_id].congestion.get_backlog_duration_ms());
+        let node_backlog_ms = self.links[&node_id].congestion.backlog.get_duration_ms();
+        let wait_ms = age_ms.min(node_backlog_ms.max(self.groups[group as usize].backlog.get_duration_ms()));
         if wait_ms > call.timeout_ms / QUEUE_TIMEOUT_DIVISOR && !call.has_unknown_outcome() {
             let message = format!("group {group}: the call has waited {age_ms} ms for the overloaded node {node_id}");
             self.complete_call(call_id, CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message)));

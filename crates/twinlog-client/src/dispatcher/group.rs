@@ -8,6 +8,7 @@ use rand::Rng;
 use twinlog_core::Backoff;
 
 use super::call::{CallId, PendingCall};
+use super::congestion::{BacklogTimer, SUCCESSES_PER_GROWTH};
 use super::producer::Producer;
 use super::sorted_deque::SortedDeque;
 use super::{Dispatcher, Timer, draw_backoff_ms};
@@ -26,6 +27,8 @@ pub enum Window {
     Searching(usize),
     /// The leader has refused a sequence, and so all that follow it. Each success raises the limit by 1.
     Congested(usize),
+    /// The leader has reported an overload of this group alone. The limit is multiplied by [`SUCCESSES_PER_GROWTH`].
+    Saturated(usize),
 }
 
 #[derive(Default)]
@@ -57,6 +60,8 @@ pub struct Group {
     /// The number of `attempted_calls`, without the reads that wait for records.
     pub in_flight_count: usize,
     pub window: Window,
+    /// Runs while calls wait for [`Window::Saturated`].
+    pub backlog: BacklogTimer,
     /// Increases at each failure. The other attempts of the failed round do not count as failures.
     pub round: u32,
     /// The failed rounds since the leader last answered.
@@ -86,6 +91,7 @@ impl Group {
             attempted_calls: SortedDeque::new(),
             in_flight_count: 0,
             window: Window::Unlimited,
+            backlog: BacklogTimer::default(),
             round: 0,
             failure_count: 0,
             last_failure: None,
@@ -143,18 +149,33 @@ impl Group {
     }
 
     /// Records that the leader has decided a call.
-    pub fn record_progress(&mut self) {
+    pub fn record_progress(&mut self, now_ms: u64, stall_ms: u64) {
+        self.backlog.record_progress(now_ms, stall_ms);
+        let has_backlog = matches!(self.window, Window::Saturated(_)) && self.waiting_calls.get_count() > 0;
+        self.backlog.set_running(has_backlog, now_ms);
         (self.failure_count, self.last_failure, self.stall_start_ms) = (0, None, None);
         self.window = match self.window {
             Window::Congested(limit) => Window::Congested(limit + 1),
+            Window::Saturated(scaled_limit) => Window::Saturated(scaled_limit + 1),
             _ => Window::Unlimited,
         };
+    }
+
+    /// Raises the limit of the window so that one more call can be sent.
+    pub fn reopen_window(&mut self) {
+        let min_limit = self.in_flight_count + 1;
+        match &mut self.window {
+            Window::Unlimited => {}
+            Window::Searching(limit) | Window::Congested(limit) => *limit = min_limit.max(*limit),
+            Window::Saturated(scaled_limit) => *scaled_limit = (min_limit * SUCCESSES_PER_GROWTH).max(*scaled_limit),
+        }
     }
 
     fn find_sendable_call(&self, now_ms: u64) -> Option<CallId> {
         let is_window_open = match self.window {
             Window::Unlimited => true,
             Window::Searching(limit) | Window::Congested(limit) => self.in_flight_count < limit,
+            Window::Saturated(scaled_limit) => self.in_flight_count < scaled_limit / SUCCESSES_PER_GROWTH,
         };
         self.waiting_calls.get_first().filter(|_| is_window_open && now_ms >= self.retry_time_ms)
     }

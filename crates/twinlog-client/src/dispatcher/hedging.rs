@@ -78,9 +78,7 @@ impl Dispatcher {
             return;
         }
         // A healthy leader can hold a call for long (`min_copies` = 2), which must not block the others.
-        if let Window::Searching(limit) | Window::Congested(limit) = &mut state.window {
-            *limit = (*limit).max(state.in_flight_count + 1);
-        }
+        state.reopen_window();
         let interval_ms = (MIN_PROBE_INTERVAL_MS << state.hedge.probe_count.min(8)).min(MAX_PROBE_INTERVAL_MS);
         let probe_time_ms = self.get_probe_time_ms(group);
         if self.now_ms < probe_time_ms {

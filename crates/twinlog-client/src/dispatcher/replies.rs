@@ -4,6 +4,7 @@ use twinlog_proto::v1::CallReply;
 
 use super::Dispatcher;
 use super::call::{AttemptId, CallId, CallKind, PendingCall, is_expiry_before_request};
+use super::congestion::SUCCESSES_PER_GROWTH;
 use super::group::Window;
 use crate::{CallResult, Error, ErrorCode, ReplyHeader};
 
@@ -102,10 +103,11 @@ impl Dispatcher {
     }
 
     fn record_leader_answer(&mut self, group: u32, node_id: u32, header: &ReplyHeader) {
+        let stall_ms = self.get_node_stall_ms();
         let state = &mut self.groups[group as usize];
         let is_newer = state.observe_header(header).is_gt();
         if node_id == state.target_node_id {
-            state.record_progress();
+            state.record_progress(self.now_ms, stall_ms);
             state.unreachable_leader_id.take_if(|_| header.leader_node_id == node_id);
             self.links.entry(node_id).or_default().health.set_isolated(false);
             self.reset_hedge_delay(group);
@@ -176,9 +178,12 @@ impl Dispatcher {
                 }
             }
             Recovery::ReduceLoad | Recovery::Resend => {
-                // Otherwise the node's window limits the load.
-                if has_sequence || needs_backoff {
-                    state.window = Window::Congested((state.in_flight_count / 2).max(1));
+                let limit = (state.in_flight_count / 2).max(1);
+                // In the remaining case, the node's window limits the load.
+                if error.code() == ErrorCode::Overloaded && error.header.is_some() {
+                    state.window = Window::Saturated(limit * SUCCESSES_PER_GROWTH);
+                } else if has_sequence || needs_backoff {
+                    state.window = Window::Congested(limit);
                 }
                 needs_backoff |= recovery == Recovery::ReduceLoad;
                 // An isolated leader fills its queues and then refuses everything.

@@ -1,18 +1,22 @@
 //! One iteration of the event loop: feeds the shard events, and performs its outputs.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 use slab::Slab;
 use tokio::{
     sync::{oneshot, watch},
     time::Instant,
 };
-use twinlog_consensus::{NodeId, RecordRequest};
-use twinlog_proto::v1::Error;
-use twinlog_shard::{AdminReply, Input, Output, Shard};
+use twinlog_consensus::{GroupId, NodeId, RecordRequest};
+use twinlog_proto::v1::{Error, call::Request};
+use twinlog_shard::{AdminReply, Input, Now, Output, Shard};
 use twinlog_witness::Witness;
 
-use super::{storage_workers::StorageWorkers, time_file::TimeFile};
+use super::{
+    call_queue::{CallQueue, RejectedCall},
+    storage_workers::StorageWorkers,
+    time_file::TimeFile,
+};
 use crate::{
     NodeError,
     clock::Clock,
@@ -36,13 +40,13 @@ pub(crate) struct ShardIo {
 pub(super) struct EventLoop {
     shard: Shard,
     io: ShardIo,
+    call_queue: CallQueue,
     /// Empty between iterations.
     outputs: Vec<Output>,
     /// The nodes of the shard's last `SetPeers`.
     peer_node_ids: Vec<NodeId>,
     storage_workers: StorageWorkers,
     generation_requests: watch::Sender<Generations>,
-    /// The shard's last reason for serving no call.
     /// By request ID.
     admin_requests: Slab<oneshot::Sender<Result<AdminReply, Error>>>,
 }
@@ -56,6 +60,7 @@ impl EventLoop {
             generation_requests,
             shard,
             io,
+            call_queue: CallQueue::default(),
             storage_workers,
             outputs: Vec::new(),
             peer_node_ids: Vec::new(),
@@ -67,8 +72,9 @@ impl EventLoop {
     pub fn run_iteration(&mut self, events: impl Iterator<Item = Event>) -> Result<Instant, NodeError> {
         let mut outputs = std::mem::take(&mut self.outputs);
         let now = self.io.clock.read_time();
+        let start_time = self.io.clock.convert_to_instant(now.monotonic);
         for event in events {
-            if let Some(input) = self.convert_event(event) {
+            if let Some(input) = self.convert_event(start_time, event) {
                 let is_record_reply = matches!(input, Input::RecordCallCompleted { reading: Some(_), .. });
                 self.shard.handle_input(now, input);
                 if is_record_reply && let Some(unix_ms) = self.io.witness.get_store_unix_ms() {
@@ -76,16 +82,28 @@ impl EventLoop {
                 }
             }
         }
+        self.serve_backlog(now, start_time);
         self.shard.poll_outputs(now, &mut outputs);
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
 
-        self.io.metrics.record_iteration(self.io.clock.convert_to_instant(now.monotonic).elapsed());
+        self.io.metrics.record_iteration(start_time.elapsed());
         self.outputs = outputs;
-        Ok(self.io.clock.convert_to_instant(self.shard.get_next_deadline()))
+        let deadline = self.io.clock.convert_to_instant(self.shard.get_next_deadline());
+        Ok(if self.call_queue.has_backlog() { start_time } else { deadline })
+    }
+
+    fn serve_backlog(&mut self, now: Now, start_time: Instant) {
+        let dequeued = self.call_queue.dequeue_calls(start_time.into_std());
+        for (client_id, calls) in dequeued.batches {
+            self.shard.handle_input(now, Input::Calls { client_id, calls });
+        }
+        for RejectedCall { client_id, call_id, error, saturated_group } in dequeued.rejected_calls {
+            self.shard.reject_call(client_id, call_id, error, saturated_group.map(GroupId));
+        }
     }
 
     /// Applies the driver's part of `event`, and returns the shard's part.
-    fn convert_event(&mut self, event: Event) -> Option<Input> {
+    fn convert_event(&mut self, now: Instant, event: Event) -> Option<Input> {
         match event {
             Event::Poll => None,
             Event::Input(input) => {
@@ -95,7 +113,12 @@ impl EventLoop {
                 Some(input)
             }
             Event::Peer(event) => self.io.peers.handle_event(event),
-            Event::Calls { client_id, calls, .. } => Some(Input::Calls { client_id, calls }),
+            Event::Calls { client_id, calls, .. } => {
+                let metadata = LazyCell::new(|| self.io.metadata.get_cache().get_current().unwrap_or_default());
+                let find_group = |request: &Request| request.validate_and_resolve_group(&metadata).ok();
+                let calls = self.call_queue.admit_calls(now.into_std(), client_id, calls, find_group);
+                Some(Input::Calls { client_id, calls })
+            }
             Event::Admin { request, reply } => {
                 Some(Input::Admin { request_id: self.admin_requests.insert(reply) as u64, request })
             }

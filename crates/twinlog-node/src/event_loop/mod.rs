@@ -1,5 +1,6 @@
 //! The event loop, which owns the shard and performs its I/O.
 
+mod call_queue;
 mod driver;
 mod iteration;
 mod storage_workers;

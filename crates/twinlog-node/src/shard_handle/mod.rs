@@ -10,7 +10,10 @@ use twinlog_shard::{AdminReply, AdminRequest, Input, UnreadyReason};
 
 pub(crate) use self::{
     event::{Event, EventSender},
-    queue::{AdmissionPermit, CALL_BATCH_UNITS, ReplySender, ShardQueue, ShardStream, estimate_work_units},
+    queue::{
+        AdmissionPermit, CALL_BATCH_UNITS, MAX_QUEUE_DELAY, ReplySender, ShardQueue, ShardStream,
+        create_overload_error, estimate_work_units,
+    },
 };
 use crate::client_threads::ClientSpawner;
 

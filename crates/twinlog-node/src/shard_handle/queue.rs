@@ -1,9 +1,8 @@
 //! Carries calls to the event loop, and its replies back.
 //!
-//! The waiting calls are limited, and thereby the work of one loop iteration. Short iterations keep heartbeats and
-//! acknowledgements flowing under overload, and keep a call's data in the CPU's cache. Streams wait in FIFO order, so
-//! each gets an equal share (journal/node-speed.md). All replies return through one channel, so an iteration wakes the
-//! clients' thread once.
+//! The channel holds the calls of four iterations, so a backlog forms in the event loop, which sorts it by group. Beyond
+//! that, streams wait in FIFO order, and each gets an equal share (journal/node-speed.md). All replies return through one
+//! channel, so an iteration wakes the clients' thread once.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -25,12 +24,12 @@ use super::{
 use crate::client_threads::ClientSpawner;
 
 /// The work that may wait. A call counts 1, and 1 more for each [`BYTES_PER_UNIT`] of its encoding.
-const CAPACITY_UNITS: usize = 256;
+const CAPACITY_UNITS: usize = 1024;
 const BYTES_PER_UNIT: usize = 2048;
 /// A stream submits about this much work before the next stream does.
 pub(crate) const CALL_BATCH_UNITS: usize = 64;
 /// Far above the time that a burst waits, and below the delay after which a client asks the other replica.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// For one single call at a time, so that a stall of the event loop refuses no client that sends one call at a time.
 const MAX_FIRST_CALL_DELAY: Duration = Duration::from_secs(1);
 /// The receiver of the replies to all calls outside streams. The ID of a stream is its key in `Receivers::streams`, whose index
@@ -200,7 +199,7 @@ fn lock_receivers(receivers: &Mutex<Receivers>) -> MutexGuard<'_, Receivers> {
     receivers.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn create_overload_error() -> Error {
+pub(crate) fn create_overload_error() -> Error {
     let message = format!("the call waited for more than {MAX_QUEUE_DELAY:?} for the node's CPU");
     Error::not_applied(ErrorCode::Overloaded, message)
 }

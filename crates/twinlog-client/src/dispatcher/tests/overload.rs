@@ -173,6 +173,33 @@ fn backlog_is_shed_early_if_each_round_trip_is_long() {
 }
 
 #[test]
+fn saturated_group_sheds_its_backlog_and_limits_no_other_group() {
+    const CAPACITY: usize = 20;
+    let mut client = TestClient::new();
+    let rejection = Error::not_applied(ErrorCode::Overloaded, "saturated").with_header(create_header(NODE_A, 1));
+    let (mut rejection_count, mut success_count) = (0, 0);
+    for _ in 0..100 {
+        for group in [0; 5 * CAPACITY].into_iter().chain([1; 50]) {
+            client.submit(create_append(group).with_idempotency_key("payment"));
+        }
+        client.advance_time(20);
+        let (saturated_calls, other_calls): (Vec<_>, Vec<_>) =
+            client.receive_calls(NODE_A).into_iter().partition(|call| get_append(call).group == Some(0));
+        assert_eq!(other_calls.len(), 50);
+        let (accepted_calls, rejected_calls) = saturated_calls.split_at(saturated_calls.len().min(CAPACITY));
+        for call in accepted_calls.iter().chain(&other_calls) {
+            client.send_reply(NODE_A, call, create_success(NODE_A, 1));
+        }
+        rejected_calls.iter().for_each(|call| client.send_reply(NODE_A, call, CallResult::Error(rejection.clone())));
+        success_count += accepted_calls.len();
+        rejection_count += rejected_calls.len();
+    }
+    // The window grows by a quarter in each round trip.
+    assert!(success_count > 70 * CAPACITY && rejection_count < success_count / 3, "{success_count}, {rejection_count}");
+    client.assert_error(150 * 40 + 99, ErrorCode::Overloaded, Outcome::NotApplied);
+}
+
+#[test]
 fn held_calls_do_not_block_other_groups_after_an_overload() {
     let waiting_read = ReadRequest { wait_ms: 1000, ..Default::default() };
     for (held_request, delay_ms) in [(Request::from(waiting_read), 1), (create_append(0).into(), 500)] {

@@ -1,0 +1,247 @@
+//! Limits the calls of one iteration, and shares them fairly between groups (journal/group-isolation.md).
+//!
+//! A call for a group without a backlog goes first. The backlogged groups take turns with the remaining capacity, and so
+//! do the streams within a group. So only the groups that exceed their share wait, and only their calls are rejected.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    hash::Hash,
+    time::Instant,
+};
+
+use foldhash::fast::FixedState;
+use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request};
+use twinlog_shard::ClientId;
+
+use crate::shard_handle::{MAX_QUEUE_DELAY, create_overload_error, estimate_work_units};
+
+/// Short iterations keep heartbeats and acknowledgements flowing, and keep a call's data in the CPU's cache.
+const ITERATION_UNITS: usize = 256;
+/// The backlog gets this much of every iteration. That of saturated groups gets no more, because a call of another group
+/// waits for several iterations.
+const MIN_BACKLOG_UNITS: usize = 64;
+/// With more backlogged groups, the whole node is overloaded.
+const MAX_SATURATED_GROUPS: usize = 32;
+
+/// `None` for an invalid call.
+type GroupKey = Option<u32>;
+
+/// A call that has waited too long.
+pub(super) struct RejectedCall {
+    pub client_id: ClientId,
+    pub call_id: u64,
+    pub error: Error,
+    /// Set if the client needs to slow down only this group.
+    pub saturated_group: Option<u32>,
+}
+
+/// The calls that leave the queue in one iteration.
+#[derive(Default)]
+pub(super) struct DequeuedCalls {
+    pub batches: Vec<(ClientId, Vec<Call>)>,
+    pub rejected_calls: Vec<RejectedCall>,
+}
+
+#[derive(Default)]
+pub(super) struct CallQueue {
+    /// The work of the current iteration.
+    used_units: usize,
+    backlog: RoundRobin<GroupKey, RoundRobin<ClientId, VecDeque<(Instant, Call)>>>,
+}
+
+impl CallQueue {
+    /// Returns those of `calls` that run in this iteration, and queues the others.
+    pub fn admit_calls(
+        &mut self,
+        now: Instant,
+        client_id: ClientId,
+        mut calls: Vec<Call>,
+        find_group: impl Fn(&Request) -> GroupKey,
+    ) -> Vec<Call> {
+        let find_call_group = |call: &Call| call.request.as_ref().and_then(&find_group);
+        let must_wait = |call: &mut Call| {
+            let must_wait = self.used_units >= ITERATION_UNITS
+                || (!self.backlog.is_empty() && self.backlog.queues.contains_key(&find_call_group(call)));
+            self.used_units += if must_wait { 0 } else { estimate_call_units(call) };
+            must_wait
+        };
+        for call in calls.extract_if(.., must_wait).collect::<Vec<_>>() {
+            self.backlog.get_queue(find_call_group(&call)).get_queue(client_id).push_back((now, call));
+        }
+        calls
+    }
+
+    /// Ends the iteration, and returns the backlog's share of it.
+    pub fn dequeue_calls(&mut self, now: Instant) -> DequeuedCalls {
+        let (mut dequeued, admitted_units) = (DequeuedCalls::default(), std::mem::take(&mut self.used_units));
+        let is_node_overloaded = self.backlog.queues.len() > MAX_SATURATED_GROUPS;
+        let free_units = if is_node_overloaded { ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
+        let (max_units, mut used_units) = (free_units.max(MIN_BACKLOG_UNITS), 0);
+        while used_units < max_units
+            && dequeued.rejected_calls.len() < 4 * max_units
+            && let Some((group, (client_id, (queue_time, mut call)))) = self.backlog.pop_item()
+        {
+            let (delay, timeout_ms) = (now - queue_time, call.get_effective_timeout_ms());
+            call.timeout_ms = timeout_ms.saturating_sub(delay.as_millis() as u32);
+            let error = if delay > MAX_QUEUE_DELAY {
+                create_overload_error()
+            } else if call.timeout_ms == 0 {
+                Error::not_applied(
+                    ErrorCode::DeadlineExceeded,
+                    format!("the timeout of {timeout_ms} ms ended in a queue"),
+                )
+            } else {
+                used_units += estimate_call_units(&call);
+                match dequeued.batches.iter_mut().find(|(id, _)| *id == client_id) {
+                    Some((_, calls)) => calls.push(call),
+                    None => dequeued.batches.push((client_id, vec![call])),
+                }
+                continue;
+            };
+            let saturated_group = group.filter(|_| !is_node_overloaded);
+            dequeued.rejected_calls.push(RejectedCall { client_id, call_id: call.id, error, saturated_group });
+        }
+        dequeued
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+}
+
+fn estimate_call_units(call: &Call) -> usize {
+    estimate_work_units(call.request.as_ref().map_or(0, Request::estimate_memory_bytes))
+}
+
+trait Queue: Default {
+    type Item;
+
+    fn pop_item(&mut self) -> Option<Self::Item>;
+    fn is_empty(&self) -> bool;
+}
+
+impl<T> Queue for VecDeque<T> {
+    type Item = T;
+
+    fn pop_item(&mut self) -> Option<T> {
+        self.pop_front()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.is_empty()
+    }
+}
+
+/// Non-empty queues that yield one item each in turn.
+struct RoundRobin<K, Q> {
+    /// The keys of `queues`, in the order of their turns.
+    turns: VecDeque<K>,
+    queues: HashMap<K, Q, FixedState>,
+}
+
+impl<K, Q> Default for RoundRobin<K, Q> {
+    fn default() -> Self {
+        Self { turns: VecDeque::new(), queues: HashMap::default() }
+    }
+}
+
+impl<K: Copy + Eq + Hash, Q: Queue> RoundRobin<K, Q> {
+    /// The caller must add an item.
+    fn get_queue(&mut self, key: K) -> &mut Q {
+        self.queues.entry(key).or_insert_with(|| {
+            self.turns.push_back(key);
+            Q::default()
+        })
+    }
+}
+
+impl<K: Copy + Eq + Hash, Q: Queue> Queue for RoundRobin<K, Q> {
+    type Item = (K, Q::Item);
+
+    fn pop_item(&mut self) -> Option<Self::Item> {
+        let key = self.turns.pop_front()?;
+        let queue = self.queues.get_mut(&key).expect("each turn has a queue");
+        let item = queue.pop_item().expect("no queue is empty");
+        if queue.is_empty() {
+            self.queues.remove(&key);
+        } else {
+            self.turns.push_back(key);
+        }
+        Some((key, item))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{ops::Range, time::Duration};
+
+    use twinlog_proto::v1::TrimRequest;
+
+    use super::*;
+
+    /// The group of a call is its ID divided by this.
+    const IDS_PER_GROUP: u64 = 10_000;
+
+    fn admit_calls(queue: &mut CallQueue, now: Instant, client_id: u64, call_ids: Range<u64>) -> usize {
+        let create_call = |id| {
+            let request = TrimRequest { group: (id / IDS_PER_GROUP) as u32, ..Default::default() };
+            Call { id, timeout_ms: 80, request: Some(request.into()) }
+        };
+        let find_group = |request: &Request| if let Request::Trim(trim) = request { Some(trim.group) } else { None };
+        queue.admit_calls(now, ClientId(client_id), call_ids.map(create_call).collect(), find_group).len()
+    }
+
+    fn list_call_ids(dequeued: &DequeuedCalls) -> Vec<u64> {
+        dequeued.batches.iter().flat_map(|(_, calls)| calls).map(|call| call.id).collect()
+    }
+
+    #[test]
+    fn saturated_group_keeps_its_order_and_delays_no_other_group() {
+        let (mut queue, now) = (CallQueue::default(), Instant::now());
+        assert_eq!(admit_calls(&mut queue, now, 1, 0..2000), ITERATION_UNITS);
+        let mut call_ids = list_call_ids(&queue.dequeue_calls(now));
+        assert_eq!(admit_calls(&mut queue, now, 1, 2000..2010), 0);
+        while queue.has_backlog() {
+            assert_eq!(admit_calls(&mut queue, now, 1, 10_000..10_010), 10);
+            let dequeued_ids = list_call_ids(&queue.dequeue_calls(now));
+            assert!(dequeued_ids.len() <= ITERATION_UNITS - 10);
+            call_ids.extend(dequeued_ids);
+        }
+        assert_eq!(call_ids, Vec::from_iter(ITERATION_UNITS as u64..2010));
+    }
+
+    #[test]
+    fn call_behind_the_backlog_of_another_stream_or_group_runs_in_the_same_iteration() {
+        let (mut queue, now) = (CallQueue::default(), Instant::now());
+        admit_calls(&mut queue, now, 1, 0..2000);
+        assert_eq!(admit_calls(&mut queue, now, 2, 5000..5001) + admit_calls(&mut queue, now, 1, 10_000..10_001), 0);
+        let call_ids = list_call_ids(&queue.dequeue_calls(now));
+        assert!(call_ids.contains(&5000) && call_ids.contains(&10_000), "{call_ids:?}");
+    }
+
+    #[test]
+    fn delay_reduces_the_timeout_and_then_rejects_the_call() {
+        let dequeue_after = |delay_ms, group_count| {
+            let (mut queue, now) = (CallQueue { used_units: ITERATION_UNITS, ..Default::default() }, Instant::now());
+            for first_id in (0..group_count).map(|group| group * IDS_PER_GROUP) {
+                admit_calls(&mut queue, now, 1, first_id..first_id + 1);
+            }
+            queue.dequeue_calls(now + Duration::from_millis(delay_ms))
+        };
+        assert_eq!(dequeue_after(30, 1).batches[0].1[0].timeout_ms, 50);
+        let cases = [
+            (80, 1, (ErrorCode::DeadlineExceeded, Some(0))),
+            (101, 1, (ErrorCode::Overloaded, Some(0))),
+            (101, 100, (ErrorCode::Overloaded, None)),
+        ];
+        for (delay_ms, group_count, expected) in cases {
+            let rejected_call = &dequeue_after(delay_ms, group_count).rejected_calls[0];
+            assert_eq!((rejected_call.error.code(), rejected_call.saturated_group), expected);
+            assert!(rejected_call.error.is_not_applied());
+        }
+    }
+}
