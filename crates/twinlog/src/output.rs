@@ -1,9 +1,11 @@
 //! Writes to standard output without the panic of `println!` on a closed pipe.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufWriter, StdoutLock, Write};
 use std::os::fd::AsFd;
+use std::sync::LazyLock;
 
 /// The buffer size for bulk output.
 pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
@@ -51,4 +53,30 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
 /// Prints `value` as one line of JSON.
 pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {
     print_line(serde_json::to_string(value)?)
+}
+
+/// Returns printable UTF-8 unchanged, and anything else as ASCII with escapes such as `\n` and `\xff`.
+pub fn escape_text(bytes: &[u8]) -> Cow<'_, str> {
+    match str::from_utf8(bytes) {
+        Ok(text) if !text.chars().any(char::is_control) => text.into(),
+        _ => {
+            static ESCAPES: LazyLock<[String; 256]> =
+                LazyLock::new(|| std::array::from_fn(|byte| (byte as u8).escape_ascii().to_string()));
+            let escapes = &*ESCAPES;
+            let mut text = String::with_capacity(4 * bytes.len());
+            text.extend(bytes.iter().map(|&byte| escapes[usize::from(byte)].as_str()));
+            text.into()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_escapes_control_characters_and_invalid_utf8() {
+        assert_eq!(escape_text("größe \"1\"".as_bytes()), "größe \"1\"");
+        assert_eq!(escape_text(b"a\tb\x1b\xff"), r"a\tb\x1b\xff");
+    }
 }

@@ -1,6 +1,7 @@
 //! Reads all groups at one logical time, while writes go on. docs/api.md describes the steps.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -81,6 +82,14 @@ impl TrialBalance {
     }
 }
 
+impl fmt::Display for TrialBalance {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { account_count, balance_sum, held_sum, rejected_sum, in_transit_sum } = self;
+        write!(formatter, "{balance_sum} in {account_count} accounts + {held_sum} held + {rejected_sum} rejected")?;
+        write!(formatter, " + {in_transit_sum} in transit = {}", self.compute_total())
+    }
+}
+
 impl Snapshot {
     /// Sums the balances, the holds and the credits in transit.
     pub fn compute_trial_balance(&self) -> TrialBalance {
@@ -96,18 +105,24 @@ impl Snapshot {
 /// Selects, among the records of a scan and of the log after it, those that are part of the final state.
 #[derive(Clone, Debug, Default)]
 pub struct RecordFilter {
-    /// The group's next offset at the start of the scan, or any lower one.
-    pub scan_start_offset: u64,
+    /// The group's next offset at the start of the scan.
+    scan_start_offset: Option<u64>,
     /// The lowest offset that was not trimmed at the end of the scan.
-    pub trim_offset: u64,
+    trim_offset: u64,
     /// The last offset of each key that was written from `scan_start_offset` on.
     changed_keys: HashMap<Vec<u8>, u64, foldhash::fast::RandomState>,
 }
 
 impl RecordFilter {
-    /// Notes the next `records` of the group.
-    pub fn observe_records(&mut self, records: &[Record]) {
-        let changes = records.iter().filter(|record| record.offset >= self.scan_start_offset);
+    /// Notes the next page of the scan.
+    pub fn observe_page(&mut self, page: &ScanReply) {
+        self.scan_start_offset.get_or_insert(page.end_offset);
+        self.trim_offset = page.start_offset;
+        self.observe_records(&page.records);
+    }
+
+    fn observe_records(&mut self, records: &[Record]) {
+        let changes = records.iter().filter(|record| Some(record.offset) >= self.scan_start_offset);
         self.changed_keys.extend(changes.map(|record| (record.key.to_vec(), record.offset)));
     }
 
@@ -254,10 +269,8 @@ impl GroupReader {
         visit_records: &impl Fn(u32, Vec<Record>) -> Result<(), E>,
     ) -> Result<Self, E> {
         let (client, group, key_prefix) = (self.client.clone(), self.group, self.key_prefix.clone());
-        let mut first_end_offset = None;
         let visit_page = |page: ScanReply| {
-            self.snapshot.records.scan_start_offset = *first_end_offset.get_or_insert(page.end_offset);
-            self.snapshot.records.trim_offset = page.start_offset;
+            self.snapshot.records.observe_page(&page);
             self.snapshot.generation = page.header.unwrap_or_default().generation;
             (self.snapshot.end_offset, self.logical_time) = (page.end_offset, page.logical_time);
             visit_records(group, self.apply_records(page.records))
@@ -314,7 +327,9 @@ impl GroupReader {
                 self.sealed_end_offset = self.snapshot.end_offset;
                 records.truncate(record_count);
             }
-            visit_records(group, self.apply_records(records))?;
+            let records = self.apply_records(records);
+            self.snapshot.records.observe_records(&records);
+            visit_records(group, records)?;
         }
         Ok(self)
     }
@@ -335,7 +350,6 @@ impl GroupReader {
             }
             !record.key.is_empty() && record.key.starts_with(&self.key_prefix)
         });
-        self.snapshot.records.observe_records(&records);
         records
     }
 }

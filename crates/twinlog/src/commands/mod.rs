@@ -18,6 +18,9 @@ mod witness_relay;
 pub enum Command {
     // Data commands.
     Append(data::append::Arguments),
+    Transfer(data::transfer::Arguments),
+    Hold(data::hold::Arguments),
+    Credits(data::credits::Arguments),
     Get(data::get::Arguments),
     Read(data::read::Arguments),
     Tail(data::tail::Arguments),
@@ -48,6 +51,9 @@ impl Command {
         match self {
             // Data commands.
             Self::Append(arguments) => data::append::run(arguments),
+            Self::Transfer(arguments) => data::transfer::run(arguments),
+            Self::Hold(arguments) => data::hold::run(arguments),
+            Self::Credits(arguments) => data::credits::run(arguments),
             Self::Get(arguments) => data::get::run(arguments),
             Self::Read(arguments) => data::read::run(arguments),
             Self::Tail(arguments) => data::tail::run(arguments),

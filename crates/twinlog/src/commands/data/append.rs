@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::import::{Destination, InputOptions, InputReader, Resumption};
 use super::record_format::create_json_reply;
-use super::{CommonArguments, convert_to_bytes, import};
+use super::{CommonArguments, convert_to_bytes, import, parse_header};
 use crate::arguments::UsageError;
 use crate::output::{print_json, print_line};
 
@@ -142,11 +142,6 @@ impl Arguments {
         };
         Ok(NewRecord { expires: self.expires, headers: self.headers.clone(), ..record })
     }
-}
-
-fn parse_header(text: &str) -> anyhow::Result<Header> {
-    let (key, value) = text.split_once('=').context("expected NAME=VALUE")?;
-    Ok(Header { key: key.to_owned(), value: value.to_owned().into() })
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {

@@ -7,10 +7,10 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use twinlog_client::{GetReply, GetRequest, Record};
 
-use super::record_format::{JSON_RECORDS_END, escape_text, start_json_records, write_json_record};
+use super::record_format::{JSON_RECORDS_END, start_json_records, write_json_record};
 use super::{CommonArguments, convert_to_bytes};
 use crate::arguments::UsageError;
-use crate::output::{convert_stdout_error, open_buffered_stdout, print_line};
+use crate::output::{convert_stdout_error, escape_text, open_buffered_stdout, print_line};
 
 /// Print the latest value of one or more keys of one group
 ///

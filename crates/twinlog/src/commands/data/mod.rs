@@ -1,27 +1,38 @@
 //! The commands that write and read records.
 
 pub mod append;
+pub mod credits;
 pub mod export;
 pub mod get;
+pub mod hold;
 mod import;
 pub mod locate;
 mod output_file;
 mod page_size;
+mod page_spool;
 mod range_reader;
 pub mod read;
 mod record_format;
 pub mod scan;
 mod scan_reader;
 pub mod tail;
+pub mod transfer;
+mod transfer_format;
 pub mod trim;
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use bytes::Bytes;
-use twinlog_client::{Client, Error, ErrorCode};
+use futures::{StreamExt, stream};
+use twinlog_client::{Client, Error, ErrorCode, Header};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::output::{convert_stdout_error, open_buffered_stdout};
+
+const CONCURRENT_GROUP_COUNT: usize = 8;
 
 /// The arguments of every data command.
 #[derive(clap::Args)]
@@ -47,6 +58,37 @@ impl CommonArguments {
 /// Returns the bytes of an argument, which need not be UTF-8.
 fn convert_to_bytes(argument: &OsString) -> Bytes {
     Bytes::copy_from_slice(argument.as_encoded_bytes())
+}
+
+fn parse_header(text: &str) -> anyhow::Result<Header> {
+    let (key, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok(Header { key: key.to_owned(), value: value.to_owned().into() })
+}
+
+/// Returns `group`, or else every group.
+fn select_groups(client: &Client, group: Option<u32>) -> Vec<u32> {
+    group.map_or_else(|| (0..client.get_metadata().groups.len() as u32).collect(), |group| vec![group])
+}
+
+/// Prints the lines that `list_lines` returns for `group`, or else for every group in order.
+fn print_group_lines(
+    common: &CommonArguments,
+    group: Option<u32>,
+    list_lines: impl AsyncFn(&Client, u32) -> Result<Vec<String>, Error>,
+) -> anyhow::Result<()> {
+    common.run_with_client(async |client| {
+        let list_group = async |group| {
+            list_lines(&client, group)
+                .await
+                .with_context(|| format!("the output is incomplete: cannot list group {group}"))
+        };
+        let mut groups = stream::iter(select_groups(&client, group)).map(list_group).buffered(CONCURRENT_GROUP_COUNT);
+        let mut stdout = open_buffered_stdout();
+        while let Some(lines) = groups.next().await {
+            lines?.iter().try_for_each(|line| writeln!(stdout, "{line}")).map_err(convert_stdout_error)?;
+        }
+        stdout.flush().map_err(convert_stdout_error)
+    })
 }
 
 /// Returns whether `error` is that of a call whose offset is outside the log.

@@ -1,8 +1,6 @@
 //! Records and reply headers as text and as JSON.
 
-use std::borrow::Cow;
 use std::io::{self, Write};
-use std::sync::LazyLock;
 
 use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -10,6 +8,9 @@ use bytes::Bytes;
 use serde::de::IgnoredAny;
 use twinlog_client::{Client, NewRecord, Record, ReplyHeader};
 use twinlog_proto::v1::Header;
+
+use super::transfer_format::{convert_row_to_json, describe_row};
+use crate::output::escape_text;
 
 /// The fields of [`write_json_record`] and of [`ScanSummary`]. Tools with a fixed schema write absent ones as `null`.
 #[derive(Default, serde::Deserialize)]
@@ -31,6 +32,10 @@ struct JsonLine {
     writer: IgnoredAny,
     delta: IgnoredAny,
     previous_offset: IgnoredAny,
+    logical_time: IgnoredAny,
+    source_group: IgnoredAny,
+    sequence: IgnoredAny,
+    system: Option<IgnoredAny>,
     first_in_append: Option<JsonFlag>,
     last_in_append: Option<JsonFlag>,
     trim_offset: Option<serde_json::Number>,
@@ -115,6 +120,11 @@ impl InputLine {
 pub fn parse_json_line(text: &[u8]) -> anyhow::Result<InputLine> {
     ensure!(text.starts_with(b"{"), "expected a JSON object in UTF-8");
     let line: JsonLine = serde_json::from_slice(text).map_err(describe_json_error)?;
+    ensure!(
+        line.system.is_none(),
+        "it has the field system, and an import would lose the money in holds and pending credits. To import the other \
+         records alone, remove such lines and pass --allow-partial-appends"
+    );
     let tombstone = line.tombstone.is_some_and(|flag| flag.0);
     if line.value.is_none() && line.value_base64.is_none() && !tombstone {
         let key_count = decode_integer("key_count", line.key_count)?;
@@ -198,7 +208,9 @@ fn start_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Rec
     if !record.key.is_empty() {
         write_json_field(writer, "key", &record.key)?;
     }
-    if record.tombstone {
+    if record.system.is_some() {
+        write!(writer, r#","system":{}"#, convert_row_to_json(record.get_system_row()))?;
+    } else if record.tombstone {
         writer.write_all(br#","tombstone":true"#)?;
     } else {
         write_json_field(writer, "value", &record.value)?;
@@ -209,6 +221,9 @@ fn start_json_record(writer: &mut impl Write, header: &ReplyHeader, record: &Rec
 /// Writes the timestamp, and each other attribute that is set.
 fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result<()> {
     write!(writer, r#","timestamp":{}"#, record.timestamp)?;
+    if record.logical_time > record.timestamp {
+        write!(writer, r#","logical_time":{}"#, record.logical_time)?;
+    }
     if !record.headers.is_empty() {
         writer.write_all(br#","headers":["#)?;
         for (index, header) in record.headers.iter().enumerate() {
@@ -227,6 +242,9 @@ fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result
     }
     if let Some(offset) = record.previous_offset {
         write!(writer, r#","previous_offset":{offset}"#)?;
+    }
+    if let Some(group) = record.source_group {
+        write!(writer, r#","source_group":{group},"sequence":{}"#, record.sequence)?;
     }
     if record.expires {
         writer.write_all(br#","expires":true"#)?;
@@ -262,8 +280,8 @@ fn print_warning(message: std::fmt::Arguments<'_>) {
 /// The source of the records in a line of JSON Lines, which an import compares with its destination.
 #[derive(Clone, Copy, Default)]
 pub struct RecordSource {
-    header: ReplyHeader,
-    group_count: usize,
+    pub header: ReplyHeader,
+    pub group_count: usize,
 }
 
 impl RecordSource {
@@ -305,23 +323,14 @@ pub fn write_export_line(
 
 /// Writes the offset, the key and the value, separated by tabs, and a line feed.
 pub fn write_text_line(writer: &mut impl Write, record: &Record) -> io::Result<()> {
-    let value = if record.tombstone { "(tombstone)".into() } else { escape_text(&record.value) };
+    let value = if record.system.is_some() {
+        format!("({})", describe_row(record.get_system_row())).into()
+    } else if record.tombstone {
+        "(tombstone)".into()
+    } else {
+        escape_text(&record.value)
+    };
     writeln!(writer, "{}\t{}\t{value}", record.offset, escape_text(&record.key))
-}
-
-/// Returns printable UTF-8 unchanged, and anything else as ASCII with escapes such as `\n` and `\xff`.
-pub fn escape_text(bytes: &[u8]) -> Cow<'_, str> {
-    match str::from_utf8(bytes) {
-        Ok(text) if !text.chars().any(char::is_control) => text.into(),
-        _ => {
-            static ESCAPES: LazyLock<[String; 256]> =
-                LazyLock::new(|| std::array::from_fn(|byte| (byte as u8).escape_ascii().to_string()));
-            let escapes = &*ESCAPES;
-            let mut text = String::with_capacity(4 * bytes.len());
-            text.extend(bytes.iter().map(|&byte| escapes[usize::from(byte)].as_str()));
-            text.into()
-        }
-    }
 }
 
 #[cfg(test)]
@@ -365,11 +374,5 @@ mod tests {
             let message = parse_json_line(line.as_bytes()).unwrap_err().to_string();
             assert!(message.contains(expected_message), "{line}: {message}");
         }
-    }
-
-    #[test]
-    fn text_escapes_control_characters_and_invalid_utf8() {
-        assert_eq!(escape_text("größe \"1\"".as_bytes()), "größe \"1\"");
-        assert_eq!(escape_text(b"a\tb\x1b\xff"), r"a\tb\x1b\xff");
     }
 }

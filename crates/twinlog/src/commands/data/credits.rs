@@ -1,0 +1,114 @@
+//! `twinlog credits`.
+
+use std::ffi::OsString;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use twinlog_client::limits::REJECTED_CREDIT_PREFIX;
+use twinlog_client::{Credit, ReconcileRequest, Record};
+
+use super::hold::print_holds;
+use super::record_format::create_json_reply;
+use super::transfer::print_reply;
+use super::transfer_format::{convert_row_to_json, describe_row};
+use super::{CommonArguments, convert_to_bytes, print_group_lines};
+use crate::arguments::UsageError;
+use crate::output::{print_json, print_line};
+
+/// List pending and rejected credits, refund a rejected one, or resume a stopped channel
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print the debited credits that are not known to have an outcome on two copies
+    Pending {
+        /// The group of the debits [default: every group]
+        #[arg(long, value_name = "G")]
+        group: Option<u32>,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Print the credits that their accounts have rejected, and that are not refunded
+    Rejected {
+        /// The group of those accounts [default: every group]
+        #[arg(long, value_name = "G")]
+        group: Option<u32>,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Pay a rejected credit to an account
+    Refund {
+        /// The ID of the rejected credit, such as rejected/7/1042
+        id: String,
+        /// Its group, from the first column of `twinlog credits rejected`
+        #[arg(long, value_name = "G")]
+        group: u32,
+        /// The account to pay
+        #[arg(long, value_name = "KEY")]
+        to: OsString,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Resume a stopped channel from its destination's position. `twinlog cluster status` prints the arguments
+    Reconcile {
+        /// The source of the channel
+        #[arg(long, value_name = "G")]
+        group: u32,
+        /// Its destination
+        #[arg(long, value_name = "G")]
+        to_group: u32,
+        /// The last credit that the destination has applied or rejected
+        #[arg(long, value_name = "SEQUENCE")]
+        received: u64,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Pending { group, common } => print_group_lines(&common, group, async |client, group| {
+            let records = client.list_pending_credits(group).await?.records;
+            Ok(records.iter().map(|record| format_pending_credit(group, record, common.output.json)).collect())
+        }),
+        Command::Rejected { group, common } => print_holds(&common, group, REJECTED_CREDIT_PREFIX.into()),
+        Command::Refund { id, group, to, common } => {
+            let message =
+                format!("the ID {id:?} does not start with {REJECTED_CREDIT_PREFIX:?}: use `twinlog hold` for a hold");
+            ensure!(id.starts_with(REJECTED_CREDIT_PREFIX), UsageError::new(message));
+            common.run_with_client(async |client| {
+                let hold = client.get_hold(group, id.clone()).await?;
+                let hold = hold.with_context(|| {
+                    format!("group {group} has no rejected credit {id:?}, or it is already refunded")
+                })?;
+                let reply = client.refund_rejected_credit(group, &hold, convert_to_bytes(&to)).await?;
+                print_reply(&client, vec![Credit::new(convert_to_bytes(&to), hold.amount)], &reply, common.output.json)
+            })
+        }
+        Command::Reconcile { group, to_group, received, common } => common.run_with_client(async |client| {
+            let request =
+                ReconcileRequest { group, destination_group: to_group, received_sequence: received, no_forward: false };
+            let header = client.reconcile_channel(request).await?.header.unwrap_or_default();
+            if common.output.json {
+                print_json(&create_json_reply(&header, json!({ "destination_group": to_group })))
+            } else {
+                print_line(format_args!(
+                    "the channel from group {group} to group {to_group} continues after sequence {received}"
+                ))
+            }
+        }),
+    }
+}
+
+fn format_pending_credit(group: u32, record: &Record, is_json: bool) -> String {
+    if is_json {
+        json!({ "group": group, "timestamp": record.timestamp, "system": convert_row_to_json(record.get_system_row()) })
+            .to_string()
+    } else {
+        format!("{group}\t{}", describe_row(record.get_system_row()))
+    }
+}

@@ -1,0 +1,78 @@
+//! Holds, credits and system records as text and as JSON.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use twinlog_client::{Credit, Header, Hold, OutboxCredit, SystemRow};
+
+use crate::output::escape_text;
+
+/// Adds the field `name` to `object`, or `NAME_base64` if `bytes` are not UTF-8.
+fn add_bytes_field(mut object: Value, name: &str, bytes: &[u8]) -> Value {
+    match str::from_utf8(bytes) {
+        Ok(text) => object[name] = text.into(),
+        Err(_) => object[format!("{name}_base64")] = BASE64_STANDARD.encode(bytes).into(),
+    }
+    object
+}
+
+fn add_headers(mut object: Value, headers: &[Header]) -> Value {
+    if !headers.is_empty() {
+        let convert_header = |header: &Header| add_bytes_field(json!({ "key": header.key }), "value", &header.value);
+        object["headers"] = headers.iter().map(convert_header).collect();
+    }
+    object
+}
+
+pub fn convert_hold_to_json(hold: &Hold) -> Value {
+    let object = json!({ "amount": hold.amount, "deadline_ms": (hold.deadline_ms > 0).then_some(hold.deadline_ms) });
+    add_headers(add_bytes_field(add_bytes_field(object, "id", &hold.id), "key", &hold.key), &hold.headers)
+}
+
+pub fn convert_credit_to_json(credit: &Credit, sequence: u64) -> Value {
+    let object = json!({ "group": credit.group, "amount": credit.amount, "sequence": sequence });
+    add_headers(add_bytes_field(object, "key", &credit.key), &credit.headers)
+}
+
+/// Returns an object whose only field names the kind of `row`.
+pub fn convert_row_to_json(row: Option<&SystemRow>) -> Value {
+    match row {
+        Some(SystemRow::Hold(hold)) => json!({ "hold": convert_hold_to_json(hold) }),
+        Some(SystemRow::ClosedHold(hold)) => json!({ "closed_hold": convert_hold_to_json(hold) }),
+        Some(SystemRow::ExpiredHold(hold)) => json!({ "expired_hold": convert_hold_to_json(hold) }),
+        Some(SystemRow::Outbox(OutboxCredit { sequence, credit })) => {
+            json!({ "outbox": credit.as_ref().map(|credit| convert_credit_to_json(credit, *sequence)) })
+        }
+        Some(SystemRow::Received(position)) => {
+            json!({ "received": { "group": position.group, "sequence": position.sequence } })
+        }
+        None => json!({}),
+    }
+}
+
+pub fn describe_hold(hold: &Hold) -> String {
+    let (id, key, amount) = (escape_text(&hold.id), escape_text(&hold.key), hold.amount);
+    if hold.is_rejected_credit() {
+        return format!("{id}: {amount} rejected by {key}");
+    }
+    let deadline = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(hold.deadline_ms));
+    format!("{id}: {amount} of {key} until {deadline}")
+}
+
+pub fn describe_credit(credit: &Credit) -> String {
+    format!("{} to {} in group {}", credit.amount, escape_text(&credit.key), credit.group())
+}
+
+pub fn describe_row(row: Option<&SystemRow>) -> String {
+    match row {
+        Some(SystemRow::Hold(hold)) => format!("hold {}", describe_hold(hold)),
+        Some(SystemRow::ClosedHold(hold)) => format!("closed hold {}", describe_hold(hold)),
+        Some(SystemRow::ExpiredHold(hold)) => format!("expired hold {}", describe_hold(hold)),
+        Some(SystemRow::Outbox(OutboxCredit { sequence, credit })) => {
+            format!("outbox {sequence}: {}", credit.as_ref().map(describe_credit).unwrap_or_default())
+        }
+        Some(SystemRow::Received(position)) => format!("received {} from group {}", position.sequence, position.group),
+        None => "system".into(),
+    }
+}
