@@ -32,7 +32,21 @@ groups:
         expr: max by (job, cluster) (twinlog_single_copy_age_seconds) > 60
         labels: {severity: critical}
         annotations:
-          summary: "Some group has had one copy for {{ $value }} s. Losing that disk loses acknowledged writes."
+          summary: "Some group has had one copy for {{ $value }} s. Losing that disk makes it unavailable, and loses the writes that no tail protects."
+
+      - alert: TwinlogUnprotectedWrites
+        expr: sum by (job, cluster) (twinlog_unprotected_bytes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} bytes have one copy and no tail that reaches the peer's log. Losing that disk loses acknowledged writes."
+
+      - alert: TwinlogTailBudgetFilling
+        expr: twinlog_held_tail_bytes > 0.75 * twinlog_held_tail_budget_bytes and twinlog_held_tail_budget_bytes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The tails on {{ $labels.instance }} are near their budget, at which they stop protecting writes."
 
       - alert: TwinlogWitnessFilling
         expr: max by (job, cluster) (twinlog_store_capacity_problem) == 1

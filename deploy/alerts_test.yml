@@ -69,3 +69,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinlogGroupsUnavailable",cluster="leaderless"}', value: 1}
           - {labels: '{alertname="TwinlogClusterDown",cluster="down"}', value: 1}
+
+  - name: writes on one copy are unprotected only without a tail, and a tail near its budget warns
+    interval: 15s
+    input_series:
+      - {series: 'twinlog_unprotected_bytes{job="twinlog",cluster="backfilled",instance="a"}', values: 500 500 0x18}
+      - {series: 'twinlog_held_tail_bytes{job="twinlog",cluster="backfilled",instance="a"}', values: 80x20}
+      - {series: 'twinlog_held_tail_budget_bytes{job="twinlog",cluster="backfilled",instance="a"}', values: 100x20}
+      - {series: 'twinlog_unprotected_bytes{job="twinlog",cluster="trimmed",instance="b"}', values: 500x20}
+      - {series: 'twinlog_held_tail_bytes{job="twinlog",cluster="trimmed",instance="b"}', values: 10x20}
+      - {series: 'twinlog_held_tail_budget_bytes{job="twinlog",cluster="trimmed",instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing",alertname=~".*(Tail|Unprotected).*"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TwinlogTailBudgetFilling",cluster="backfilled"}', value: 1}
+          - {labels: '{alertname="TwinlogUnprotectedWrites",cluster="trimmed"}', value: 1}

@@ -115,6 +115,7 @@ pub struct StorageSettings {
     pub compaction_mb_per_s: Option<u32>,
     pub transfer_mb_per_s: Option<u32>,
     pub scrub_mb_per_s: Option<u32>,
+    pub tail_disk_percent: Option<u32>,
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Option<Duration>,
     /// For fault tests: a few megabytes then cause checkpoints, merges, WAL recycling and chunked transfers.
@@ -143,6 +144,7 @@ impl StorageSettings {
             *field = setting.map_or(*field, convert_to_bytes);
         }
         config.scrub_interval = self.scrub_interval.unwrap_or(config.scrub_interval);
+        config.tail_disk_percent = self.tail_disk_percent.map_or(config.tail_disk_percent, u64::from);
         config
     }
 }

@@ -195,6 +195,7 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
     let count_replicas =
         |predicate: fn(&&ReplicaStatus) -> bool| status.replicas.iter().filter(predicate).count() as u64;
     let single_copy_ms = iterate_leaders(status).filter_map(|replica| replica.single_copy_duration_ms).max();
+    let unprotected_leaders = iterate_leaders(status).filter(|replica| !replica.tail_protected);
     let gauges = [
         ("replicas", status.replicas.len() as u64),
         ("replicas_unverified", count_replicas(|replica| replica.unverified)),
@@ -203,6 +204,8 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
         ("groups_with_holder", count_replicas(|replica| replica.holder_node_id.is_some())),
         ("single_copy_age_seconds", single_copy_ms.unwrap_or(0) / 1000),
         ("single_copy_bytes", iterate_leaders(status).map(|replica| replica.exposed_bytes).sum()),
+        ("unprotected_bytes", unprotected_leaders.map(|replica| replica.exposed_bytes).sum()),
+        ("groups_tail_protected", count_replicas(|replica| replica.tail_protected)),
         ("peers_unhealthy", status.peers.iter().filter(|peer| !peer.healthy).count() as u64),
         ("store_capacity_problem", (!status.store_capacity_problem.is_empty()).into()),
         ("store_unreachable", status.store_unreachable.into()),

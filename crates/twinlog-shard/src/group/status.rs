@@ -1,6 +1,6 @@
 //! The status of one replica.
 
-use twinlog_consensus::{BlockedReason, Generation, GroupState, Role, Status, StopReason, Verification};
+use twinlog_consensus::{BlockedReason, Generation, GroupState, LogIndex, Role, Status, StopReason, Verification};
 use twinlog_proto::v1 as api;
 
 use super::Group;
@@ -50,6 +50,7 @@ impl Group {
         };
         let (commit_index, two_copy_index) = (self.replica.get_commit_index(), self.replica.get_two_copy_index());
         let exposed_bytes = log.get_bytes_after(two_copy_index).saturating_sub(log.get_bytes_after(commit_index));
+        let replication = self.get_replication_state(context);
         let last_epoch = self.replica.get_log().get_last_position().epoch;
         let register_problem = status.register_error.map(|error| error.to_string());
         let single_copy_duration_ms = self
@@ -86,6 +87,7 @@ impl Group {
                 .unwrap_or_default(),
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             holder_node_id: self.replica.get_holder().map(|holder| holder.replica_id.node_id.0),
+            tail_protected: replication.tail_index > LogIndex(0) && replication.first_corrupt_offset.is_none(),
             register_invalid: status.register_error.is_some(),
             damaged: context.storage.is_damaged(self.id),
             lost_ranges: context
