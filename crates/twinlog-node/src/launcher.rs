@@ -20,6 +20,7 @@ use crate::{
     disk::resolve_marker_path,
     error::convert_task_result,
     event_loop::{ShardIo, TimeFile, run_event_loop},
+    grpc::ChannelTransport,
     metadata::{MetadataCache, MetadataSync},
     metrics::NodeMetrics,
     peer::{PeerEvent, PeerIdentity, PeerTransport},
@@ -33,6 +34,7 @@ pub(crate) struct ShardLauncher {
     pub process_id: ProcessId,
     pub sync: Arc<MetadataSync>,
     pub channels: ShardChannels,
+    pub channel_transport: Arc<ChannelTransport>,
     pub metrics: Arc<NodeMetrics>,
     pub witness: Witness,
     pub network: Network,
@@ -46,7 +48,7 @@ pub(crate) struct ShardLauncher {
 impl ShardLauncher {
     /// Waits for cluster metadata that does not list the node at another address, then creates the shard and runs it.
     pub async fn run_shard(self, event_receiver: mpsc::UnboundedReceiver<Event>) -> Result<(), NodeError> {
-        let Self { config, process_id, sync, channels, metrics, network, mount_check, .. } = self;
+        let Self { config, process_id, sync, channels, channel_transport, metrics, network, mount_check, .. } = self;
         let metadata = wait_for_own_address(sync.get_cache()).await;
         // Unlike the cache, this has only versions that the shard may use.
         let (metadata_sender, shard_metadata) = watch::channel(metadata.clone());
@@ -103,7 +105,8 @@ impl ShardLauncher {
             clock,
         ));
         let witness = mount_check.create_checked_witness();
-        let io = ShardIo { clock, time_file, channels, metadata: sync.clone(), metrics, peers, witness };
+        let io =
+            ShardIo { clock, time_file, channels, channel_transport, metadata: sync.clone(), metrics, peers, witness };
         let (writer, report_mount) = (shard.get_rollback_guard().clone(), move |mount| sync.set_checked_mount(mount));
         checks.spawn(mount_check.run_check(shard_metadata, writer, is_empty, report_mount));
         let wait_for_failed_check = async {

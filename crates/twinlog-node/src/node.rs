@@ -162,6 +162,7 @@ impl Node {
             process_id: ProcessId { replica_id, boot_id },
             sync,
             channels,
+            channel_transport: backend.channel_transport.clone(),
             metrics,
             witness,
             network,

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     NodeError,
     clock::Clock,
+    grpc::ChannelTransport,
     metadata::{Generations, MetadataSync, record_generations},
     metrics::NodeMetrics,
     peer::PeerTransport,
@@ -31,6 +32,7 @@ pub(crate) struct ShardIo {
     pub clock: Clock,
     pub time_file: TimeFile,
     pub channels: ShardChannels,
+    pub channel_transport: Arc<ChannelTransport>,
     pub metadata: Arc<MetadataSync>,
     pub metrics: Arc<NodeMetrics>,
     pub peers: PeerTransport,
@@ -132,7 +134,9 @@ impl EventLoop {
             }
             Output::Replies { client_id, replies } => self.io.channels.replies.send_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.io.peers.send_frame(link_id, frame),
-            Output::SendChannelMessage { .. } => {}
+            Output::SendChannelMessage { node_id, message } => {
+                self.io.channel_transport.send_message(node_id.0, message)
+            }
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
             Output::RegisterBatch { batch, call_id } => {
                 let witness = self.io.witness.clone();

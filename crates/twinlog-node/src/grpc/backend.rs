@@ -10,7 +10,7 @@ use twinlog_net::Network;
 use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request, call_reply::Result as CallResult};
 use twinlog_witness::Witness;
 
-use super::forwarding::Forwarder;
+use super::{delivery::ChannelTransport, forwarding::Forwarder};
 use crate::{
     NodeConfig,
     budget::ClientBudgets,
@@ -62,7 +62,8 @@ impl CallTimes {
 pub(crate) struct LogBackend {
     pub(super) metadata: Arc<MetadataCache>,
     pub(super) shard: Arc<ShardHandle>,
-    pub(super) forwarder: Forwarder,
+    pub(super) forwarder: Arc<Forwarder>,
+    pub channel_transport: Arc<ChannelTransport>,
     pub(super) budgets: Arc<ClientBudgets>,
     /// For the bytes that HTTP/2 holds for streams that wait for `budgets`.
     pub(super) unread_budgets: ClientBudgets,
@@ -83,8 +84,11 @@ impl LogBackend {
         spawner: ClientSpawner,
     ) -> Self {
         let create_budgets = || ClientBudgets::new(&config.limits, config.plan_memory());
+        let forwarder =
+            Arc::new(Forwarder::new(metadata.get_node_id(), network, config.shard.fence_timeout, spawner.clone()));
         Self {
-            forwarder: Forwarder::new(metadata.get_node_id(), network, config.shard.fence_timeout, spawner.clone()),
+            channel_transport: Arc::new(ChannelTransport::new(metadata.clone(), forwarder.clone())),
+            forwarder,
             budgets: Arc::new(create_budgets()),
             unread_budgets: create_budgets(),
             page_permits: PagePermits::default(),

@@ -216,6 +216,13 @@ impl BatchSession<'_> {
         let call: Call = decode_request(encoded_call.clone())?;
         let id = call.id;
         let mut call = submit_call(self.caller, self.origin, metadata, call, arrival_time)?;
+        if let Request::Deliver(delivery) = &call.request
+            && delivery.node_id != self.caller.get_backend().metadata.get_node_id()
+        {
+            self.caller.get_backend().channel_transport.route_request(delivery.clone());
+            self.queue_reply(id, CallResult::Deliver(Default::default()));
+            return Ok(None);
+        }
         let timeout_ms = call.times.get_remaining_ms(now)?;
         let is_direct = !matches!(call.request, Request::Read(_))
             && match call.route {

@@ -9,6 +9,7 @@ mod call_scheduler;
 mod caller;
 mod connection;
 mod decoding;
+mod delivery;
 mod forwarding;
 mod framing;
 mod log_service;
@@ -37,7 +38,7 @@ use twinlog_proto::{
     v1::{admin_server::AdminServer, log_server},
 };
 
-pub(crate) use self::{admin_service::AdminService, backend::LogBackend};
+pub(crate) use self::{admin_service::AdminService, backend::LogBackend, delivery::ChannelTransport};
 use self::{call_scheduler::CallScheduler, caller::Caller, connection::serve_connection};
 use crate::{NodeError, status::StatusReporter};
 

@@ -66,6 +66,9 @@ impl Origin {
 
     /// Fails if `request` comes from a node that `metadata` does not list, or whose release is older than its format.
     pub fn check_request(self, request: &Request, metadata: &ClusterMetadata) -> Result<(), Error> {
+        if matches!(request, Request::Deliver(_)) && !matches!(self, Self::Node { .. }) {
+            return Err(Error::not_applied(ErrorCode::PermissionDenied, "only a node may send the call deliver"));
+        }
         let format_version = metadata.format_version;
         let cause = match self {
             Self::Node { node_id, .. } if metadata.find_node(node_id).is_none() => {

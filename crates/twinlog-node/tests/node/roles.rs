@@ -1,12 +1,14 @@
 //! What each certificate role may do in a cluster with mutual TLS.
 
 use futures::stream;
+use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tonic::{Code, Status};
 use twinlog_net::{Network, Role, ServerIdentity};
 use twinlog_proto::v1::{
-    AppendRequest, BatchRequest, Call, ErrorCode, GetNodeStatusRequest, ReadRequest, RecoverReplicaRequest,
-    RetireReplicaRequest, TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
+    AppendRequest, BatchReply, BatchRequest, Call, DeliverReply, DeliverRequest, ErrorCode, GetNodeStatusRequest,
+    ReadRequest, ReconcileRequest, RecoverReplicaRequest, RetireReplicaRequest, SealRequest, TrimRequest,
+    admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
 };
 use twinlog_witness::WitnessConfig;
 
@@ -28,6 +30,27 @@ async fn execute_in_batch(client: &mut LogClient<tonic::transport::Channel>, req
     }
 }
 
+/// Returns whether node 1 takes a channel message for node 0 from a caller with `user_agent`.
+async fn is_delivery_accepted(cluster: &TestCluster, network: &Network, user_agent: &str) -> bool {
+    let address = &cluster.nodes[1].info.client_address;
+    let (client, connection) =
+        h2::client::handshake(network.connect(address, ServerIdentity::Node).await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::post(format!("http://{address}/twinlog.v1.Log/Batch"))
+        .header("content-type", "application/grpc");
+    let request = request.header("user-agent", user_agent).body(()).unwrap();
+    let (response, mut stream) = client.ready().await.unwrap().send_request(request, false).unwrap();
+    let calls = vec![Call { request: Some(DeliverRequest::default().into()), ..Call::default() }];
+    let message = BatchRequest { calls }.encode_to_vec();
+    let _refused = stream.send_data([&[0, 0, 0, 0, message.len() as u8], &message[..]].concat().into(), true);
+    let Some(Ok(reply)) = response.await.unwrap().into_body().data().await else { return false };
+    is_allowed(
+        DeliverReply::try_from(BatchReply::decode(&reply[5..]).unwrap().replies.remove(0).result.unwrap())
+            .map_err(Status::from),
+        Code::Ok,
+    )
+}
+
 /// Returns whether node 0 answers the peer hello of a node with ID 9.
 async fn is_accepted_as_peer(cluster: &TestCluster, network: &Network) -> bool {
     let mut connection = network.connect(&cluster.nodes[0].info.peer_address, ServerIdentity::Node).await.unwrap();
@@ -44,8 +67,11 @@ async fn each_role_has_exactly_its_permissions() {
     let expected_permissions = [
         (Role::ReadOnly, "read"),
         (Role::Client, "read append batch_append"),
-        (Role::Operator, "read append batch_append trim batch_trim status metadata retire recover witness"),
-        (Role::Node, "read append batch_append trim batch_trim status metadata witness peer"),
+        (
+            Role::Operator,
+            "read append batch_append trim batch_trim status metadata retire recover witness seal reconcile",
+        ),
+        (Role::Node, "read append batch_append trim batch_trim status metadata witness peer seal reconcile deliver"),
         (Role::Witness, ""),
         (Role::Relay, ""),
     ];
@@ -69,6 +95,13 @@ async fn each_role_has_exactly_its_permissions() {
             ("recover", is_allowed(admin.recover_replica(recover).await, ErrorCode::NotLeader.to_status_code())),
             ("witness", witness.connect(&network).unwrap().get_metadata_summary().await.is_ok()),
             ("peer", is_accepted_as_peer(&cluster, &network).await),
+            ("seal", is_allowed(log.seal(SealRequest { group: 99, ..Default::default() }).await, Code::NotFound)),
+            (
+                "reconcile",
+                is_allowed(log.reconcile(ReconcileRequest { group: 99, ..Default::default() }).await, Code::NotFound),
+            ),
+            ("deliver", is_delivery_accepted(&cluster, &network, "twinlog-node/0.99").await),
+            ("deliver_as_client", is_delivery_accepted(&cluster, &network, "twinlog/0.5.0").await),
         ];
         let actual: Vec<_> = results.into_iter().filter_map(|(name, is_allowed)| is_allowed.then_some(name)).collect();
         assert_eq!(actual.join(" "), expected, "{role}");

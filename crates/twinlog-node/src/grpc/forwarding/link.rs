@@ -5,11 +5,11 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use futures::future::RemoteHandle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use twinlog_proto::v1::{NodeDescriptor, call::Request, call_reply::Result as CallResult};
 
 use super::{
@@ -22,7 +22,13 @@ use super::{
 pub(crate) enum LinkKind {
     Calls,
     Pages,
+    Credits,
 }
+
+/// The most bytes of one-way requests that wait for a link's stream.
+const MAX_ONE_WAY_BYTES: usize = 4 << 20;
+/// The time for which the other node may queue a one-way request.
+const ONE_WAY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The connection to one node. Dropping it closes the connection.
 pub(crate) struct Link {
@@ -30,6 +36,7 @@ pub(crate) struct Link {
     is_address_reassigned: Arc<AtomicBool>,
     attempts: mpsc::UnboundedSender<QueuedAttempt>,
     state: watch::Receiver<LinkState>,
+    one_way_capacity: Arc<Semaphore>,
     _task: RemoteHandle<()>,
 }
 
@@ -49,7 +56,8 @@ impl Link {
         let (attempts, attempt_receiver) = mpsc::unbounded_channel();
         let (state_sender, state) = watch::channel(LinkState::Responsive);
         let _task = forwarder.spawner.spawn_owned_task(keep_stream_open(settings, attempt_receiver, state_sender));
-        Self { address: node.client_address.clone(), is_address_reassigned, attempts, state, _task }
+        let one_way_capacity = Arc::new(Semaphore::new(MAX_ONE_WAY_BYTES));
+        Self { address: node.client_address.clone(), is_address_reassigned, attempts, state, one_way_capacity, _task }
     }
 
     pub fn get_address(&self) -> &str {
@@ -73,13 +81,18 @@ impl Link {
 
     /// Queues `request`, which the node gives up at `deadline`.
     pub fn start_attempt(&self, request: &Request, deadline: Instant) -> Attempt {
-        let mut encoded_request = Vec::with_capacity(request.encoded_len());
-        request.encode(&mut encoded_request);
-        let (reply, result) = oneshot::channel();
-        let is_claimed = Arc::<AtomicBool>::default();
-        let _stopped =
-            self.attempts.send(QueuedAttempt { encoded_request, deadline, is_claimed: is_claimed.clone(), reply });
+        let (attempt, result) = QueuedAttempt::new(request, deadline);
+        let is_claimed = attempt.is_claimed.clone();
+        let _stopped = self.attempts.send(attempt);
         Attempt { is_claimed, result }
+    }
+
+    /// Queues `request`, and ignores its result. Drops it if [`MAX_ONE_WAY_BYTES`] are waiting.
+    pub fn send_one_way(&self, request: &Request) {
+        if let Ok(permit) = self.one_way_capacity.clone().try_acquire_many_owned(request.encoded_len() as u32) {
+            let (attempt, _result) = QueuedAttempt::new(request, Instant::now() + ONE_WAY_TIMEOUT);
+            let _stopped = self.attempts.send(QueuedAttempt { _permit: Some(permit), ..attempt });
+        }
     }
 }
 

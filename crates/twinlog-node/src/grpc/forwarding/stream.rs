@@ -27,7 +27,7 @@ use prost::{
 };
 use slab::Slab;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tonic::Status;
@@ -37,7 +37,7 @@ use twinlog_net::{
 };
 use twinlog_proto::{
     limits::MAX_BATCH_CALLS,
-    v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, call_reply::Result as CallResult},
+    v1::{BatchReply, Call, Error, ErrorCode, NodeDescriptor, call::Request, call_reply::Result as CallResult},
 };
 
 use crate::{
@@ -116,6 +116,17 @@ pub(super) struct QueuedAttempt {
     /// Set by whichever comes first: the stream that sends the attempt, or the call that abandons it.
     pub is_claimed: Arc<AtomicBool>,
     pub reply: oneshot::Sender<CallResult>,
+    /// Limits the queue's memory for an attempt that no client's budget covers.
+    pub _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl QueuedAttempt {
+    pub fn new(request: &Request, deadline: Instant) -> (Self, oneshot::Receiver<CallResult>) {
+        let mut encoded_request = Vec::with_capacity(request.encoded_len());
+        request.encode(&mut encoded_request);
+        let (reply, result) = oneshot::channel();
+        (Self { encoded_request, deadline, is_claimed: Arc::default(), reply, _permit: None }, result)
+    }
 }
 
 /// Sends `attempts` to the node, and reconnects after each failure, until the task is dropped.
