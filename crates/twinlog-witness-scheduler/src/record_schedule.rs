@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// The most campaign reads that all nodes together have in the queue of a slow store.
+const SLOW_CALL_BUDGET: usize = 256;
+
 /// How often a node writes its record. The default is that of the CAS service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordSchedule {
@@ -40,7 +43,12 @@ impl RecordSchedule {
         self.min_call_spacing.max(self.get_probe_spacing(node_count))
     }
 
-    /// Returns the same for the calls that only read.
+    /// Returns how many campaign reads such a node may have in flight to a slow store.
+    pub fn get_slow_call_limit(node_count: usize) -> u32 {
+        (SLOW_CALL_BUDGET / node_count.max(1)).max(1) as u32
+    }
+
+    /// Returns the spacing of the calls that only read.
     pub fn get_probe_spacing(self, node_count: usize) -> Duration {
         Duration::from_secs(node_count as u64) / self.solo_call_budget.max(1)
     }

@@ -26,6 +26,8 @@ const MAX_LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SILENCE_FACTOR: u32 = 4;
 /// The window is reset after the scheduler has been idle for this long.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_millis(100);
+/// A store counts as slow for this long after a slow reply, or for the latency of that reply if it is longer.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 /// The most batches that are remembered only to measure the latency of their reply.
 const MAX_UNTRACKED_BATCHES: usize = 256;
 
@@ -116,6 +118,8 @@ pub struct RegisterScheduler {
     round_trip: RoundTripEstimate,
     /// The latency of the last reply since `busy_since`. In a storm it shows the store's queue before `round_trip` does.
     last_latency: Duration,
+    /// Until when the last reply that took longer than `min_timeout` counts.
+    slow_until: MonotonicTime,
     /// When the first batch was sent after a moment without any queued or unanswered call.
     busy_since: Option<MonotonicTime>,
     is_held: bool,
@@ -151,6 +155,7 @@ impl RegisterScheduler {
             next_batch_id: BatchId(0),
             round_trip: RoundTripEstimate::default(),
             last_latency: Duration::ZERO,
+            slow_until: MonotonicTime::default(),
             busy_since: None,
             is_held: false,
             last_send_time: MonotonicTime::default(),
@@ -262,6 +267,11 @@ impl RegisterScheduler {
         oldest_batch.map_or(Duration::ZERO, |batch| now.duration_since(batch.sent_at)).max(self.last_latency)
     }
 
+    /// Returns whether a recent or an outstanding batch has taken longer than `min_timeout`.
+    pub fn is_store_slow(&self, now: MonotonicTime) -> bool {
+        now < self.slow_until || self.get_current_latency(now) > self.config.min_timeout
+    }
+
     /// Returns false if the last batch has failed, or if outstanding calls have had no reply for `timeout`.
     pub fn is_store_answering(&self, now: MonotonicTime, timeout: Duration) -> bool {
         self.backoff.is_none() && self.get_busy_duration(now).min(now.duration_since(self.last_reply_time)) < timeout
@@ -336,6 +346,9 @@ impl RegisterScheduler {
         let latency = now.duration_since(sent_at);
         self.round_trip.record_reply(now, sent_at);
         self.last_latency = latency;
+        if latency > self.config.min_timeout {
+            self.slow_until = now + latency.max(MIN_SLOW_DURATION);
+        }
         self.last_reply_time = now;
         self.loss_check_count = 0;
         self.silence_factor = 1;

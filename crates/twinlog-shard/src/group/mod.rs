@@ -193,7 +193,13 @@ impl Group {
                 Output::CallRegister { tag, request, is_background } => {
                     let priority = if is_background { Priority::Background } else { self.get_register_priority() };
                     let caller = RegisterCaller::Replica(self.get_handle(), tag);
-                    context.witness.call_register(self.id, caller, request, priority);
+                    let has_suspected_peer =
+                        self.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer));
+                    if has_suspected_peer && !self.replica.is_leader() {
+                        context.witness.call_register_for_campaign(self.id, caller, request, priority);
+                    } else {
+                        context.witness.call_register(self.id, caller, request, priority);
+                    }
                 }
                 Output::ExpediteRegisterCall => context.witness.raise_priority(self.id, self.get_register_priority()),
                 Output::SetDeadline(deadline) => {

@@ -1,5 +1,6 @@
 //! The node's calls on the witness: registers, probes and the record of the rollback guard.
 
+mod campaign_reads;
 mod interface;
 mod record_waits;
 mod rollback;
@@ -13,6 +14,7 @@ use twinlog_consensus::{
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness_scheduler::{BatchResult, Priority, ProbeId, ProbeScheduler, ProbeSequence, RegisterScheduler};
 
+use self::campaign_reads::CampaignReads;
 pub(crate) use self::interface::{RegisterCaller, WitnessEvent, WitnessIo};
 use self::record_waits::RecordWaits;
 pub(crate) use self::rollback::{RollbackDriver, STARTUP_CHECK_TIMEOUT};
@@ -23,6 +25,7 @@ pub(crate) struct WitnessDriver {
     registers: RegisterScheduler,
     /// The senders of each group's register calls, in the order of their replies.
     register_callers: BTreeMap<GroupId, VecDeque<RegisterCaller>>,
+    campaign_reads: CampaignReads<RegisterCaller>,
     probes: ProbeScheduler,
     rollback: RollbackDriver,
     waits: RecordWaits,
@@ -31,7 +34,14 @@ pub(crate) struct WitnessDriver {
 impl WitnessDriver {
     pub fn new(registers: RegisterScheduler, probes: ProbeScheduler, rollback: RollbackDriver) -> Self {
         let waits = RecordWaits::new(rollback.get_guard());
-        Self { registers, register_callers: BTreeMap::new(), probes, rollback, waits }
+        Self {
+            registers,
+            register_callers: BTreeMap::new(),
+            campaign_reads: CampaignReads::new(),
+            probes,
+            rollback,
+            waits,
+        }
     }
 
     pub fn get_registers(&self) -> &RegisterScheduler {
@@ -70,8 +80,24 @@ impl WitnessDriver {
         self.registers.submit(group_id, request, priority);
     }
 
+    /// Does the same for a replica that does not lead, and whose peer is suspected.
+    pub fn call_register_for_campaign(
+        &mut self,
+        group_id: GroupId,
+        caller: RegisterCaller,
+        request: RegisterRequest,
+        priority: Priority,
+    ) {
+        if request == RegisterRequest::Read {
+            return self.campaign_reads.queue_read(group_id, caller, priority);
+        }
+        self.campaign_reads.record_vote();
+        self.call_register(group_id, caller, request, priority);
+    }
+
     /// Raises the queued register calls of `group_id` to at least `priority`.
     pub fn raise_priority(&mut self, group_id: GroupId, priority: Priority) {
+        self.campaign_reads.raise_priority(group_id, priority);
         self.registers.raise_priority(group_id, priority);
     }
 
@@ -139,6 +165,7 @@ impl WitnessDriver {
 
     pub fn poll_register_reply(&mut self) -> Option<(RegisterCaller, RegisterReply)> {
         let (group_id, reply) = self.registers.poll_reply()?;
+        self.campaign_reads.record_reply(group_id);
         let callers = self.register_callers.get_mut(&group_id).expect("the scheduler answers only submitted calls");
         let caller = callers.pop_front().expect("an empty queue of callers is removed");
         if callers.is_empty() {
@@ -161,6 +188,7 @@ impl WitnessDriver {
     /// Outputs the probes that are due, and the register calls unless they wait for `awaited_probe`.
     pub fn output_calls(&mut self, io: &mut WitnessIo, awaited_probe: Option<ProbeSequence>) {
         let now = io.now.monotonic;
+        self.submit_campaign_reads(now);
         self.registers.set_held(now, awaited_probe.is_some());
         if let Some(sequence) = awaited_probe {
             self.probes.request_contact(sequence);
@@ -182,6 +210,16 @@ impl WitnessDriver {
         let deadlines =
             [register_deadline, self.probes.get_next_deadline(), self.get_rollback_guard().get_next_deadline()];
         deadlines.into_iter().flatten().min()
+    }
+
+    fn submit_campaign_reads(&mut self, now: MonotonicTime) {
+        let max_group_count =
+            if self.registers.is_store_slow(now) { self.rollback.get_slow_call_limit() as usize } else { usize::MAX };
+        while let Some((group_id, priority, callers)) = self.campaign_reads.pop_reads(max_group_count) {
+            for caller in callers {
+                self.call_register(group_id, caller, RegisterRequest::Read, priority);
+            }
+        }
     }
 
     fn may_call_registers(&self, awaited_probe: Option<ProbeSequence>) -> bool {

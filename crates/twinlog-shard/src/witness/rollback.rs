@@ -31,6 +31,7 @@ pub(crate) struct RollbackDriver {
     guard: RollbackGuard,
     process_id: ProcessId,
     period: Duration,
+    node_count: usize,
     schedule: RecordSchedule,
     /// Makes the nonces of two processes differ.
     nonce_secret: u64,
@@ -69,6 +70,7 @@ impl RollbackDriver {
             guard,
             process_id,
             period: config.period,
+            node_count: metadata.nodes.len(),
             schedule,
             nonce_secret,
             pending_save: None,
@@ -119,6 +121,11 @@ impl RollbackDriver {
         self.guard.is_stop_recorded() && self.pending_save.is_none()
     }
 
+    /// See [`RecordSchedule::get_slow_call_limit`].
+    pub(super) fn get_slow_call_limit(&self) -> u32 {
+        RecordSchedule::get_slow_call_limit(self.node_count)
+    }
+
     pub(super) fn get_guard(&self) -> &RollbackGuard {
         &self.guard
     }
@@ -133,7 +140,7 @@ impl RollbackDriver {
 
     pub(super) fn set_metadata(&mut self, metadata: &ClusterMetadata) {
         let config = create_config(self.process_id, self.schedule, metadata);
-        self.period = config.period;
+        (self.period, self.node_count) = (config.period, metadata.nodes.len());
         self.guard.set_config(config);
     }
 

@@ -1,0 +1,80 @@
+//! Limits the register reads with which followers start their campaigns, while the witness is slow.
+//!
+//! In a rack cut each of them only shows the other replica's fence. In the queue of a saturated witness they would delay
+//! the record writes and the probes for which the fenced groups wait. See `journal/slow-witness.md`.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinlog_consensus::GroupId;
+use twinlog_witness_scheduler::Priority;
+
+/// The reads that the scheduler has not received yet. `T` is the recipient of a reply.
+pub(super) struct CampaignReads<T> {
+    queued_reads: BTreeMap<(Reverse<Priority>, GroupId), Vec<T>>,
+    groups_in_flight: BTreeSet<GroupId>,
+    /// Set from a vote until no read is queued.
+    is_unlimited: bool,
+}
+
+impl<T> CampaignReads<T> {
+    pub fn new() -> Self {
+        Self { queued_reads: BTreeMap::new(), groups_in_flight: BTreeSet::new(), is_unlimited: false }
+    }
+
+    pub fn queue_read(&mut self, group_id: GroupId, caller: T, priority: Priority) {
+        self.queued_reads.entry((Reverse(priority), group_id)).or_default().push(caller);
+    }
+
+    /// Raises the queued reads of `group_id` to at least `priority`.
+    pub fn raise_priority(&mut self, group_id: GroupId, priority: Priority) {
+        for previous in [Priority::Background, Priority::Idle].into_iter().filter(|previous| *previous < priority) {
+            for caller in self.queued_reads.remove(&(Reverse(previous), group_id)).unwrap_or_default() {
+                self.queue_read(group_id, caller, priority);
+            }
+        }
+    }
+
+    /// Reports that a follower writes the witness's vote. Its leader has not fenced, so the queued reads can win too.
+    pub fn record_vote(&mut self) {
+        self.is_unlimited = !self.queued_reads.is_empty();
+    }
+
+    pub fn record_reply(&mut self, group_id: GroupId) {
+        self.groups_in_flight.remove(&group_id);
+    }
+
+    /// Removes the reads of the most urgent group, unless `max_group_count` groups have one in flight.
+    pub fn pop_reads(&mut self, max_group_count: usize) -> Option<(GroupId, Priority, Vec<T>)> {
+        if !self.is_unlimited && self.groups_in_flight.len() >= max_group_count {
+            return None;
+        }
+        let ((Reverse(priority), group_id), callers) = self.queued_reads.pop_first()?;
+        self.is_unlimited &= !self.queued_reads.is_empty();
+        self.groups_in_flight.insert(group_id);
+        Some((group_id, priority, callers))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pop_group_ids(reads: &mut CampaignReads<()>) -> Vec<u32> {
+        std::iter::from_fn(|| reads.pop_reads(2)).map(|(group_id, ..)| group_id.0).collect()
+    }
+
+    #[test]
+    fn reads_are_limited_until_a_vote_and_ordered_by_priority() {
+        let mut reads = CampaignReads::new();
+        (0..6).for_each(|id| reads.queue_read(GroupId(id), (), Priority::Idle));
+        reads.raise_priority(GroupId(4), Priority::ClientsWaiting);
+        assert_eq!(pop_group_ids(&mut reads), [4, 0]);
+        reads.record_reply(GroupId(0));
+        assert_eq!(pop_group_ids(&mut reads), [1]);
+        reads.record_vote();
+        assert_eq!(pop_group_ids(&mut reads), [2, 3, 5]);
+        reads.queue_read(GroupId(6), (), Priority::Idle);
+        assert!(pop_group_ids(&mut reads).is_empty());
+    }
+}
