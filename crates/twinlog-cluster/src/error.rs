@@ -109,6 +109,15 @@ pub enum ClusterError {
     UnreachableAddress { node_id: u32, setting: &'static str, address: String, reason: String },
     #[error("node {node_id} is in rack {rack:?}, expected one of {expected_racks:?}")]
     WrongRack { node_id: u32, rack: String, expected_racks: Vec<String> },
+    #[error("node {node_id} is in rack {rack:?}, which remains; expected the name of the replaced rack or a new name")]
+    ReplacementInRemainingRack { node_id: u32, rack: String },
+    #[error("rack {rack:?} is not lost: at least half of its nodes work; see `twinlog cluster status`")]
+    RackNotLost { rack: String },
+    #[error(
+        "both copies in one rack need format version 5, and the cluster has {format_version}; `twinlog cluster \
+         replace-rack` works at this version"
+    )]
+    ColocationNotSupported { format_version: u32 },
     #[error("node {node_id} is the last active node of rack {rack:?}; add another node to that rack first")]
     LastNodeOfRack { node_id: u32, rack: String },
     #[error("{group_count} groups still have a replica on node {node_id}; drain it first")]

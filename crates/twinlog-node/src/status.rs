@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::{Error, ErrorCode, GetNodeStatusRequest, NodeInfo, NodeStatus};
+use twinlog_proto::v1::{Error, ErrorCode, GetNodeStatusRequest, GroupState, NodeInfo, NodeStatus, ReplicaRole};
 use twinlog_shard::{AdminReply, AdminRequest};
 use twinlog_witness::Witness;
 
@@ -77,8 +77,13 @@ impl StatusReporter {
         }
         add_process_metrics(&mut status);
         status.gauges.insert("client_buffer_bytes".into(), self.budgets.get_used_bytes() as u64);
-        let group_count = cache.get_current().map_or(0, |metadata| metadata.get_group_count());
-        status.gauges.insert("cluster_groups".into(), group_count as u64);
+        let metadata = cache.get_current().unwrap_or_default();
+        status.gauges.insert("cluster_groups".into(), metadata.get_group_count() as u64);
+        let single_rack_groups = status.replicas.iter().filter(|replica| {
+            replica.role() == ReplicaRole::Leader
+                && (replica.state() != GroupState::Paired || !metadata.spans_racks(&replica.pair_node_ids))
+        });
+        status.gauges.insert("groups_without_rack_redundancy".into(), single_rack_groups.count() as u64);
         let store_error = self.metadata.get_store_error();
         let (store_unreachable, store_error) = (store_error.is_some(), store_error.unwrap_or_default());
         let store_capacity_problem = self.witness.find_capacity_problem().unwrap_or_default();

@@ -13,7 +13,19 @@ impl ClusterMetadata {
     /// Returns the descriptor of `node_id`.
     pub fn find_node(&self, node_id: u32) -> Option<&NodeDescriptor> {
         let has_id = |node: &&NodeDescriptor| node.node_id == node_id;
-        self.nodes.get(node_id as usize).filter(has_id).or_else(|| self.nodes.iter().find(has_id))
+        // Every edit keeps the nodes in ascending order.
+        let search_sorted = || Some(&self.nodes[self.nodes.binary_search_by_key(&node_id, |node| node.node_id).ok()?]);
+        self.nodes
+            .get(node_id as usize)
+            .filter(has_id)
+            .or_else(search_sorted)
+            .or_else(|| self.nodes.iter().find(has_id))
+    }
+
+    /// Returns whether `node_ids` are in more than one rack.
+    pub fn spans_racks(&self, node_ids: &[u32]) -> bool {
+        let get_rack = |node_id| self.find_node(node_id).map(|node| &node.rack);
+        node_ids.windows(2).any(|pair| get_rack(pair[0]) != get_rack(pair[1]))
     }
 
     /// Returns the number of groups. Their IDs start at 0.

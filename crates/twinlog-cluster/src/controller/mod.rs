@@ -1,7 +1,7 @@
 //! The controller: it completes moves, empties draining and slow nodes, and rebuilds the replicas of dead nodes.
 
+mod condition_timers;
 mod dead_nodes;
-mod full_nodes;
 mod slow_nodes;
 mod unreachable_leaders;
 
@@ -19,8 +19,8 @@ use tokio::{
 use twinlog_proto::v1::{ClusterMetadata, GetNodeStatusRequest};
 
 use self::{
+    condition_timers::ConditionTimers,
     dead_nodes::DeadNodeDetector,
-    full_nodes::FullNodeDetector,
     slow_nodes::SlowNodeDetector,
     unreachable_leaders::{ControllerHost, LeaderPoll, UnreachableLeaderDetector},
 };
@@ -43,6 +43,9 @@ pub struct ControllerConfig {
     /// How long a node must be unable to work before its replicas are rebuilt elsewhere in its rack.
     #[serde(with = "humantime_serde")]
     pub dead_node_timeout: Duration,
+    /// How long a rack must be down before its groups get their second copy in the other rack.
+    #[serde(with = "humantime_serde")]
+    pub lost_rack_timeout: Duration,
     /// The time between two rounds of the controller.
     #[serde(with = "humantime_serde")]
     pub poll_interval: Duration,
@@ -56,7 +59,8 @@ impl Default for ControllerConfig {
     fn default() -> Self {
         let MoveLimits { max_moves_per_node, max_moves } = MoveLimits::default();
         let (dead_node_timeout, poll_interval) = (Duration::from_secs(15 * 60), Duration::from_secs(5));
-        Self { enabled: true, dead_node_timeout, poll_interval, max_moves_per_node, max_moves }
+        let lost_rack_timeout = Duration::from_secs(4 * 3600);
+        Self { enabled: true, dead_node_timeout, lost_rack_timeout, poll_interval, max_moves_per_node, max_moves }
     }
 }
 
@@ -93,7 +97,9 @@ pub async fn run_controller(
 #[derive(Default)]
 struct Detectors {
     dead_nodes: DeadNodeDetector,
-    full_nodes: FullNodeDetector,
+    full_nodes: ConditionTimers,
+    /// Unlike `dead_nodes`, these also run during the failure of a rack.
+    failed_nodes: ConditionTimers,
     slow_nodes: SlowNodeDetector,
     /// The nodes whose acknowledgements have been slow recently. Without replicas they send none.
     slow_link_node_ids: BTreeSet<u32>,
@@ -135,7 +141,13 @@ async fn run_round(
     let conditions = assess_nodes(metadata, &reports);
     let failed_node_ids = list_failed_nodes(&conditions, &reports, &mut detectors.dead_nodes);
     let dead_node_ids = detectors.dead_nodes.record_poll(&racks, &failed_node_ids, now, timeout);
-    let full_node_ids = detectors.full_nodes.record_poll(&conditions, now, timeout);
+    let short_node_ids = filter_nodes(&conditions, |node| node.is_short_of_space);
+    let full_node_ids = detectors.full_nodes.record_poll(&short_node_ids, now, timeout);
+    let has_colocated_group = (metadata.list_placements())
+        .any(|(_, placement)| !metadata.spans_racks(&[placement.primary_node_id, placement.secondary_node_id]));
+    // A colocated group shows that a command or an earlier controller has given the rack up.
+    let rack_timeout = if has_colocated_group { timeout } else { timeout.max(config.lost_rack_timeout) };
+    let lost_node_ids = detectors.failed_nodes.record_poll(&failed_node_ids, now, rack_timeout);
 
     let slow_node_ids = filter_nodes(&conditions, |node| node.slowness.is_some());
     detectors.slow_link_node_ids.retain(|node_id| detectors.slow_nodes.is_watched(*node_id));
@@ -152,6 +164,8 @@ async fn run_round(
     // An edit that reverses a move can leave a member outside the placement.
     let has_work = detectors.metadata_version.is_some_and(|version| version != metadata.version)
         || !dead_node_ids.is_empty()
+        || !lost_node_ids.is_empty()
+        || has_colocated_group
         || !full_node_ids.is_empty()
         || !slow_nodes.evacuated_node_ids.is_disjoint(&used_node_ids)
         || !filter_nodes(&conditions, |node| node.is_draining).is_disjoint(&used_node_ids)
@@ -161,7 +175,8 @@ async fn run_round(
         let limits = MoveLimits { max_moves_per_node: config.max_moves_per_node, max_moves: config.max_moves };
         detectors.refusal_times.retain(|_, time| now - *time < timeout);
         let refused_moves = detectors.refusal_times.keys().copied().collect();
-        let goal = MoveGoal { dead_node_ids, full_node_ids, slow_nodes, refused_moves, ..MoveGoal::default() };
+        let goal =
+            MoveGoal { dead_node_ids, lost_node_ids, full_node_ids, slow_nodes, refused_moves, ..MoveGoal::default() };
         let plan = editor.advance_moves(&goal, limits).await?;
         detectors.refusal_times.extend(plan.refused_moves.iter().map(|refused_move| (*refused_move, now)));
         log_plan(&goal, &plan);
@@ -200,6 +215,7 @@ fn log_plan(goal: &MoveGoal, plan: &MovePlan) {
     if !plan.started_moves.is_empty() {
         tracing::info!(
             dead_node_ids = ?goal.dead_node_ids,
+            lost_node_count = goal.lost_node_ids.len(),
             full_node_ids = ?goal.full_node_ids,
             slow_node_ids = ?goal.slow_nodes.evacuated_node_ids,
             started_count = plan.started_moves.len(),

@@ -15,6 +15,12 @@ use crate::ClusterError;
 pub enum MetadataChange {
     /// Adds a node without replicas. For a known node it ends a drain and updates the addresses.
     AddNode(NodeInfo),
+    /// Adds `new_nodes` in the place of `rack`, and drains the other nodes of that. Those take the new nodes' rack name,
+    /// so that the cluster has two racks throughout.
+    ReplaceRack {
+        rack: String,
+        new_nodes: Vec<NodeInfo>,
+    },
     /// Marks a node, so that its replicas move to other nodes of its rack.
     DrainNode {
         node_id: u32,
@@ -49,6 +55,7 @@ impl MetadataChange {
     pub fn apply_to(&self, metadata: &mut ClusterMetadata) -> Result<(), ClusterError> {
         match self {
             Self::AddNode(info) => add_node(metadata, info),
+            Self::ReplaceRack { rack, new_nodes } => replace_rack(metadata, rack, new_nodes),
             Self::DrainNode { node_id } => drain_node(metadata, *node_id),
             &Self::LimitDrain { node_id, max_moves, max_moves_per_node } => {
                 if let Some(node) = find_node_mut(metadata, node_id) {
@@ -130,6 +137,32 @@ fn add_node(metadata: &mut ClusterMetadata, info: &NodeInfo) -> Result<(), Clust
     super::addresses::check_loopback_addresses(&[describe_node(info)], &metadata.nodes)
 }
 
+fn replace_rack(metadata: &mut ClusterMetadata, rack: &str, new_nodes: &[NodeInfo]) -> Result<(), ClusterError> {
+    let Some(first_node) = new_nodes.first() else { return Ok(()) };
+    let new_rack = &first_node.rack;
+    // An interrupted run has renamed the rack. Any other name must not drain the rack of the given nodes.
+    if metadata.nodes.iter().all(|node| node.rack != rack) {
+        let is_listed = |info: &NodeInfo| metadata.find_node(info.node_id).is_some_and(|node| node.rack == *new_rack);
+        return if new_nodes.iter().all(is_listed) {
+            Ok(())
+        } else {
+            Err(ClusterError::UnknownRack { rack: rack.into() })
+        };
+    }
+    if let Some(info) = new_nodes.iter().find(|info| info.rack != *new_rack) {
+        let expected_racks = vec![new_rack.clone()];
+        return Err(ClusterError::WrongRack { node_id: info.node_id, rack: info.rack.clone(), expected_racks });
+    }
+    if new_rack != rack && metadata.nodes.iter().any(|node| node.rack == *new_rack) {
+        return Err(ClusterError::ReplacementInRemainingRack { node_id: first_node.node_id, rack: new_rack.clone() });
+    }
+    for node in metadata.nodes.iter_mut().filter(|node| node.rack == rack) {
+        node.rack.clone_from(new_rack);
+        node.set_state(NodeState::Draining);
+    }
+    new_nodes.iter().try_for_each(|info| add_node(metadata, info))
+}
+
 fn drain_node(metadata: &mut ClusterMetadata, node_id: u32) -> Result<(), ClusterError> {
     check_other_active_node(metadata, node_id)?;
     let nodes = metadata.nodes.iter_mut();
@@ -203,6 +236,36 @@ mod tests {
         let mut metadata = create_metadata(2, 4);
         for change in [create_addition(9, "rack-c"), create_addition(0, "rack-b")] {
             assert!(matches!(change.apply_to(&mut metadata), Err(ClusterError::WrongRack { .. })));
+        }
+    }
+
+    #[test]
+    fn rack_is_replaced_once_and_only_by_nodes_of_one_other_rack() {
+        let create_replacement = |rack: &str, nodes: &[(u32, &str)]| {
+            let create_info = |&(node_id, rack): &(u32, &str)| NodeInfo {
+                node_id,
+                rack: rack.into(),
+                newest_format_version: 5,
+                ..NodeInfo::default()
+            };
+            MetadataChange::ReplaceRack { rack: rack.into(), new_nodes: nodes.iter().map(create_info).collect() }
+        };
+        for (rack, nodes, expected_text) in [
+            ("rack-x", &[(4, "rack-c")][..], "nor a rack"),
+            ("rack-b", &[(4, "rack-a")], "which remains"),
+            ("rack-b", &[(4, "rack-c"), (5, "rack-a")], "node 5 is in rack"),
+            ("rack-b", &[(0, "rack-c")], "node 0 is in rack"),
+        ] {
+            let error = create_replacement(rack, nodes).apply_to(&mut create_metadata(2, 4)).unwrap_err();
+            assert!(error.to_string().contains(expected_text), "{error}");
+        }
+        let mut metadata = create_metadata(2, 4);
+        for _ in 0..2 {
+            create_replacement("rack-b", &[(3, "rack-c"), (4, "rack-c")]).apply_to(&mut metadata).unwrap();
+            let nodes = metadata.nodes.iter().map(|node| (node.rack.as_str(), node.state() == NodeState::Draining));
+            let expected =
+                [("rack-a", false), ("rack-a", false), ("rack-c", true), ("rack-c", false), ("rack-c", false)];
+            assert_eq!(Vec::from_iter(nodes), expected);
         }
     }
 

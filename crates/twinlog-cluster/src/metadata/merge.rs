@@ -141,12 +141,22 @@ impl<'a> ItemMerge<'a> {
         merged
     }
 
-    /// Each group needs listed nodes in two racks, and each rack an active node.
+    /// The cluster needs two racks, each rack an active node, and each group listed nodes. Those may share a rack only if
+    /// they do so in the history that has placed the group.
     fn deselect_conflicting_items(&mut self, merged: &ClusterMetadata) {
         let nodes = index_nodes(merged);
+        let list_racks =
+            |metadata: &ClusterMetadata| BTreeSet::from_iter(metadata.nodes.iter().map(|node| node.rack.clone()));
+        if list_racks(merged).len() > 2 {
+            let stored_racks = list_racks(self.stored);
+            self.node_ids.retain(|node_id| nodes.get(node_id).is_none_or(|node| stored_racks.contains(&node.rack)));
+            return;
+        }
         for (group, placement) in merged.list_placements() {
+            let source = if self.groups.contains(&group) { self.cached } else { self.stored };
+            let pair = [placement.primary_node_id, placement.secondary_node_id];
             let is_valid = placement.list_node_ids().all(|node_id| nodes.contains_key(&node_id))
-                && nodes[&placement.primary_node_id].rack != nodes[&placement.secondary_node_id].rack;
+                && (merged.spans_racks(&pair) || !source.spans_racks(&pair));
             if !is_valid && !self.groups.remove(&group) {
                 for node_id in placement.list_node_ids() {
                     if nodes.get(&node_id).map(|node| &node.rack)
@@ -159,7 +169,9 @@ impl<'a> ItemMerge<'a> {
         }
         let is_active = |node: &&NodeDescriptor| node.state() == NodeState::Active;
         let active_racks: BTreeSet<&String> = merged.nodes.iter().filter(is_active).map(|node| &node.rack).collect();
-        for node in self.stored.nodes.iter().filter(is_active).filter(|node| !active_racks.contains(&node.rack)) {
+        // With two active racks, the cache has renamed one.
+        let is_in_inactive_rack = |node: &&NodeDescriptor| active_racks.len() < 2 && !active_racks.contains(&node.rack);
+        for node in self.stored.nodes.iter().filter(is_active).filter(is_in_inactive_rack) {
             self.node_ids.remove(&node.node_id);
         }
     }

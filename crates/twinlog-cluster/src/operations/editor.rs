@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
 use twinlog_witness::{Outcome, StoredMetadata, Witness, WitnessError};
 
@@ -11,7 +12,10 @@ use crate::metadata::{
     check_supported,
     write::{MetadataUpdate, update_metadata},
 };
-use crate::reports::{find_format_version, find_newest_node, index_replicas, is_latest_member, list_active_nodes};
+use crate::reports::node_condition::{assess_nodes, is_rack_working};
+use crate::reports::{
+    find_format_version, find_newest_node, get_node_info, index_replicas, is_latest_member, list_active_nodes,
+};
 use crate::{AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports, plan_moves};
 
 /// All nodes of a cluster use one store, so a few suffice to identify it.
@@ -103,18 +107,42 @@ impl ClusterEditor {
         }
     }
 
-    /// Returns the identity of the node at `address`, unless another running process has its node ID.
-    pub async fn get_joining_node(&self, address: &str) -> Result<NodeInfo, ClusterError> {
-        let info = self.admin.get_node_info(address).await?;
+    /// Returns the identity of each node at `addresses`, unless another running process has its node ID.
+    pub async fn get_joining_nodes(&self, addresses: &[String]) -> Result<Vec<NodeInfo>, ClusterError> {
+        let infos = try_join_all(addresses.iter().map(|address| self.admin.get_node_info(address))).await?;
         let (_, reports) = self.load_cluster().await?;
-        match reports.get(&info.node_id).and_then(|report| report.as_ref().ok()?.info.as_ref()) {
-            Some(running) if running.boot_id != info.boot_id => Err(ClusterError::DuplicateNode {
-                node_id: info.node_id,
-                first_address: running.client_address.clone(),
-                second_address: info.client_address,
-            }),
-            _ => Ok(info),
+        for info in &infos {
+            let mut processes = get_node_info(info.node_id, &reports).into_iter().chain(&infos);
+            if let Some(other) = processes.find(|other| other.node_id == info.node_id && other.boot_id != info.boot_id)
+            {
+                return Err(ClusterError::DuplicateNode {
+                    node_id: info.node_id,
+                    first_address: other.client_address.clone(),
+                    second_address: info.client_address.clone(),
+                });
+            }
         }
+        Ok(infos)
+    }
+
+    /// Returns the failed nodes of `rack`, for [`MoveGoal::lost_node_ids`]. Fails unless they are most of its nodes.
+    pub async fn list_lost_nodes(&self, rack: &str) -> Result<BTreeSet<u32>, ClusterError> {
+        let (StoredMetadata { metadata, .. }, reports) = self.load_cluster().await?;
+        let nodes = metadata.nodes.iter().filter(|node| node.rack == rack);
+        let (node_ids, conditions) =
+            (Vec::from_iter(nodes.map(|node| node.node_id)), assess_nodes(&metadata, &reports));
+        if node_ids.is_empty() {
+            return Err(ClusterError::UnknownRack { rack: rack.into() });
+        }
+        // A node that only this command cannot reach has no fault.
+        let lost_node_ids = BTreeSet::from_iter(node_ids.iter().copied().filter(|id| conditions[id].fault.is_some()));
+        if lost_node_ids.is_empty() || is_rack_working(&conditions, &node_ids) {
+            return Err(ClusterError::RackNotLost { rack: rack.into() });
+        }
+        if !metadata.allows_format_version(ClusterVersion::V5) {
+            return Err(ClusterError::ColocationNotSupported { format_version: metadata.format_version });
+        }
+        Ok(lost_node_ids)
     }
 
     /// Applies `changes` as one edit, and returns the new metadata.

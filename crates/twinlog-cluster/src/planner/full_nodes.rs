@@ -10,7 +10,7 @@ impl Planner<'_> {
     /// Redirects the running moves to `node_id` if they do not fit there, or else marks them as blocked.
     ///
     /// A group returns to the node that it was leaving if that is among `destinations`, for example after its restart.
-    pub(super) fn redirect_moves(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
+    pub(super) fn redirect_moves(&mut self, node_id: u32, destinations: &[u32]) {
         for group in self.list_largest_groups_first(node_id) {
             let placement = self.plan.groups[group];
             let (Some(leaving_node_id), Some((_, leader))) = (placement.leaving_node_id, self.leaders[group]) else {
@@ -24,7 +24,7 @@ impl Planner<'_> {
                 destinations.contains(&leaving_node_id) && self.space.can_add_group(leaving_node_id, group);
             let mut candidates = if can_return { vec![leaving_node_id] } else { destinations.to_vec() };
             candidates.retain(|candidate_id| *candidate_id != node_id);
-            if self.start_move(group, node_id, rack, &candidates) != MoveStart::Started {
+            if self.start_move(group, node_id, &candidates) != MoveStart::Started {
                 self.plan.groups_without_space.insert(leader.group);
                 self.plan.blocked_count += 1;
             } else {
@@ -34,7 +34,7 @@ impl Planner<'_> {
     }
 
     /// Moves groups off `node_id`, which is short of space, until it has enough for the others.
-    pub(super) fn plan_moves_from_node(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
+    pub(super) fn plan_moves_from_node(&mut self, node_id: u32, destinations: &[u32]) {
         let mut groups = self.list_largest_groups_first(node_id);
         // The groups that have lost their second copy regain it soonest by moving.
         groups
@@ -48,12 +48,12 @@ impl Planner<'_> {
                 self.leaders[group]
                     .is_none_or(|(id, leader)| id != leaving_node_id || leader.state() == GroupState::Paired)
             });
-            if !self.has_copy_in_other_rack(group, rack) || has_advancing_move {
+            if !self.has_copy_without(group, node_id) || has_advancing_move {
                 continue;
             }
             if !destinations.iter().any(|destination_id| self.space.can_add_group(*destination_id, group)) {
                 self.plan.groups_without_space.insert(group as u32);
-            } else if self.start_move(group, node_id, rack, destinations) != MoveStart::Started {
+            } else if self.start_move(group, node_id, destinations) != MoveStart::Started {
                 self.plan.waiting_count += 1;
                 return;
             }

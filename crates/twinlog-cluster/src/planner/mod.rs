@@ -2,6 +2,7 @@
 
 mod full_nodes;
 mod node_actions;
+mod racks;
 mod slow_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, GroupState, NodeDescriptor, NodeState, ReplicaStatus};
 
-use self::node_actions::{NodeAction, choose_action, list_destinations};
+use self::node_actions::{NodeAction, choose_action};
+use self::racks::{Rack, Racks};
 pub use self::slow_nodes::SlowNodeGoal;
 use crate::ClusterError;
-use crate::metadata::placement::{balance_leaders, find_placement, split_into_racks, swap_leader};
+use crate::metadata::placement::{balance_leaders, find_placement, swap_leader};
 use crate::reports::{
     GroupReplicas, NodeReports,
     disk_space::SpaceLedger,
@@ -52,11 +54,13 @@ impl Default for MoveLimits {
     }
 }
 
-/// What a plan has to achieve, besides emptying the draining nodes.
+/// What a plan has to achieve, besides emptying the draining nodes and placing each group in both racks.
 #[derive(Clone, Debug, Default)]
 pub struct MoveGoal {
     /// The nodes whose replicas are rebuilt elsewhere, for groups that are solo without them.
     pub dead_node_ids: BTreeSet<u32>,
+    /// Like `dead_node_ids`. If their rack is lost, their groups get both copies in the other rack.
+    pub lost_node_ids: BTreeSet<u32>,
     /// The nodes that give up groups if they are short of disk space.
     pub full_node_ids: BTreeSet<u32>,
     pub slow_nodes: SlowNodeGoal,
@@ -69,6 +73,12 @@ pub struct MoveGoal {
     pub replacement_node_id: Option<u32>,
 }
 
+impl MoveGoal {
+    fn is_dead(&self, node_id: u32) -> bool {
+        self.dead_node_ids.contains(&node_id) || self.lost_node_ids.contains(&node_id)
+    }
+}
+
 /// An operator's choice of the node for the replica that `group` has in that node's rack.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestedMove {
@@ -76,7 +86,7 @@ pub struct RequestedMove {
     pub to_node_id: u32,
 }
 
-/// The replacement of one replica by a replica in the same rack.
+/// The replacement of one replica by a replica on another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Move {
     pub group: u32,
@@ -121,7 +131,8 @@ pub fn plan_moves(
     goal: &MoveGoal,
     limits: MoveLimits,
 ) -> Result<MovePlan, ClusterError> {
-    let racks = split_into_racks(&metadata.nodes)?;
+    let conditions = assess_nodes(metadata, reports);
+    let racks = Racks::new(metadata, &conditions, goal)?;
     if let Some(RequestedMove { group, to_node_id }) = goal.requested_move {
         find_placement(metadata, group)?;
         let node = metadata.find_node(to_node_id).ok_or(ClusterError::UnknownNode { node_id: to_node_id })?;
@@ -132,14 +143,15 @@ pub fn plan_moves(
     let replicas_by_group = index_replicas(metadata, reports);
     let mut space = SpaceLedger::new(metadata, reports, &replicas_by_group);
     space.refused_moves.clone_from(&goal.refused_moves);
-    let mut planner = Planner::new(metadata, assess_nodes(metadata, reports), &replicas_by_group, space, limits);
+    let mut planner = Planner::new(metadata, &racks, conditions, &replicas_by_group, space, limits);
     let had_running_moves = planner.plan.running_count > 0;
     planner.finish_moves(metadata);
     planner.record_unplaced_members(metadata);
-    racks.iter().for_each(|rack| planner.plan_rack(metadata, goal, rack));
+    planner.separate_colocated_groups();
+    racks.0.iter().for_each(|rack| planner.plan_rack(metadata, goal, rack));
     // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
     if (goal.rebalance || had_running_moves) && planner.plan.running_count + planner.plan.waiting_count == 0 {
-        planner.balance_preferred_leaders(&racks[0]);
+        planner.balance_preferred_leaders(&racks.0[0].node_ids);
     }
     let switched_groups = list_switched_groups(metadata, &replicas_by_group);
     Ok(MovePlan { copy_progress: planner.measure_copy_progress(), switched_groups, ..planner.plan })
@@ -169,6 +181,7 @@ enum MoveStart {
 struct Planner<'a> {
     plan: MovePlan,
     limits: MoveLimits,
+    racks: &'a Racks,
     conditions: NodeConditions,
     space: SpaceLedger<'a>,
     replicas_by_group: &'a [GroupReplicas<'a>],
@@ -185,6 +198,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(
         metadata: &ClusterMetadata,
+        racks: &'a Racks,
         conditions: NodeConditions,
         replicas_by_group: &'a [GroupReplicas<'a>],
         space: SpaceLedger<'a>,
@@ -193,6 +207,7 @@ impl<'a> Planner<'a> {
         let mut planner = Self {
             plan: MovePlan { groups: metadata.groups.clone(), ..MovePlan::default() },
             limits,
+            racks,
             conditions,
             space,
             replicas_by_group,
@@ -205,26 +220,24 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    fn plan_rack(&mut self, metadata: &ClusterMetadata, goal: &MoveGoal, rack: &[u32]) {
-        let mut destinations = list_destinations(rack, &self.conditions, goal);
+    fn plan_rack(&mut self, metadata: &ClusterMetadata, goal: &MoveGoal, rack: &Rack) {
+        let (mut destinations, rack) = (rack.destinations.clone(), &rack.node_ids);
         for &node_id in rack {
             let action = choose_action(node_id, &self.conditions[&node_id], goal);
             if !matches!(action, NodeAction::Rebuild | NodeAction::Drain) {
-                self.redirect_moves(node_id, rack, &destinations);
+                self.redirect_moves(node_id, &destinations);
             }
             match action {
-                NodeAction::Rebuild => self.evacuate_node(node_id, rack, &destinations),
+                NodeAction::Rebuild => self.evacuate_node(node_id, goal),
                 NodeAction::Drain => {
                     let limits = self.limits;
                     self.limits = limits.restrict_to_drain(metadata.find_node(node_id));
-                    self.evacuate_node(node_id, rack, &destinations);
+                    self.evacuate_node(node_id, goal);
                     self.limits = limits;
                 }
-                NodeAction::FreeSpace => self.plan_moves_from_node(node_id, rack, &destinations),
-                NodeAction::Evacuate => self.evacuate_slow_node(node_id, &goal.slow_nodes, rack, &destinations),
-                NodeAction::CancelEvacuation if destinations.contains(&node_id) => {
-                    self.cancel_moves_from_node(node_id, rack)
-                }
+                NodeAction::FreeSpace => self.plan_moves_from_node(node_id, &destinations),
+                NodeAction::Evacuate => self.evacuate_slow_node(node_id, &goal.slow_nodes, &destinations),
+                NodeAction::CancelEvacuation if destinations.contains(&node_id) => self.cancel_moves_from_node(node_id),
                 NodeAction::CancelEvacuation | NodeAction::Keep => {}
             }
         }
@@ -235,7 +248,7 @@ impl<'a> Planner<'a> {
             let is_omitted = |node_id: &&u32| !destinations.contains(node_id) && !self.conditions[node_id].is_draining;
             self.plan.omitted_node_ids.extend(rack.iter().filter(is_omitted));
             destinations.retain(|node_id| !self.conditions[node_id].is_short_of_space);
-            self.rebalance_rack(rack, &destinations);
+            self.rebalance_rack(&destinations);
         }
     }
 
@@ -314,7 +327,10 @@ impl<'a> Planner<'a> {
             };
             if placement.leaving_node_id.replace(node_id) != Some(node_id) {
                 // The destination of a move is the secondary node.
-                if get_rack(placement.primary_node_id) == get_rack(node_id) {
+                let (primary_id, is_member) = (placement.primary_node_id, |id| leader.pair_node_ids.contains(&id));
+                if !is_member(primary_id)
+                    && (is_member(placement.secondary_node_id) || get_rack(primary_id) == get_rack(node_id))
+                {
                     swap_leader(&mut placement);
                 }
                 self.set_placement(group, placement);
@@ -330,7 +346,7 @@ impl<'a> Planner<'a> {
         self.plan.groups.iter().enumerate().filter_map(measure_group).sum()
     }
 
-    fn evacuate_node(&mut self, node_id: u32, rack: &[u32], destinations: &[u32]) {
+    fn evacuate_node(&mut self, node_id: u32, goal: &MoveGoal) {
         let is_draining = self.conditions[&node_id].is_draining;
         // The destination of a reversed move can be a member of a group whose leader has failed since.
         let is_unplaced_member = |(placement, replicas): &(&GroupPlacement, &GroupReplicas)| {
@@ -339,13 +355,14 @@ impl<'a> Planner<'a> {
         self.plan.waiting_count +=
             self.plan.groups.iter().zip(self.replicas_by_group).filter(is_unplaced_member).count();
         for group in self.groups_by_node[&node_id].clone() {
-            let can_move = self.leaders[group].is_some_and(|(leader_node_id, leader)| match leader.state() {
+            let can_move = self.leaders[group].is_some_and(|(_, leader)| match leader.state() {
                 // A paired group shows that the node is alive, unless the node is only its destination.
                 GroupState::Paired => is_draining || !leader.pair_node_ids.contains(&node_id),
                 // The only complete copy stays where it is.
-                _ => !rack.contains(&leader_node_id),
+                _ => self.has_copy_without(group, node_id),
             });
-            if !can_move || self.start_move(group, node_id, rack, destinations) != MoveStart::Started {
+            let is_lost = goal.lost_node_ids.contains(&node_id);
+            if !can_move || self.move_to_best_rack(group, node_id, is_lost) != MoveStart::Started {
                 self.plan.waiting_count += 1;
             }
         }
@@ -355,16 +372,16 @@ impl<'a> Planner<'a> {
         let group = request.group as usize;
         let GroupPlacement { primary_node_id, secondary_node_id, .. } = self.plan.groups[group];
         let from_node_id = if rack.contains(&primary_node_id) { primary_node_id } else { secondary_node_id };
-        if from_node_id == request.to_node_id {
+        if [primary_node_id, secondary_node_id].contains(&request.to_node_id) {
             return;
         }
-        let can_move = destinations.contains(&request.to_node_id) && self.has_copy_in_other_rack(group, rack);
-        if !can_move || self.start_move(group, from_node_id, rack, &[request.to_node_id]) != MoveStart::Started {
+        let can_move = destinations.contains(&request.to_node_id) && self.has_copy_without(group, from_node_id);
+        if !can_move || self.start_move(group, from_node_id, &[request.to_node_id]) != MoveStart::Started {
             self.plan.waiting_count += 1;
         }
     }
 
-    fn rebalance_rack(&mut self, rack: &[u32], node_ids: &[u32]) {
+    fn rebalance_rack(&mut self, node_ids: &[u32]) {
         let total_count: usize = node_ids.iter().map(|node_id| self.get_replica_count(*node_id)).sum();
         let mut sorted_node_ids = node_ids.to_vec();
         sorted_node_ids.sort_by_key(|node_id| std::cmp::Reverse(self.get_replica_count(*node_id)));
@@ -385,7 +402,7 @@ impl<'a> Planner<'a> {
                 if is_converged {
                     let needs_replica = |node_id: &u32| self.get_replica_count(*node_id) < target_counts[node_id];
                     let destinations: Vec<u32> = node_ids.iter().copied().filter(needs_replica).collect();
-                    is_delayed |= self.start_move(group, node_id, rack, &destinations) == MoveStart::Delayed;
+                    is_delayed |= self.start_move(group, node_id, &destinations) == MoveStart::Delayed;
                 } else {
                     is_delayed = true;
                 }
@@ -397,11 +414,27 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Returns whether the group has a complete copy outside `rack`.
-    fn has_copy_in_other_rack(&self, group: usize, rack: &[u32]) -> bool {
+    /// Returns whether the replica that stays in a move from `from_node_id` is complete.
+    fn has_copy_without(&self, group: usize, from_node_id: u32) -> bool {
         self.leaders[group].is_some_and(|(leader_node_id, leader)| {
-            leader.state() == GroupState::Paired || !rack.contains(&leader_node_id)
+            leader.state() == GroupState::Paired || self.find_staying_node(group, from_node_id) == Some(leader_node_id)
         })
+    }
+
+    /// Returns the member of the pair that a move from the placed node `from_node_id` keeps.
+    ///
+    /// The leader's pair, not the placement, says where the data is. So a move that replaces an unfinished one still
+    /// changes only one side of the pair.
+    fn find_staying_node(&self, group: usize, from_node_id: u32) -> Option<u32> {
+        let (leader_node_id, leader) = self.leaders[group]?;
+        let GroupPlacement { primary_node_id, secondary_node_id, .. } = self.plan.groups[group];
+        let mut other_members = leader.pair_node_ids.iter().copied().filter(|node_id| *node_id != from_node_id);
+        if leader.pair_node_ids.contains(&from_node_id) {
+            return other_members.next();
+        }
+        (other_members.clone().find(|node_id| [primary_node_id, secondary_node_id].contains(node_id)))
+            .or_else(|| other_members.clone().find(|node_id| !self.racks.is_same_rack(*node_id, from_node_id)))
+            .or_else(|| other_members.any(|node_id| node_id != leader_node_id).then_some(leader_node_id))
     }
 
     fn get_replica_count(&self, node_id: u32) -> usize {
@@ -412,20 +445,18 @@ impl<'a> Planner<'a> {
         self.move_counts.get(&node_id).copied().unwrap_or(0) < self.limits.max_moves_per_node
     }
 
-    /// Replaces `from_node_id` of `rack` in the group's placement.
-    fn start_move(&mut self, group: usize, from_node_id: u32, rack: &[u32], destinations: &[u32]) -> MoveStart {
-        // The leader's pair, not the placement, says where the data is. So a move that replaces an
-        // unfinished one still changes only one side of the pair.
+    /// Replaces `from_node_id` in the group's placement.
+    fn start_move(&mut self, group: usize, from_node_id: u32, destinations: &[u32]) -> MoveStart {
         let Some((leader_node_id, leader)) = self.leaders[group] else { return MoveStart::Delayed };
-        let find_member = |is_in_rack| leader.pair_node_ids.iter().copied().find(|id| rack.contains(id) == is_in_rack);
-        let Some(staying_node_id) = find_member(false) else { return MoveStart::Delayed };
+        let Some(staying_node_id) = self.find_staying_node(group, from_node_id) else { return MoveStart::Delayed };
         // The staying replica leads during the move.
         let leads_alone = staying_node_id == leader_node_id && leader.state() != GroupState::Paired;
         if !leads_alone && !may_lead(&self.conditions, staying_node_id) {
             return MoveStart::Delayed;
         }
         // After a forced recovery the leader is the only member.
-        let leaving_node_id = find_member(true).unwrap_or(from_node_id);
+        let leaving_node_id =
+            leader.pair_node_ids.iter().copied().find(|id| *id != staying_node_id).unwrap_or(from_node_id);
         let replicas = &self.replicas_by_group[group];
         let is_staying_damaged = replicas.get(&staying_node_id).is_some_and(|replica| replica.damaged);
         if is_staying_damaged && replicas.contains_key(&leaving_node_id) && leader.state() == GroupState::Paired {
@@ -438,16 +469,23 @@ impl<'a> Planner<'a> {
         if is_running && !changes_running_move && leader.state() == GroupState::Paired {
             return MoveStart::Delayed;
         }
-        let has_destination = !destinations.is_empty();
-        let destinations: Vec<u32> =
-            destinations.iter().copied().filter(|node_id| self.space.can_add_group(*node_id, group)).collect();
-        if has_destination && destinations.is_empty() {
+        let destinations = destinations.iter().copied().filter(|node_id| *node_id != staying_node_id);
+        let has_destination = destinations.clone().next().is_some();
+        let destinations = destinations.filter(|&node_id| {
+            // A move within the rack does not add to its data.
+            let is_additional_copy =
+                self.racks.is_same_rack(node_id, staying_node_id) && !self.racks.is_same_rack(node_id, leaving_node_id);
+            self.space.can_add_group(node_id, group)
+                && (!is_additional_copy || self.space.keeps_growth_reserve(node_id, group))
+        });
+        if has_destination && destinations.clone().next().is_none() {
             self.plan.groups_without_space.insert(leader.group);
             return MoveStart::NoSpace;
         }
         if !is_running && (self.plan.running_count >= self.limits.max_moves || !self.has_capacity(staying_node_id)) {
             return MoveStart::Delayed;
         }
+        let destinations: Vec<u32> = destinations.collect();
         // Only the emptiest nodes qualify, so that a limit delays a move and never unbalances the rack.
         // An existing peer is preferred, because it needs no new connection.
         let min_replica_count = destinations.iter().map(|node_id| self.get_replica_count(*node_id)).min();

@@ -19,7 +19,7 @@ pub(super) enum NodeAction {
 }
 
 pub(super) fn choose_action(node_id: u32, condition: &NodeCondition, goal: &MoveGoal) -> NodeAction {
-    if goal.dead_node_ids.contains(&node_id) {
+    if goal.is_dead(node_id) {
         NodeAction::Rebuild
     } else if condition.is_draining {
         NodeAction::Drain
@@ -37,8 +37,7 @@ pub(super) fn choose_action(node_id: u32, condition: &NodeCondition, goal: &Move
 /// Returns the nodes of `rack` that may receive replicas, if they have the disk space.
 pub(super) fn list_destinations(rack: &[u32], conditions: &NodeConditions, goal: &MoveGoal) -> Vec<u32> {
     let mut node_ids = rack.to_vec();
-    node_ids
-        .retain(|id| conditions[id].is_working() && !conditions[id].is_draining && !goal.dead_node_ids.contains(id));
+    node_ids.retain(|id| conditions[id].is_working() && !conditions[id].is_draining && !goal.is_dead(*id));
     // A slow second copy is better than none.
     if node_ids.iter().any(|id| conditions[id].slowness.is_none()) {
         node_ids.retain(|id| conditions[id].slowness.is_none() || goal.replacement_node_id == Some(*id));

@@ -20,25 +20,28 @@ pub struct SlowNodeGoal {
 
 impl Planner<'_> {
     /// Moves the groups off `node_id`, the busiest first. Each keeps its replica there until the new one has caught up.
-    pub(super) fn evacuate_slow_node(&mut self, node_id: u32, goal: &SlowNodeGoal, rack: &[u32], destinations: &[u32]) {
+    pub(super) fn evacuate_slow_node(&mut self, node_id: u32, goal: &SlowNodeGoal, destinations: &[u32]) {
         let mut destinations = destinations.to_vec();
         destinations.retain(|destination_id| !goal.avoided_node_ids.contains(destination_id));
         let mut groups: Vec<usize> = self.groups_by_node[&node_id].iter().copied().collect();
         groups.sort_by_key(|group| Reverse(goal.entry_counts.get(&(*group as u32))));
         for group in groups {
-            let has_other_copy = self.has_copy_in_other_rack(group, rack);
-            if !has_other_copy || self.start_move(group, node_id, rack, &destinations) != MoveStart::Started {
+            let has_other_copy = self.has_copy_without(group, node_id);
+            if !has_other_copy || self.start_move(group, node_id, &destinations) != MoveStart::Started {
                 self.plan.waiting_count += 1;
             }
         }
     }
 
     /// Places the groups on `node_id` again that are leaving it, and still have it in their pair.
-    pub(super) fn cancel_moves_from_node(&mut self, node_id: u32, rack: &[u32]) {
+    pub(super) fn cancel_moves_from_node(&mut self, node_id: u32) {
         for group in 0..self.plan.groups.len() {
             let mut placement = self.plan.groups[group];
             let is_in_pair = self.leaders[group].is_some_and(|(_, leader)| leader.pair_node_ids.contains(&node_id));
-            if placement.leaving_node_id == Some(node_id) && is_in_pair && rack.contains(&placement.secondary_node_id) {
+            if placement.leaving_node_id == Some(node_id)
+                && is_in_pair
+                && self.racks.is_same_rack(node_id, placement.secondary_node_id)
+            {
                 placement.secondary_node_id = node_id;
                 placement.leaving_node_id = None;
                 self.set_placement(group, placement);

@@ -8,6 +8,9 @@ use super::{GroupReplicas, NodeReports, find_leader};
 
 /// A destination needs this fraction more than a group's size, which grows and varies between replicas.
 const HEADROOM_DIVISOR: i64 = 4;
+/// A node that takes the replicas of a lost rack keeps this fraction of its space free. A full disk would stop its
+/// groups, which is worse than a missing copy.
+const GROWTH_RESERVE_DIVISOR: i64 = 4;
 
 /// Returns whether the node refuses appends for lack of space.
 fn is_disk_full(status: &NodeStatus) -> bool {
@@ -25,6 +28,7 @@ struct NodeSpace {
     spare_bytes: i64,
     /// The size of the replicas that the node will delete, because they are placed elsewhere.
     leaving_bytes: i64,
+    growth_reserve_bytes: i64,
 }
 
 /// Accounts for the space of the nodes while a placement changes. A node that reports no space has no limit.
@@ -53,7 +57,9 @@ impl<'a> SpaceLedger<'a> {
             }
             if let Some(space) = status.disk_space {
                 let leaving_bytes = status.replicas.iter().map(get_size).sum();
-                ledger.nodes.insert(node_id, NodeSpace { spare_bytes: space.spare_bytes, leaving_bytes });
+                let spare_bytes = space.spare_bytes;
+                let growth_reserve_bytes = spare_bytes.saturating_add(leaving_bytes) / GROWTH_RESERVE_DIVISOR;
+                ledger.nodes.insert(node_id, NodeSpace { spare_bytes, leaving_bytes, growth_reserve_bytes });
             }
         }
         for (group, placement) in metadata.list_placements() {
@@ -99,6 +105,13 @@ impl<'a> SpaceLedger<'a> {
         !self.is_short(node_id)
             && !self.refused_moves.contains(&(node_id, group as u32))
             && self.nodes.get(&node_id).is_none_or(|node| node.spare_bytes >= needed_bytes)
+    }
+
+    /// Returns whether `node_id` has space for its groups to grow after it has received `group`.
+    pub fn keeps_growth_reserve(&self, node_id: u32, group: usize) -> bool {
+        self.nodes.get(&node_id).is_none_or(|node| {
+            node.spare_bytes.saturating_sub(self.get_missing_bytes(node_id, group)) >= node.growth_reserve_bytes
+        })
     }
 
     /// Returns the space that `group` takes on `node_id` when that replica is complete.

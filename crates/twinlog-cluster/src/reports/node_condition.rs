@@ -74,3 +74,9 @@ pub(crate) fn assess_nodes(metadata: &ClusterMetadata, reports: &NodeReports) ->
 pub(crate) fn filter_nodes(conditions: &NodeConditions, predicate: impl Fn(&NodeCondition) -> bool) -> BTreeSet<u32> {
     conditions.iter().filter(|(_, condition)| predicate(condition)).map(|(node_id, _)| *node_id).collect()
 }
+
+/// Returns whether at least half of the nodes of `rack` that are not draining work. Otherwise the rack may be lost.
+pub(crate) fn is_rack_working(conditions: &NodeConditions, rack: &[u32]) -> bool {
+    let active_nodes = rack.iter().map(|node_id| &conditions[node_id]).filter(|condition| !condition.is_draining);
+    2 * active_nodes.clone().filter(|condition| condition.is_working()).count() >= active_nodes.count()
+}

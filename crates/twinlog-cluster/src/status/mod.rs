@@ -31,6 +31,10 @@ pub struct ClusterStatus {
     /// True if every node answers and supports a newer format version than the cluster has.
     pub can_finalize_upgrade: bool,
     pub groups: GroupCounts,
+    /// The groups that lack a current copy in one of the racks: all that are not paired, and the colocated ones.
+    pub groups_without_rack_redundancy: usize,
+    /// The paired groups that have both copies in one rack.
+    pub colocated_group_count: usize,
     /// The groups whose replicas are not yet on the nodes of their placement.
     pub moving_group_count: usize,
     /// The groups that a node other than their preferred leader leads.
@@ -164,6 +168,8 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         format_version: find_format_version(metadata, reports),
         can_finalize_upgrade: can_finalize_upgrade(metadata, reports),
         groups: GroupCounts { total: metadata.get_group_count(), ..GroupCounts::default() },
+        groups_without_rack_redundancy: 0,
+        colocated_group_count: 0,
         moving_group_count: 0,
         displaced_leader_count: 0,
         exposed_bytes: 0,
@@ -196,6 +202,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
             });
         }
     }
+    status.groups_without_rack_redundancy = status.groups.total - status.groups.paired + status.colocated_group_count;
     let ledger = SpaceLedger::new(metadata, reports, &replicas_by_group);
     for group in &mut status.single_copy_groups {
         for remark in list_space_remarks(metadata, reports, &ledger, group.leader_node_id, group.group as usize) {
@@ -223,6 +230,7 @@ impl ClusterStatus {
         }
         if has_two_intact_copies(replicas, leader) {
             self.groups.paired += 1;
+            self.colocated_group_count += usize::from(!metadata.spans_racks(&leader.pair_node_ids));
             return;
         }
         let is_catching_up = leader.state() != GroupState::Solo;

@@ -25,15 +25,30 @@ pub fn select_nodes(metadata: &ClusterMetadata, selectors: &[String]) -> Result<
     Ok(node_ids)
 }
 
-/// Divides all nodes into waves of at most `wave_size`. A wave lies in one rack, so it takes one replica of a group.
+/// Divides all nodes into waves of at most `wave_size`. A wave lies in one rack, and takes one replica of a group.
 pub fn plan_restart_waves(
     metadata: &ClusterMetadata,
     wave_size: Option<NonZeroUsize>,
 ) -> Result<Vec<Vec<u32>>, ClusterError> {
-    let mut waves = Vec::new();
+    let mut peer_pairs = BTreeSet::new();
+    for (_, placement) in metadata.list_placements() {
+        for node_id in placement.list_node_ids() {
+            peer_pairs.extend(placement.list_node_ids().map(|peer_id| (node_id, peer_id)));
+        }
+    }
+    let mut waves: Vec<Vec<u32>> = Vec::new();
     for rack in split_into_racks(&metadata.nodes)? {
         let wave_size = wave_size.map_or(rack.len().div_ceil(WAVES_PER_RACK), NonZeroUsize::get);
-        waves.extend(rack.chunks(wave_size).map(<[u32]>::to_vec));
+        let first_index = waves.len();
+        for node_id in rack {
+            let accepts_node = |wave: &&mut Vec<u32>| {
+                wave.len() < wave_size && wave.iter().all(|other_id| !peer_pairs.contains(&(node_id, *other_id)))
+            };
+            match waves[first_index..].iter_mut().find(accepts_node) {
+                Some(wave) => wave.push(node_id),
+                None => waves.push(vec![node_id]),
+            }
+        }
     }
     Ok(waves)
 }
@@ -55,6 +70,16 @@ mod tests {
     use super::*;
     use crate::summarize_reports;
     use crate::test_support::{create_healthy_reports, create_metadata};
+
+    #[test]
+    fn nodes_of_a_colocated_group_never_stop_together() {
+        let mut metadata = create_metadata(3, 1);
+        (metadata.groups[0].primary_node_id, metadata.groups[0].secondary_node_id) = (0, 1);
+        assert_eq!(plan_restart_waves(&metadata, NonZeroUsize::new(3)).unwrap(), [&[0, 2][..], &[1], &[3, 4, 5]]);
+        let status = crate::summarize_reports(&metadata, &create_healthy_reports(&metadata));
+        assert_eq!(status.find_dependent_groups(&[0, 1, 2].into()), [0]);
+        assert_eq!((status.colocated_group_count, status.groups_without_rack_redundancy), (1, 1));
+    }
 
     #[test]
     fn waves_cover_every_node_once_and_stop_no_group() {

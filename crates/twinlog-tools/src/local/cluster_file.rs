@@ -230,11 +230,12 @@ impl ClusterFile {
         self.processes.binary_search_by_key(&endpoint, |entry| entry.endpoint).ok().map(|index| &self.processes[index])
     }
 
-    /// Adds a node with the settings of another one in `rack`, and returns its index in `processes`.
+    /// Adds a node with the settings of another one in `rack`, and returns its index in `processes`. A new rack has the
+    /// settings of rack-b.
     pub(super) fn add_node(&mut self, directory: &Path, rack: &str, ports: &[u16]) -> Result<usize> {
-        let template =
-            self.processes.iter().find(|entry| entry.rack == rack && matches!(entry.endpoint, Endpoint::Node(_)));
-        let template = template.with_context(|| format!("rack is {rack:?}, expected one of {RACK_NAMES:?}"))?;
+        let template_rack = if RACK_NAMES.contains(&rack) { rack } else { RACK_NAMES[1] };
+        let template = self.processes.iter().find(|entry| entry.rack == template_rack);
+        let template = template.with_context(|| format!("the cluster has no node in rack {template_rack:?}"))?;
         let ip_address = template.address.rsplit_once(':').map_or("", |(ip_address, _)| ip_address);
         let addresses = [0, 1, 2].map(|index| format!("{ip_address}:{}", ports[index]));
         let node_id = self.shape.nodes;

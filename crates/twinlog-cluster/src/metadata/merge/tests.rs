@@ -308,3 +308,17 @@ fn finalization_is_restored_after_a_rebuild_from_an_earlier_cache() {
     assert_eq!((merged.format_version, merged.edit_history.is_some()), (5, true));
     assert_eq!(merge_cache(&cached, &merged), None);
 }
+
+#[test]
+fn lost_colocation_is_restored_and_a_lost_rack_name_only_beside_one_other() {
+    let source = create_cluster(5, 1);
+    let rebuilt = build_rebuilt_metadata(&source, 7);
+    let colocated = move_group(&source, 1);
+    assert_eq!(merge_cache(&colocated, &rebuilt).unwrap().groups, colocated.groups);
+
+    let new_nodes =
+        vec![NodeInfo { node_id: 4, rack: "rack-c".into(), newest_format_version: 5, ..NodeInfo::default() }];
+    let cached = apply_change(&source, MetadataChange::ReplaceRack { rack: "rack-b".into(), new_nodes });
+    assert_eq!(merge_cache(&cached, &rebuilt).unwrap().nodes, cached.nodes);
+    assert_eq!(merge_cache(&cached, &add_node(&rebuilt, 5, "rack-b")), None);
+}

@@ -233,7 +233,8 @@ pub fn record_recoveries(
         if generation > metadata.get_generation(group)
             && placement.list_node_ids().all(|node_id| node_id != leader_node_id)
             && let Some(leader_rack) = get_rack(leader_node_id)
-            && let Some(secondary_node_id) = placement.list_node_ids().find(|id| get_rack(*id) != Some(leader_rack))
+            && let Some(secondary_node_id) =
+                placement.list_node_ids().min_by_key(|id| get_rack(*id) == Some(leader_rack))
             && let Some(placement) = metadata.find_placement_mut(group)
         {
             *placement = GroupPlacement {

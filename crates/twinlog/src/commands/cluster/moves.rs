@@ -1,6 +1,7 @@
-//! The `twinlog cluster` commands that move replicas: add, drain, remove and replace a node, move a group, and rebalance.
+//! The `twinlog cluster` commands that move replicas: those for nodes, racks and groups, and the rebalance.
 
 use std::num::NonZeroUsize;
+use std::slice;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -9,7 +10,7 @@ use twinlog_cluster::{
     ClusterEditor, ClusterError, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove,
     summarize_reports,
 };
-use twinlog_proto::v1::GroupPlacement;
+use twinlog_proto::v1::{GroupPlacement, NodeInfo, NodeState};
 
 use super::StoreArguments;
 use super::status::format_group_list;
@@ -59,6 +60,25 @@ pub enum Command {
         #[command(flatten)]
         options: MoveOptions,
     },
+    /// Give the groups of a lost rack their second copy in the surviving rack, as far as its disk space allows
+    ///
+    /// Each node keeps a quarter of its space free. The controller moves the copies back if the rack returns.
+    EvacuateRack {
+        /// The lost rack
+        rack: String,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
+    /// Add running nodes, and remove the running or dead nodes of a rack in their favor
+    ReplaceRack {
+        /// The rack to replace
+        rack: String,
+        /// The client addresses of the new nodes, whose rack has the same name or a new one
+        #[arg(value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+        addresses: Vec<String>,
+        #[command(flatten)]
+        options: MoveOptions,
+    },
     /// Move a group's replica to another node of the same rack
     MoveGroup {
         group: u32,
@@ -105,14 +125,14 @@ pub struct MoveOptions {
 struct Procedure {
     first_changes: Vec<MetadataChange>,
     goal: MoveGoal,
-    last_change: Option<MetadataChange>,
+    last_changes: Vec<MetadataChange>,
 }
 
 impl Procedure {
     fn new_removal(node_id: u32) -> Self {
         Self {
             first_changes: vec![MetadataChange::DrainNode { node_id }],
-            last_change: Some(MetadataChange::RemoveNode { node_id }),
+            last_changes: vec![MetadataChange::RemoveNode { node_id }],
             ..Self::default()
         }
     }
@@ -123,6 +143,8 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     | Command::DrainNode { options, .. }
     | Command::RemoveNode { options, .. }
     | Command::ReplaceNode { options, .. }
+    | Command::EvacuateRack { options, .. }
+    | Command::ReplaceRack { options, .. }
     | Command::MoveGroup { options, .. }
     | Command::MoveLeader { options, .. }
     | Command::Rebalance { options }) = &command;
@@ -141,13 +163,16 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
             changes.push(MetadataChange::LimitDrain { node_id, max_moves, max_moves_per_node });
         }
         editor.apply_changes(&changes).await?;
-        if let MetadataChange::AddNode(info) = change {
-            let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
-            wait_for_new_node(&editor, options, info.node_id, needs_replicas).await?;
-        }
+        let new_nodes = match change {
+            MetadataChange::AddNode(info) => slice::from_ref(info),
+            MetadataChange::ReplaceRack { new_nodes, .. } => new_nodes,
+            _ => continue,
+        };
+        let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
+        wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
     wait_for_moves(&editor, &procedure.goal, options, preview.running_count + preview.waiting_count).await?;
-    let metadata = editor.apply_changes(procedure.last_change.as_slice()).await?;
+    let metadata = editor.apply_changes(&procedure.last_changes).await?;
     let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
     editor.distribute_metadata(&metadata, |_| true).await;
@@ -171,7 +196,9 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
     let mut procedure = Procedure::default();
     match command {
         Command::AddNode { address, no_rebalance, .. } => {
-            procedure.first_changes.push(MetadataChange::AddNode(editor.get_joining_node(address).await?));
+            procedure
+                .first_changes
+                .push(MetadataChange::AddNode(editor.get_joining_nodes(slice::from_ref(address)).await?.remove(0)));
             procedure.goal.rebalance = !no_rebalance;
         }
         Command::DrainNode { node_id, .. } => {
@@ -179,7 +206,7 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
         }
         Command::RemoveNode { node_id, .. } => procedure = Procedure::new_removal(*node_id),
         Command::ReplaceNode { node_id, address, .. } => {
-            let info = editor.get_joining_node(address).await?;
+            let info = editor.get_joining_nodes(slice::from_ref(address)).await?.remove(0);
             ensure!(
                 info.node_id != *node_id,
                 "the node at {address} has node_id {node_id} too; use add-node to record its new address"
@@ -191,6 +218,18 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
             procedure = Procedure::new_removal(*node_id);
             procedure.goal.replacement_node_id = Some(info.node_id);
             procedure.first_changes.insert(0, MetadataChange::AddNode(info));
+        }
+        Command::EvacuateRack { rack, .. } => procedure.goal.lost_node_ids = editor.list_lost_nodes(rack).await?,
+        Command::ReplaceRack { rack, addresses, .. } => {
+            let new_nodes = editor.get_joining_nodes(addresses).await?;
+            let new_rack = new_nodes[0].rack.clone();
+            let change = MetadataChange::ReplaceRack { rack: rack.clone(), new_nodes };
+            let mut metadata = editor.load_cluster().await?.0.metadata;
+            change.apply_to(&mut metadata)?;
+            metadata.nodes.retain(|node| node.rack == new_rack && node.state() == NodeState::Draining);
+            procedure.first_changes.push(change);
+            procedure.last_changes =
+                metadata.nodes.iter().map(|node| MetadataChange::RemoveNode { node_id: node.node_id }).collect();
         }
         &Command::MoveGroup { group, to_node_id, .. } => {
             procedure.goal.requested_move = Some(RequestedMove { group, to_node_id });
@@ -238,15 +277,15 @@ fn describe_lack_of_space(plan: &MovePlan) -> Option<String> {
     (!groups.is_empty()).then(|| format!("no node of their rack has disk space for the groups {group_list}"))
 }
 
-/// Waits until `node_id` answers as a member and, if it `needs_replicas`, is a destination that the planner accepts.
-async fn wait_for_new_node(
+/// Waits until each of `new_nodes` answers as a member and, if it `needs_replicas`, is a destination that the planner accepts.
+async fn wait_for_new_nodes(
     editor: &ClusterEditor,
     options: &MoveOptions,
-    node_id: u32,
+    new_nodes: &[NodeInfo],
     needs_replicas: bool,
 ) -> anyhow::Result<()> {
-    let find_problem = |status: ClusterStatus| {
-        let Some(node) = status.nodes.into_iter().find(|node| node.node_id == node_id) else {
+    let find_problem = |status: &ClusterStatus, node_id| {
+        let Some(node) = status.nodes.iter().find(|node| node.node_id == node_id).cloned() else {
             return Some(format!("node {node_id} has been removed again"));
         };
         let cause = node.error.or(node.fault.filter(|_| needs_replicas).map(|fault| fault.to_string()))?;
@@ -254,7 +293,8 @@ async fn wait_for_new_node(
             "node {node_id} is listed, but cannot take replicas ({cause}); check its log and its witness settings"
         ))
     };
-    wait_for_status(editor, options, find_problem).await
+    wait_for_status(editor, options, |status| new_nodes.iter().find_map(|info| find_problem(&status, info.node_id)))
+        .await
 }
 
 async fn wait_for_leader(

@@ -118,6 +118,12 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         status.moving_group_count,
         status.displaced_leader_count,
     ))?;
+    if status.groups_without_rack_redundancy > 0 {
+        print_line(format_args!(
+            "racks:   {} groups lack rack redundancy; {} of them have both copies in one rack",
+            status.groups_without_rack_redundancy, status.colocated_group_count
+        ))?;
+    }
 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {

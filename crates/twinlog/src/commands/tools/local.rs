@@ -56,7 +56,7 @@ enum Subcommand {
     StartNode {
         #[command(flatten)]
         directory: DirectoryArgument,
-        /// rack-a or rack-b
+        /// rack-a, rack-b, or a new name for `cluster replace-rack`
         #[arg(long)]
         rack: String,
     },

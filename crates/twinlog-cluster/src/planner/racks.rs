@@ -1,0 +1,102 @@
+//! The rack of a new replica. A group is *colocated*, with both copies in one rack, only while the other rack is lost
+//! (journal/lost-rack.md).
+
+use twinlog_proto::format::ClusterVersion;
+use twinlog_proto::v1::{ClusterMetadata, GroupPlacement};
+
+use super::{MoveGoal, MoveStart, Planner, node_actions::list_destinations};
+use crate::ClusterError;
+use crate::metadata::placement::split_into_racks;
+use crate::reports::node_condition::{NodeConditions, is_rack_working};
+
+pub(super) struct Rack {
+    /// In ascending order.
+    pub node_ids: Vec<u32>,
+    /// The nodes that may receive replicas, if they have the disk space.
+    pub destinations: Vec<u32>,
+    is_working: bool,
+    /// Release 0.4 cannot move a colocated group.
+    allows_colocation: bool,
+}
+
+pub(super) struct Racks(pub [Rack; 2]);
+
+impl Racks {
+    pub fn new(metadata: &ClusterMetadata, conditions: &NodeConditions, goal: &MoveGoal) -> Result<Self, ClusterError> {
+        Ok(Self(split_into_racks(&metadata.nodes)?.map(|node_ids| Rack {
+            destinations: list_destinations(&node_ids, conditions, goal),
+            is_working: is_rack_working(conditions, &node_ids),
+            allows_colocation: metadata.allows_format_version(ClusterVersion::V5),
+            node_ids,
+        })))
+    }
+
+    fn get_rack_index(&self, node_id: u32) -> usize {
+        self.0[0].node_ids.binary_search(&node_id).is_err().into()
+    }
+
+    pub fn is_same_rack(&self, node_id: u32, other_node_id: u32) -> bool {
+        self.get_rack_index(node_id) == self.get_rack_index(other_node_id)
+    }
+}
+
+impl Planner<'_> {
+    /// Replaces `from_node_id` by a node outside the rack of the staying replica. Failing that, it uses that rack if the
+    /// group is colocated already, or if `from_node_id` `is_lost` together with its rack.
+    pub(super) fn move_to_best_rack(&mut self, group: usize, from_node_id: u32, is_lost: bool) -> MoveStart {
+        let Some(staying_node_id) = self.find_staying_node(group, from_node_id) else { return MoveStart::Delayed };
+        let (racks, rack_index) = (self.racks, self.racks.get_rack_index(staying_node_id));
+        let (staying_rack, other_rack) = (&racks.0[rack_index], &racks.0[1 - rack_index]);
+        let mut members = self.leaders[group].iter().flat_map(|(_, leader)| leader.pair_node_ids.iter().copied());
+        let peer_node_id = members.find(|node_id| *node_id != staying_node_id).unwrap_or(from_node_id);
+        let is_colocated =
+            [from_node_id, peer_node_id].iter().any(|id| staying_rack.node_ids.binary_search(id).is_ok());
+        let may_colocate = staying_rack.allows_colocation && (is_colocated || (is_lost && !other_rack.is_working));
+        let mut move_to_rack = |rack: &Rack| {
+            // The reversal of a move between the racks needs no copy.
+            if !racks.is_same_rack(peer_node_id, from_node_id)
+                && rack.destinations.contains(&peer_node_id)
+                && self.space.can_add_group(peer_node_id, group)
+            {
+                return self.start_move(group, from_node_id, &[peer_node_id]);
+            }
+            self.start_move(group, from_node_id, &rack.destinations)
+        };
+        if other_rack.is_working || !may_colocate {
+            let result = move_to_rack(other_rack);
+            if result != MoveStart::NoSpace || !may_colocate {
+                return result;
+            }
+        }
+        move_to_rack(staying_rack)
+    }
+
+    /// Moves one replica of each colocated group to the other rack, if that works.
+    pub(super) fn separate_colocated_groups(&mut self) {
+        let racks = self.racks;
+        for group in 0..self.plan.groups.len() {
+            let GroupPlacement { primary_node_id, secondary_node_id, leaving_node_id, .. } = self.plan.groups[group];
+            let other_rack = &racks.0[1 - racks.get_rack_index(primary_node_id)];
+            if !racks.is_same_rack(primary_node_id, secondary_node_id) || !other_rack.is_working {
+                continue;
+            }
+            let is_member = |id| self.leaders[group].is_some_and(|(_, leader)| leader.pair_node_ids.contains(&id));
+            let from_node_id = [primary_node_id, secondary_node_id]
+                .into_iter()
+                .filter(|node_id| self.has_copy_without(group, *node_id))
+                .filter(|id| self.find_staying_node(group, *id).is_some_and(|staying| racks.is_same_rack(staying, *id)))
+                .max_by_key(|id| (!is_member(*id), self.conditions[id].is_draining, self.get_replica_count(*id)));
+            // A node that returns before the move has ended only has to catch up.
+            let returned_node_id = leaving_node_id
+                .filter(|id| other_rack.destinations.contains(id) && self.space.can_add_group(*id, group));
+            let destinations =
+                if returned_node_id.is_some() { returned_node_id.as_slice() } else { &other_rack.destinations };
+            if from_node_id.is_none_or(|node_id| self.start_move(group, node_id, destinations) == MoveStart::Delayed) {
+                self.plan.waiting_count += 1;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

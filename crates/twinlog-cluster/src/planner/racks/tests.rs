@@ -1,0 +1,108 @@
+use twinlog_proto::v1::{DiskSpace, GroupState, ReplicaRole};
+
+use super::*;
+use crate::test_support::{assert_balanced, create_healthy_reports, create_metadata, get_node};
+use crate::{Move, MoveLimits, MovePlan, NodeReports, plan_moves};
+
+/// Returns the reports while `failed_node_ids` are down, and their peers commit alone.
+fn create_reports(metadata: &ClusterMetadata, failed_node_ids: &[u32]) -> NodeReports {
+    let mut reports = create_healthy_reports(metadata);
+    reports.extend(failed_node_ids.iter().map(|node_id| (*node_id, Err("timeout".to_owned()))));
+    for replica in reports.values_mut().flatten().flat_map(|status| &mut status.replicas) {
+        if replica.pair_node_ids.iter().any(|node_id| failed_node_ids.contains(node_id)) {
+            replica.set_role(ReplicaRole::Leader);
+            replica.set_state(GroupState::Solo);
+        }
+    }
+    reports
+}
+
+fn plan_with_lost_nodes(metadata: &ClusterMetadata, reports: &NodeReports, lost_node_ids: &[u32]) -> MovePlan {
+    let goal = MoveGoal { lost_node_ids: lost_node_ids.iter().copied().collect(), ..MoveGoal::default() };
+    plan_moves(metadata, reports, &goal, MoveLimits::default()).unwrap()
+}
+
+/// Applies plans until one changes nothing, as if each move completed at once.
+fn complete_moves(metadata: &mut ClusterMetadata, lost_node_ids: &[u32]) {
+    for _ in 0..100 {
+        let plan = plan_with_lost_nodes(metadata, &create_reports(metadata, lost_node_ids), lost_node_ids);
+        if std::mem::replace(&mut metadata.groups, plan.groups) == metadata.groups {
+            return;
+        }
+    }
+    panic!("the plans do not converge");
+}
+
+fn count_replicas(metadata: &ClusterMetadata, node_id: u32) -> usize {
+    metadata.groups.iter().flat_map(GroupPlacement::list_node_ids).filter(|id| *id == node_id).count()
+}
+
+#[test]
+fn groups_of_a_lost_rack_are_colocated_evenly_and_return_with_it() {
+    let mut metadata = create_metadata(3, 60);
+    complete_moves(&mut metadata, &[3, 4, 5]);
+    assert!((0..3).all(|node_id| count_replicas(&metadata, node_id).abs_diff(40) <= 5), "{:?}", metadata.groups);
+    assert!((3..6).all(|node_id| count_replicas(&metadata, node_id) == 0));
+    assert!(metadata.groups.iter().all(|placement| placement.primary_node_id != placement.secondary_node_id));
+    complete_moves(&mut metadata, &[]);
+    assert!((3..6).all(|node_id| count_replicas(&metadata, node_id) == 20));
+    assert_balanced(&metadata.nodes, &metadata.groups);
+}
+
+#[test]
+fn colocation_needs_the_loss_of_most_of_the_rack_and_format_version_5() {
+    for (format_version, failed_node_ids, lost_node_ids, expected_node_id) in
+        [(5, &[2, 3][..], &[2, 3][..], 1), (4, &[2, 3], &[2, 3], 2), (5, &[2, 3], &[], 2), (5, &[2], &[2], 3)]
+    {
+        let metadata = ClusterMetadata { format_version, ..create_metadata(2, 1) };
+        let plan = plan_with_lost_nodes(&metadata, &create_reports(&metadata, failed_node_ids), lost_node_ids);
+        assert_eq!(plan.groups[0].secondary_node_id, expected_node_id, "{format_version}, {lost_node_ids:?}");
+    }
+}
+
+#[test]
+fn colocation_leaves_a_quarter_of_each_disk_free() {
+    let metadata = create_metadata(2, 8);
+    let mut reports = create_reports(&metadata, &[2, 3]);
+    for node_id in 0..2 {
+        let status = get_node(&mut reports, node_id);
+        status.disk_space = Some(DiskSpace { spare_bytes: 400, ..DiskSpace::default() });
+        status.replicas.iter_mut().for_each(|replica| replica.stored_bytes = 100);
+    }
+    let plan = plan_with_lost_nodes(&metadata, &reports, &[2, 3]);
+    assert_eq!((plan.started_moves.len(), plan.groups_without_space.len()), (4, 4));
+}
+
+#[test]
+fn unfinished_move_between_the_racks_is_reversed_when_the_rack_returns_or_fails_again() {
+    for (member_node_id, destination_id, lost_node_ids) in [(4, 1, &[][..]), (2, 3, &[3, 4, 5])] {
+        let mut metadata = create_metadata(3, 1);
+        metadata.groups[0] = GroupPlacement {
+            primary_node_id: 0,
+            secondary_node_id: member_node_id,
+            moved: true,
+            leaving_node_id: None,
+        };
+        let (reports, expected) = (create_reports(&metadata, lost_node_ids), metadata.groups[0]);
+        (metadata.groups[0].secondary_node_id, metadata.groups[0].leaving_node_id) =
+            (destination_id, Some(member_node_id));
+        assert_eq!(plan_with_lost_nodes(&metadata, &reports, lost_node_ids).groups, [expected]);
+    }
+}
+
+#[test]
+fn recovered_leader_of_a_colocated_group_is_placed() {
+    let mut metadata = create_metadata(3, 1);
+    (metadata.groups[0].primary_node_id, metadata.groups[0].secondary_node_id) = (0, 1);
+    crate::record_recoveries(&mut metadata, 2, &[(0, 2)].into());
+    assert_eq!(Vec::from_iter(metadata.list_placed_nodes(0)), [2, 0]);
+}
+
+#[test]
+fn dead_node_of_a_colocated_group_is_replaced_in_the_surviving_rack() {
+    let mut metadata = create_metadata(3, 1);
+    (metadata.groups[0].primary_node_id, metadata.groups[0].secondary_node_id) = (0, 1);
+    let goal = MoveGoal { dead_node_ids: [0].into(), ..MoveGoal::default() };
+    let plan = plan_moves(&metadata, &create_reports(&metadata, &[0, 3, 4, 5]), &goal, MoveLimits::default());
+    assert_eq!(plan.unwrap().started_moves, [Move { group: 0, from_node_id: 0, to_node_id: 2 }]);
+}
