@@ -179,3 +179,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} repeatedly lost a running peer. Check the network and the peer's disk."
+
+      - alert: TwinlogCreditsPending
+        expr: twinlog_oldest_pending_credit_age_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A credit that {{ $labels.instance }} has debited is pending for {{ $value }} s. See `twinlog credits pending`."
+
+      - alert: TwinlogCreditsRejected
+        expr: twinlog_oldest_rejected_credit_age_seconds > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "A rejected credit on {{ $labels.instance }} awaits its refund. See `twinlog credits rejected`."
+
+      - alert: TwinlogChannelStopped
+        expr: twinlog_stopped_channels > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two groups disagree about the credits between them. `twinlog cluster status` names them."

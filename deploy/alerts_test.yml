@@ -85,3 +85,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinlogTailBudgetFilling",cluster="backfilled"}', value: 1}
           - {labels: '{alertname="TwinlogUnprotectedWrites",cluster="trimmed"}', value: 1}
+
+  - name: only old credits and stopped channels alert
+    interval: 15s
+    input_series:
+      - {series: 'twinlog_oldest_pending_credit_age_seconds{instance="a"}', values: 31x4}
+      - {series: 'twinlog_oldest_rejected_credit_age_seconds{instance="a"}', values: 901x4}
+      - {series: 'twinlog_stopped_channels{instance="a"}', values: 1x4}
+      - {series: 'twinlog_oldest_pending_credit_age_seconds{instance="b"}', values: 8x4}
+      - {series: 'twinlog_oldest_rejected_credit_age_seconds{instance="b"}', values: 60x4}
+      - {series: 'twinlog_stopped_channels{instance="b"}', values: 0x4}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname=~"TwinlogCredits.*|TwinlogChannelStopped"})
+        eval_time: 1m
+        exp_samples: [{labels: '{instance="a"}', value: 3}]

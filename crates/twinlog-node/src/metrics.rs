@@ -196,6 +196,7 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
         |predicate: fn(&&ReplicaStatus) -> bool| status.replicas.iter().filter(predicate).count() as u64;
     let single_copy_ms = iterate_leaders(status).filter_map(|replica| replica.single_copy_duration_ms).max();
     let unprotected_leaders = iterate_leaders(status).filter(|replica| !replica.tail_protected);
+    let transfers = status.transfers.clone().unwrap_or_default();
     let gauges = [
         ("replicas", status.replicas.len() as u64),
         ("replicas_unverified", count_replicas(|replica| replica.unverified)),
@@ -209,6 +210,12 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
         ("peers_unhealthy", status.peers.iter().filter(|peer| !peer.healthy).count() as u64),
         ("store_capacity_problem", (!status.store_capacity_problem.is_empty()).into()),
         ("store_unreachable", status.store_unreachable.into()),
+        ("pending_credits", transfers.pending_credit_count),
+        ("oldest_pending_credit_age_seconds", transfers.oldest_pending_credit_age_ms / 1000),
+        ("rejected_credits", transfers.rejected_credit_count),
+        ("oldest_rejected_credit_age_seconds", transfers.oldest_rejected_credit_age_ms / 1000),
+        ("open_holds", transfers.open_hold_count),
+        ("stopped_channels", transfers.stopped_channel_count),
         ("metadata_version", status.info.as_ref().map_or(0, |info| info.metadata_version)),
     ];
     let gauges = gauges.into_iter().filter(|(name, _)| !status.gauges.contains_key(*name));

@@ -1,6 +1,7 @@
 //! Combines the reports of the nodes into the state of the cluster.
 
 pub(crate) mod restarts;
+pub(crate) mod transfers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -46,6 +47,7 @@ pub struct ClusterStatus {
     pub single_copy_groups: Vec<SingleCopyGroup>,
     pub unavailable_groups: Vec<UnavailableGroup>,
     pub lost_records: Vec<LostRecords>,
+    pub transfers: transfers::TransferSummary,
     /// Not in the JSON form, whose size does not grow with the healthy groups.
     #[serde(skip)]
     pub available_groups: Vec<AvailableGroup>,
@@ -177,6 +179,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         single_copy_groups: Vec::new(),
         unavailable_groups: Vec::new(),
         lost_records: Vec::new(),
+        transfers: transfers::summarize_transfers(reports),
         available_groups: Vec::new(),
     };
     let replicas_by_group = index_replicas(metadata, reports);

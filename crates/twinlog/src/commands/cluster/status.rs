@@ -99,6 +99,35 @@ async fn fetch_status(
     Ok((status, dependent_groups))
 }
 
+/// Prints nothing for a cluster without pending credits and holds.
+fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
+    if *transfers == Default::default() {
+        return Ok(());
+    }
+    let format_count = |count: u64, state: &str, age_ms: u64| match count {
+        0 => format!("0 {state}"),
+        _ => format!(
+            "{count} {state} (the oldest for {})",
+            humantime::format_duration(Duration::from_secs(age_ms / 1000))
+        ),
+    };
+    print_line(format_args!(
+        "credits: {}, {}; {} open holds",
+        format_count(transfers.pending_credit_count, "pending", transfers.oldest_pending_credit_age_ms),
+        format_count(transfers.rejected_credit_count, "rejected", transfers.oldest_rejected_credit_age_ms),
+        transfers.open_hold_count
+    ))?;
+    let rows = transfers.stopped_channels.iter().map(|channel| {
+        let (source_group, destination_group) = (channel.source_group, channel.destination_group); let (settled_sequence, received_sequence) = (channel.settled_sequence, channel.received_sequence);
+        format!(
+            "group {source_group} has settled sequence {settled_sequence}, and group {destination_group} has received \
+             {received_sequence}\n  action: book the difference, and run `twinlog credits reconcile --group {source_group} \
+             --to-group {destination_group} --received {received_sequence}`"
+        )
+    });
+    print_table("STOPPED CHANNELS", rows, row_limit)
+}
+
 fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
     let GroupCounts { total, paired, solo, catching_up, unavailable } = status.groups;
     let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
@@ -124,6 +153,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
             status.groups_without_rack_redundancy, status.colocated_group_count
         ))?;
     }
+    print_transfers(status, row_limit)?;
 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {
