@@ -58,6 +58,8 @@ pub struct ShardConfig {
     pub max_clock_offset: Duration,
     /// Beyond this number, a group expires its least recently active producers.
     pub max_producers_per_group: usize,
+    /// A group rejects a transfer that would leave more pending credits for one other group.
+    pub max_credits_per_channel: usize,
     /// Calls are refused while the unanswered ones hold this much memory.
     pub max_pending_call_bytes: usize,
     /// The most bytes that a peer has been sent and has not flushed.
@@ -87,6 +89,7 @@ impl Default for ShardConfig {
             maintenance_interval: Duration::from_secs(5),
             max_clock_offset: Duration::from_millis(500),
             max_producers_per_group: 65_536,
+            max_credits_per_channel: 100_000,
             max_pending_call_bytes: 64 << 20,
             replication_window_bytes: 8 << 20,
             catch_up_bytes_per_second: 30_000_000,
@@ -116,6 +119,7 @@ impl ShardConfig {
         require_minimum("max_clock_offset", self.max_clock_offset, Duration::from_millis(10))?;
         require_minimum("producer_idle_timeout", self.producer_idle_timeout, Duration::from_millis(1))?;
         require_minimum("max_producers_per_group", self.max_producers_per_group, 1)?;
+        require_minimum("max_credits_per_channel", self.max_credits_per_channel, twinlog_proto::limits::MAX_CREDITS)?;
         require_minimum("max_pending_call_bytes", self.max_pending_call_bytes, 1 << 10)?;
         require_minimum("replication_window_bytes", self.replication_window_bytes, 1 << 10)?;
         require_minimum("catch_up_bytes_per_second", self.catch_up_bytes_per_second, 1 << 10)

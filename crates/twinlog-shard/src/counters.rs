@@ -24,6 +24,23 @@ define_counters! {
     acknowledged_appends,
     deduplicated_appends,
     single_copy_acks,
+    /// Credits that a leader has debited for another group.
+    sent_credits,
+    /// Credits in deliveries, including the repeated ones.
+    delivered_credits,
+    /// Credits whose destination has acknowledged two copies.
+    acknowledged_credits,
+    /// Credits from any group that a leader has added to a balance.
+    applied_credits,
+    rejected_credits,
+    /// Deliveries that the node could not log.
+    rejected_deliveries,
+    channel_messages,
+    outbox_full_calls,
+    opened_holds,
+    expired_holds,
+    /// Lost or oversized records that a credit, a channel or the expiry of a hold has needed.
+    unreadable_ledger_rows,
     elections_won,
     /// Solo subterms that a leader started because its peer failed or was far behind.
     fences_started,

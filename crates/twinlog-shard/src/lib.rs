@@ -8,6 +8,7 @@
 
 mod calls;
 mod catch_up;
+mod channels;
 mod config;
 mod context;
 mod counters;
@@ -28,6 +29,7 @@ mod tail;
 mod time;
 mod witness;
 
+pub use channels::message::verify_channel_items;
 pub use config::{ConfigError, ShardConfig};
 pub use interface::*;
 pub use peers::frame::verify_frame;

@@ -12,7 +12,7 @@ use crate::request_result::encode_balances;
 use crate::{
     AppliedState, CommandEncoder, CommandHeader, Fingerprint, IndexKey, IndexQuery, IndexValue, KeyBinding,
     LeaderState, LogView, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerLimits, ProducerTag, RecordRef, Refusal, RequestId,
-    RequestResult, ResultRef,
+    RequestResult, ResultRef, Transaction, TransactionCounts, Transfer,
 };
 
 /// A validated append.
@@ -214,14 +214,49 @@ impl<'a> Append<'a> {
                 let outcome = encode_balances(&balances);
                 let mut header = self.add_result(header, &outcome);
                 header.writer = self.request.writer.as_bytes();
-                let command = self.encode_records(encoder, header, first_offset, &updates);
+                let command = self.encode_records(encoder, header, first_offset, &updates, (&[], 0));
                 (command, Ok(api::AppendReply { first_offset, balances, ..Default::default() }))
             }
-            Err(refusal) => {
-                let command = encoder.encode_refusal(self.add_result(header, &refusal.encode()));
-                (command, Err(api::Error { logged: true, ..refusal.to_error() }))
-            }
+            Err(refusal) => self.encode_refusal(encoder, header, refusal),
         }
+    }
+
+    /// Like [`Self::encode_command`] for a request with `transfer`, whose records `transaction` adds to the command.
+    pub fn encode_transfer(
+        &self,
+        encoder: &mut CommandEncoder,
+        mut transaction: Transaction<'_>,
+        evaluation: Evaluation,
+        transfer: &Transfer<'_>,
+    ) -> (Bytes, Result<(api::AppendReply, TransactionCounts), api::Error>) {
+        let (header, first_offset) = (transaction.header, transaction.get_next_offset());
+        let result = evaluation.0.and_then(|updates| {
+            transaction.skip_request_records(&self.request.records, updates.iter().map(|update| update.balance));
+            Ok((transfer.evaluate(&mut transaction)?, updates))
+        });
+        let (transfer_outcome, updates) = match result {
+            Ok(result) => result,
+            Err(refusal) => return self.encode_refusal(encoder, header, refusal),
+        };
+        let balances: Vec<i64> = updates.iter().map(|update| update.balance).collect();
+        let mut outcome = encode_balances(&balances);
+        transfer_outcome.encode(&mut outcome);
+        let mut header = self.add_result(transaction.header, &outcome);
+        header.writer = self.request.writer.as_bytes();
+        let command = self.encode_records(encoder, header, first_offset, &updates, transaction.get_encoded_records());
+        let mut reply = api::AppendReply { first_offset, balances, ..Default::default() };
+        transfer_outcome.fill_reply(&mut reply);
+        (command, Ok((reply, transaction.get_counts())))
+    }
+
+    fn encode_refusal<T>(
+        &self,
+        encoder: &mut CommandEncoder,
+        header: CommandHeader<'_>,
+        refusal: Refusal,
+    ) -> (Bytes, Result<T, api::Error>) {
+        let command = encoder.encode_refusal(self.add_result(header, &refusal.encode()));
+        (command, Err(api::Error { logged: true, ..refusal.to_error() }))
     }
 
     /// Returns the command that binds the request's idempotency key to `result` again.
@@ -254,6 +289,7 @@ impl<'a> Append<'a> {
         header: CommandHeader<'_>,
         first_offset: u64,
         updates: &[BalanceUpdate],
+        transfer_records: (&[u8], u64),
     ) -> Bytes {
         let mut text_buffers: SmallVec<[_; 2]> = updates.iter().map(|_| itoa::Buffer::new()).collect();
         let mut encoded_headers = Vec::new();
@@ -275,9 +311,10 @@ impl<'a> Append<'a> {
                 expires: record.expires,
                 change: update.map(|(update, _)| update.change),
                 headers: headers.map_or(&[], Vec::as_slice),
+                ..RecordRef::default()
             }
         });
-        encoder.encode_append(header, first_offset, records)
+        encoder.encode_extended_append(header, first_offset, records, transfer_records)
     }
 
     /// Returns the refusal of this request under an ID that another request has used.
@@ -315,7 +352,7 @@ impl<'a> AppendInputs<'a> {
                 {
                     inputs.key_binding = Some(binding.clone());
                 }
-                (IndexKey::Idempotency(_), _) => {}
+                (IndexKey::Idempotency(_) | IndexKey::System(_), _) => {}
                 // A trim that is not applied yet has expired the key too.
                 (IndexKey::Record(key), Some(IndexValue::Record(record)))
                     if !record.attributes.expires || record.offset >= trim_point.start_offset =>

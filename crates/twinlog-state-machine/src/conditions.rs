@@ -8,7 +8,7 @@ use crate::{LoggedChange, Refusal};
 /// What a request examines of the latest record of a key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct KeyState {
-    offset: u64,
+    pub offset: u64,
     /// `None` if the record has another kind of value.
     balance: Option<i64>,
 }
@@ -16,6 +16,10 @@ pub(crate) struct KeyState {
 impl KeyState {
     pub fn new(offset: u64, value: &[u8]) -> Self {
         Self { offset, balance: str::from_utf8(value).ok().and_then(|text| text.parse().ok()) }
+    }
+
+    pub fn from_balance(offset: u64, balance: i64) -> Self {
+        Self { offset, balance: Some(balance) }
     }
 }
 
@@ -93,7 +97,7 @@ fn compute_balances(
     Ok(updates)
 }
 
-fn apply_change(
+pub(crate) fn apply_change(
     index: u32,
     api::BalanceChange { delta, minimum }: api::BalanceChange,
     previous: Option<KeyState>,

@@ -104,6 +104,7 @@ pub fn compact_entry(
         Command::Trim { .. }
         | Command::ExpireIdempotencyKeys { .. }
         | Command::ForgetProducers(_)
-        | Command::TimeMark(_) => None,
+        | Command::TimeMark(_)
+        | Command::Seal { .. } => None,
     }
 }

@@ -4,10 +4,10 @@
 
 use std::num::NonZeroU64;
 
-use twinlog_proto::v1::{self as api, condition::Kind};
+use twinlog_proto::v1::{self as api, condition::Kind, transfer::Funding};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A hash of the records and conditions of a request. Its other fields may change from one attempt to the next.
+/// A hash of the records, conditions and transfer of a request. Its other fields may change from one attempt to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint(NonZeroU64);
 
@@ -23,6 +23,13 @@ enum ElementKind {
     KeyVersion = 6,
     KeyAbsent = 7,
     NextOffset = 8,
+    Payer = 9,
+    HoldId = 10,
+    Credit = 11,
+    CreditGroup = 12,
+    RequireExisting = 13,
+    NewHold = 14,
+    Timeout = 15,
 }
 
 impl Fingerprint {
@@ -55,6 +62,9 @@ impl Fingerprint {
                 Kind::NextOffset(next_offset) => add_element(ElementKind::NextOffset, &[], *next_offset),
             }
         }
+        if let Some(transfer) = &request.transfer {
+            visit_transfer_elements(transfer, add_element);
+        }
         Self::from_bits(hash)
     }
 
@@ -66,6 +76,30 @@ impl Fingerprint {
     /// Returns the stored form.
     pub fn get_bits(self) -> u64 {
         self.0.get()
+    }
+}
+
+fn visit_transfer_elements(transfer: &api::Transfer, mut add_element: impl FnMut(ElementKind, &[u8], u64)) {
+    match &transfer.funding {
+        Some(Funding::Payer(payer)) => add_element(ElementKind::Payer, &payer.key, payer.minimum.cast_unsigned()),
+        Some(Funding::HoldId(hold_id)) => add_element(ElementKind::HoldId, hold_id, 0),
+        None => {}
+    }
+    for credit in &transfer.credits {
+        add_element(ElementKind::Credit, &credit.key, credit.amount);
+        if let Some(group) = credit.group {
+            add_element(ElementKind::CreditGroup, &[], group.into());
+        }
+        if credit.require_existing {
+            add_element(ElementKind::RequireExisting, &[], 0);
+        }
+        for header in &credit.headers {
+            add_element(ElementKind::Header, header.key.as_bytes(), xxh3_64(&header.value));
+        }
+    }
+    if let Some(hold) = &transfer.new_hold {
+        add_element(ElementKind::NewHold, &hold.id, hold.amount);
+        add_element(ElementKind::Timeout, &[], hold.timeout_ms);
     }
 }
 

@@ -8,9 +8,10 @@ use twinlog_consensus::{Entry, LogIndex};
 use crate::command::{encode_standalone_append, put_standalone_append};
 use crate::entry::{EntrySummary, summarize_command};
 use crate::record::iterate_command_records;
+use crate::system_record::is_channel_key;
 use crate::{
-    Command, CommandHeader, KeyBinding, LatestRecord, ProducerId, RecordAttributes, RecordRef, TrimPoint, get_command,
-    get_command_bytes,
+    Command, CommandHeader, KeyBinding, LatestRecord, ProducerId, Record, RecordAttributes, RecordRef, TrimPoint,
+    get_command, get_command_bytes,
 };
 
 /// The longest value of a record that the key index may hold itself. Every balance is shorter.
@@ -22,6 +23,21 @@ pub enum IndexKey<'a> {
     Record(&'a [u8]),
     ExpiredProducer(ProducerId),
     Idempotency(&'a [u8]),
+    System(&'a [u8]),
+}
+
+impl<'a> IndexKey<'a> {
+    #[inline]
+    pub(crate) fn from_record_key(key: &'a [u8], is_system: bool) -> Self {
+        if is_system { Self::System(key) } else { Self::Record(key) }
+    }
+}
+
+impl Record {
+    /// Returns the key of the record's row.
+    pub fn get_index_key(&self) -> IndexKey<'_> {
+        IndexKey::from_record_key(&self.key, self.attributes.is_system)
+    }
 }
 
 /// What a row stands for. Of the rows with one key, that of the latest entry counts.
@@ -200,11 +216,13 @@ pub fn visit_inline_rows<'a>(
                     continue;
                 }
                 let target = RowTarget::from_record(offset, &record);
-                let is_inline =
-                    matches!(target, RowTarget::Record { .. }) && record.value.len() <= MAX_INLINE_VALUE_BYTES;
+                // The rows of channels are rarely read, and would evict balances from the cache.
+                let is_inline = matches!(target, RowTarget::Record { .. })
+                    && record.value.len() <= MAX_INLINE_VALUE_BYTES
+                    && !(record.is_system && is_channel_key(record.key));
                 let inline_record =
                     is_inline.then(|| InlineRecord { header, offsets: offsets.clone(), offset, record });
-                visit(IndexKey::Record(record.key), target, inline_record);
+                visit(IndexKey::from_record_key(record.key, record.is_system), target, inline_record);
             }
         }
         Command::ExpireProducers(producer_ids) => {

@@ -48,6 +48,7 @@ struct OverlayRow {
     /// The position of the key in the command of the entry at `index`.
     key_range: Range<u32>,
     target: RowTarget,
+    is_system: bool,
 }
 
 impl LeaderState {
@@ -104,7 +105,7 @@ impl OverlayRow {
         let key = &command[self.key_range.start as usize..self.key_range.end as usize];
         match self.target {
             RowTarget::Result { .. } => IndexKey::Idempotency(key),
-            _ => IndexKey::Record(key),
+            _ => IndexKey::from_record_key(key, self.is_system),
         }
     }
 }
@@ -121,7 +122,7 @@ impl Overlay {
 
     fn update_value(&self, log: &impl LogView, query: &IndexQuery<'_>, value: &mut Option<IndexValue>) {
         let hash = match query.key {
-            IndexKey::Record(key) | IndexKey::Idempotency(key) => self.hasher.hash_one(key),
+            IndexKey::Record(key) | IndexKey::Idempotency(key) | IndexKey::System(key) => self.hasher.hash_one(key),
             IndexKey::ExpiredProducer(producer_id) => {
                 if self.expired_producers.contains(&producer_id) {
                     *value = RowTarget::PRODUCER_EXPIRY.read_value(None);
@@ -153,7 +154,7 @@ impl Overlay {
         let Some(command) = get_command_bytes(entry) else { return };
         visit_index_rows(entry, |index_key, target| match index_key {
             IndexKey::ExpiredProducer(producer_id) => drop(self.expired_producers.insert(producer_id)),
-            IndexKey::Record(key) | IndexKey::Idempotency(key) => {
+            IndexKey::Record(key) | IndexKey::Idempotency(key) | IndexKey::System(key) => {
                 let hash = self.hasher.hash_one(key);
                 let key_start = (key.as_ptr().addr() - command.as_ptr().addr()) as u32;
                 let key_range = key_start..key_start + key.len() as u32;
@@ -161,7 +162,8 @@ impl Overlay {
                     row.hash == hash
                         && row.get_unapplied_command(log).is_none_or(|command| row.get_key(command) == index_key)
                 };
-                let row = OverlayRow { hash, index: entry.index, key_range, target };
+                let is_system = matches!(index_key, IndexKey::System(_));
+                let row = OverlayRow { hash, index: entry.index, key_range, target, is_system };
                 self.rows.entry(hash, is_replaced, |row| row.hash).insert(row);
             }
         });

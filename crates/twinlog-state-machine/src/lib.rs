@@ -1,4 +1,5 @@
-//! The state machine of one group, without I/O: its commands, producers, conditions and balances (R16).
+//! The state machine of one group, without I/O: its commands, producers, conditions, balances (R16), transfers
+//! and holds.
 //!
 //! Storage keeps the log, the key index and the encoded [`AppliedState`], and learns what it needs about an entry from
 //! the functions of this crate. A leader decides requests against a [`LeaderState`].
@@ -12,29 +13,34 @@ mod entry;
 mod fingerprint;
 mod index;
 mod leader_state;
+mod ledger;
 mod producer;
 mod producer_limits;
 mod record;
 mod record_page;
 mod refusal;
 mod request_result;
+mod system_record;
 mod time_marks;
 
 pub use amount_check::AmountCheck;
 pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
-pub use applied_state::{AppliedState, TrimPoint};
+pub use applied_state::{AppliedState, LedgerState, OutboxCredit, TrimPoint};
 pub use command::{
-    Command, CommandEncoder, CommandHeader, LoggedChange, ProducerId, ProducerIds, ProducerTag, RecordRef, Records,
-    RequestId, ResultRef, get_command, get_command_bytes,
+    Command, CommandEncoder, CommandHeader, CreditOrigin, LoggedChange, ProducerId, ProducerIds, ProducerTag,
+    RecordRef, Records, RequestId, ResultRef, get_command, get_command_bytes,
 };
 pub use entry::*;
 pub use fingerprint::Fingerprint;
 pub use index::*;
 pub use leader_state::{LeaderState, LogView};
+pub use ledger::*;
 pub use producer::{MAX_ATTEMPT_LEAD_MS, Producer};
 pub use producer_limits::ProducerLimits;
 pub use record::{LatestRecord, Record, RecordAttributes, ReplySize};
 pub use record_page::RecordPage;
 pub use refusal::Refusal;
 pub use request_result::{KeyBinding, RequestResult};
+pub use system_record::{ChannelPosition, CreditRef, HoldRef, RowKey, SystemRecord, TimerRef};
 pub use time_marks::{AgeLimit, TimeMark, TimeMarkCommand, TimeMarks};
+pub use twinlog_proto::v1::ScanScope;

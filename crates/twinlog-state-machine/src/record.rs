@@ -5,10 +5,11 @@ use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADERS, M
 use twinlog_proto::v1 as api;
 
 use crate::command::iterate_headers;
-use crate::{Command, LoggedChange};
+use crate::system_record::{SystemRecord, convert_headers, get_hold_id};
+use crate::{Command, CreditOrigin, LoggedChange};
 
 /// The most bytes that an `api::Record` takes in a reply besides its key, value, writer and headers.
-const MAX_ENCODING_OVERHEAD_BYTES: usize = 72;
+const MAX_ENCODING_OVERHEAD_BYTES: usize = 100;
 /// Leaves room for the other fields of a reply.
 const MAX_ENCODED_RECORD_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
 /// The three tags and lengths of an `api::Header`.
@@ -44,11 +45,14 @@ pub struct LatestRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecordAttributes {
     pub timestamp_ms: u64,
+    pub logical_time: u64,
     pub writer: Bytes,
     /// In the encoding of [`crate::RecordRef::headers`].
     pub headers: Bytes,
     pub change: Option<LoggedChange>,
+    pub origin: Option<CreditOrigin>,
     pub expires: bool,
+    pub is_system: bool,
     pub is_first_in_append: bool,
     pub is_last_in_append: bool,
 }
@@ -68,10 +72,13 @@ pub(crate) fn iterate_command_records(bytes: &Bytes, from_offset: u64) -> impl I
             is_tombstone: record.is_tombstone,
             attributes: RecordAttributes {
                 timestamp_ms: header.timestamp_ms,
+                logical_time: header.get_logical_time(),
                 writer: bytes.slice_ref(header.writer),
                 headers: bytes.slice_ref(record.headers),
                 change: record.change,
+                origin: record.origin,
                 expires: record.expires,
+                is_system: record.is_system,
                 is_first_in_append: offset == offsets.start,
                 is_last_in_append: offset + 1 == offsets.end,
             },
@@ -83,6 +90,18 @@ impl Record {
     /// Returns whether the record makes its key absent in a log that is trimmed up to `start_offset`.
     pub fn deletes_key(&self, start_offset: u64) -> bool {
         self.is_tombstone || (self.attributes.expires && self.offset < start_offset)
+    }
+
+    /// Returns whether a scan with `scope` and `prefix` selects the record's key.
+    pub fn matches_scan(&self, scope: api::ScanScope, prefix: &[u8]) -> bool {
+        if !self.attributes.is_system {
+            return scope != api::ScanScope::Holds && !self.key.is_empty() && self.key.starts_with(prefix);
+        }
+        get_hold_id(&self.key).is_some_and(|hold_id| match scope {
+            api::ScanScope::Keys => false,
+            api::ScanScope::Snapshot => true,
+            api::ScanScope::Holds => hold_id.starts_with(prefix),
+        })
     }
 }
 
@@ -96,11 +115,14 @@ pub struct ReplySize {
 impl ReplySize {
     /// Counts a further record.
     pub fn add_record(&mut self, record: &Record) {
-        self.add_parts(record.key.len() + record.value.len(), &record.attributes.headers, &record.attributes.writer);
+        let RecordAttributes { headers, writer, is_system, .. } = &record.attributes;
+        self.add_parts(record.key.len() + record.value.len(), headers, writer, *is_system);
     }
 
     /// Counts a further record whose key and value have `content_bytes`.
-    pub(crate) fn add_parts(&mut self, mut content_bytes: usize, headers: &[u8], writer: &[u8]) {
+    pub(crate) fn add_parts(&mut self, mut content_bytes: usize, headers: &[u8], writer: &[u8], is_system: bool) {
+        // The value of a system record can contain the headers of a credit.
+        self.max_encoded_bytes += usize::from(is_system) * MAX_HEADERS * MAX_HEADER_OVERHEAD_BYTES;
         for (key, value) in iterate_headers(headers) {
             content_bytes += key.len() + value.len();
             self.max_encoded_bytes += MAX_HEADER_OVERHEAD_BYTES;
@@ -117,23 +139,30 @@ impl ReplySize {
 
 impl From<Record> for api::Record {
     fn from(Record { offset, key, value, is_tombstone, attributes }: Record) -> Self {
-        let headers = iterate_headers(&attributes.headers).map(|(key, value)| api::Header {
-            key: String::from_utf8_lossy(key).into_owned(),
-            value: attributes.headers.slice_ref(value),
-        });
-        Self {
+        let record = Self {
             offset,
+            timestamp: attributes.timestamp_ms,
+            logical_time: attributes.logical_time,
+            writer: String::from_utf8_lossy(&attributes.writer).into_owned(),
+            last_in_append: attributes.is_last_in_append,
+            source_group: attributes.origin.map(|origin| origin.source_group),
+            sequence: attributes.origin.map_or(0, |origin| origin.sequence),
+            ..Self::default()
+        };
+        if attributes.is_system {
+            let system_record = SystemRecord::parse(&key, &value, is_tombstone).ok();
+            let row = system_record.and_then(|system_record| system_record.to_api_row(offset, &key, &value));
+            return Self { system: Some(api::SystemRecord { row }.into()), ..record };
+        }
+        Self {
             key,
             value,
             tombstone: is_tombstone,
-            timestamp: attributes.timestamp_ms,
-            headers: headers.collect(),
-            writer: String::from_utf8_lossy(&attributes.writer).into_owned(),
-            last_in_append: attributes.is_last_in_append,
+            headers: convert_headers(&attributes.headers, &attributes.headers),
             expires: attributes.expires,
             delta: attributes.change.map(|change| change.delta),
             previous_offset: attributes.change.and_then(|change| change.previous_offset),
-            ..Self::default()
+            ..record
         }
     }
 }

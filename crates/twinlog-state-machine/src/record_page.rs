@@ -41,7 +41,7 @@ impl RecordPage {
         let Ok(Command::Append { header, records }) = Command::parse(command) else { return };
         let (mut record_count, mut size, mut next_offset) = (self.record_count, self.size, self.next_offset);
         for (offset, record) in records.skip_while(|(offset, _)| *offset < self.next_offset).take(max_count) {
-            size.add_parts(record.key.len() + record.value.len(), record.headers, header.writer);
+            size.add_parts(record.key.len() + record.value.len(), record.headers, header.writer, record.is_system);
             (record_count, next_offset) = (record_count + 1, offset + 1);
         }
         if record_count > self.record_count && is_accepted(record_count, size) {

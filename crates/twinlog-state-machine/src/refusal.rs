@@ -23,6 +23,18 @@ pub enum Refusal {
     BalanceOverflow { index: u32, balance: i64, delta: i64 },
     #[error("record {index}: the balance plus the delta is below the minimum {minimum}")]
     Overdraft { index: u32, balance: i64, delta: i64, minimum: i64 },
+    #[error("transfer.payer: the key's value is not a 64-bit decimal integer")]
+    PayerNotABalance,
+    #[error("transfer.payer: the balance minus the debit overflows 64 bits")]
+    PayerOverflow,
+    #[error("transfer.payer: the balance minus the debit is below the minimum {minimum}")]
+    PayerOverdraft { minimum: i64 },
+    #[error("transfer.new_hold: the group has an open hold with this id")]
+    HoldExists,
+    #[error("transfer.hold_id: the group has no such open hold; it is unknown, captured, voided or expired")]
+    HoldNotOpen,
+    #[error("transfer.hold_id: the credits and new_hold exceed the amount of the hold")]
+    HoldExceeded,
 }
 
 impl Refusal {
@@ -37,6 +49,12 @@ impl Refusal {
             Self::NotABalance { index } => (ErrorCode::NotABalance, index),
             Self::BalanceOverflow { index, .. } => (ErrorCode::BalanceOverflow, index),
             Self::Overdraft { index, .. } => (ErrorCode::Overdraft, index),
+            Self::PayerNotABalance => (ErrorCode::NotABalance, 0),
+            Self::PayerOverflow => (ErrorCode::BalanceOverflow, 0),
+            Self::PayerOverdraft { .. } => (ErrorCode::Overdraft, 0),
+            Self::HoldExists => (ErrorCode::HoldExists, 0),
+            Self::HoldNotOpen => (ErrorCode::HoldNotOpen, 0),
+            Self::HoldExceeded => (ErrorCode::HoldExceeded, 0),
         };
         api::Error { failed_index, ..api::Error::not_applied(code, self.to_string()) }
     }
@@ -54,6 +72,12 @@ impl Refusal {
             Self::NotABalance { index } => (5, index, &[]),
             Self::BalanceOverflow { index, balance, delta } => (6, index, &[balance, delta]),
             Self::Overdraft { index, balance, delta, minimum } => (7, index, &[balance, delta, minimum]),
+            Self::PayerNotABalance => (8, 0, &[]),
+            Self::PayerOverflow => (9, 0, &[]),
+            Self::PayerOverdraft { minimum } => (10, 0, &[minimum]),
+            Self::HoldExists => (11, 0, &[]),
+            Self::HoldNotOpen => (12, 0, &[]),
+            Self::HoldExceeded => (13, 0, &[]),
         };
         let mut output = vec![kind];
         put_varint(&mut output, index.into());
@@ -75,6 +99,12 @@ impl Refusal {
             5 => Self::NotABalance { index },
             6 => Self::BalanceOverflow { index, balance: read_value()?, delta: read_value()? },
             7 => Self::Overdraft { index, balance: read_value()?, delta: read_value()?, minimum: read_value()? },
+            8 => Self::PayerNotABalance,
+            9 => Self::PayerOverflow,
+            10 => Self::PayerOverdraft { minimum: read_value()? },
+            11 => Self::HoldExists,
+            12 => Self::HoldNotOpen,
+            13 => Self::HoldExceeded,
             _ => return Err(DecodeError("the kind of a refusal is unknown")),
         })
     }

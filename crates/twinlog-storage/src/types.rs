@@ -67,6 +67,7 @@ pub struct ScanPosition {
 /// Selects one page of a scan.
 #[derive(Clone, Debug)]
 pub struct ScanQuery {
+    pub scope: twinlog_state_machine::ScanScope,
     pub key_prefix: Bytes,
     /// Leaves out the keys whose latest record is lost, instead of failing.
     pub allows_lost_keys: bool,

@@ -1,7 +1,7 @@
 //! The calls that wait for a disk read.
 
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{AmountCheck, IndexValue, LatestRecord, Record};
+use twinlog_state_machine::{AmountCheck, IndexValue, Record, RowKeys};
 use twinlog_storage::StorageError;
 
 use super::{Call, Caller};
@@ -18,6 +18,8 @@ pub(crate) struct AppendReads {
     pub includes_producer: bool,
     /// Why the lookup of all inputs has failed. Further lookups ask only for the idempotency key.
     pub lookup_error: Option<Box<api::Error>>,
+    /// The keys of a transfer. Their values follow those of the append's own queries.
+    pub row_keys: RowKeys,
     pub index_values: Option<Vec<Option<IndexValue>>>,
     /// The records that `amount_check` has asked for. Empty if they cannot be read.
     pub logged_records: Option<Vec<Record>>,
@@ -42,7 +44,7 @@ impl AppendReads {
 }
 
 /// The result of a key lookup in storage.
-pub(crate) type KeyLookupResult = Result<Vec<Option<LatestRecord>>, StorageError>;
+pub(crate) type KeyLookupResult = Result<Vec<Option<IndexValue>>, StorageError>;
 
 /// A call that waits for a disk read.
 pub(crate) enum DiskRead {

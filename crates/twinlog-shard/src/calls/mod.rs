@@ -1,5 +1,6 @@
 //! The state of client calls, from their admission to their reply.
 
+mod credit_waits;
 mod disk_reads;
 mod queues;
 mod replication_state;
@@ -11,6 +12,8 @@ use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_storage::{ReadId, StorageError};
 
+pub(crate) use self::credit_waits::CreditWait;
+use self::credit_waits::CreditWaits;
 pub(crate) use self::disk_reads::{AppendReads, DiskRead, KeyLookupResult, WaitingAppend};
 pub(crate) use self::queues::{Expiry, LongPoll, PendingReply, RequestQueues, UnconfirmedRead};
 pub(crate) use self::replication_state::{EntryLocation, ReplicationState};
@@ -39,6 +42,8 @@ pub(crate) struct Caller {
     /// True unless the request has `no_forward`. Such a caller does not watch the other replica, so a replica that is
     /// cut off must not hold its call.
     pub is_redirectable: bool,
+    /// That of a transfer, once it has started.
+    pub credit_wait_ms: u32,
 }
 
 /// A validated call that has not been answered or logged.
@@ -54,6 +59,7 @@ pub(crate) struct NodeCalls {
     pending_bytes: usize,
     replies: BTreeMap<ClientId, Vec<api::CallReply>>,
     disk_reads: BTreeMap<ReadId, (GroupId, DiskRead)>,
+    pub credit_waits: CreditWaits,
 }
 
 impl NodeCalls {

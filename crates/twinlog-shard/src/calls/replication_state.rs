@@ -53,7 +53,6 @@ impl ReplicationState {
     }
 
     /// Returns whether `entry` survives the loss of either replica's disk, on the other replica or in a tail.
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn is_protected(self, entry: EntryLocation) -> bool {
         entry.index <= self.get_protected_index() && self.is_intact(entry)
     }

@@ -14,6 +14,7 @@ use twinlog_storage::{GroupLog, Storage, StorageError};
 
 use crate::calls::NodeCalls;
 use crate::catch_up::CatchUpScheduler;
+use crate::channels::NodeChannels;
 use crate::config::ShardConfig;
 use crate::counters::Counters;
 use crate::damage::DamageTracker;
@@ -47,6 +48,7 @@ pub(crate) struct ShardContext {
     pub peers: PeerTable,
     pub catch_up: CatchUpScheduler,
     pub calls: NodeCalls,
+    pub channels: NodeChannels,
     pub witness: WitnessDriver,
     pub holder: HolderDriver,
     pub holder_candidates: HolderCandidates,

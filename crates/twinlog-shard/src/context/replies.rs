@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
+use twinlog_state_machine::{IndexValue, RowKey};
 use twinlog_storage::{RecordPage, StorageError};
 
 use super::ShardContext;
@@ -33,6 +35,7 @@ impl ShardContext {
             record_round: self.witness.get_waits().get_next_round(),
             has_prefetched_keys: false,
             is_redirectable: false,
+            credit_wait_ms: 0,
         }
     }
 
@@ -71,15 +74,16 @@ impl ShardContext {
         result: KeyLookupResult,
     ) {
         let log = self.storage.get_log(group_id).ok_or(StorageError::UnknownGroup(group_id));
-        let reply =
-            log.and_then(|log| {
-                let results =
-                    call.request.keys.into_iter().zip(result?).map(|(key, latest)| api::KeyResult {
-                        record: latest.map(|latest| latest.into_api_record(key)),
-                    });
-                let end_offset = log.get_state().get_next_offset();
-                Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
-            });
+        let reply = log.and_then(|log| {
+            let system_keys = RowKey::list_for_get(&call.request);
+            let system_keys = system_keys.iter().map(|key| Bytes::copy_from_slice(key.get_record_key()));
+            let results =
+                call.request.keys.into_iter().chain(system_keys).zip(result?).map(|(key, value)| api::KeyResult {
+                    record: value.and_then(IndexValue::into_record).map(|latest| latest.into_api_record(key)),
+                });
+            let end_offset = log.get_state().get_next_offset();
+            Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
+        });
         self.send_reply(
             call.caller,
             reply.unwrap_or_else(|error| Reply::Error(convert_storage_error(error).with_header(header))),

@@ -3,6 +3,7 @@
 mod calls;
 mod damage;
 mod generations;
+mod ledger;
 mod maintenance;
 mod reconcile;
 mod record_waits;
@@ -25,6 +26,7 @@ use twinlog_proto::v1 as api;
 use twinlog_state_machine::LeaderState;
 use twinlog_witness_scheduler::Priority;
 
+use self::ledger::LedgerLeader;
 use self::reconcile::ReconcileState;
 use self::reconcile::full_disk::FullPeerFence;
 use self::replication::Streams;
@@ -47,6 +49,7 @@ pub(crate) struct Group {
     pub replica: Replica,
     /// The state at the end of the log. Set exactly while the replica leads.
     pub leader_state: Option<LeaderState>,
+    ledger: Option<Box<LedgerLeader>>,
     pub calls: RequestQueues,
     pub streams: Streams,
     pub reconcile: ReconcileState,
@@ -79,6 +82,7 @@ impl Group {
             incarnation: handle.incarnation,
             replica,
             leader_state: None,
+            ledger: None,
             calls: RequestQueues::default(),
             streams: Streams::default(),
             reconcile: ReconcileState::default(),
@@ -134,6 +138,7 @@ impl Group {
         self.await_seal(context);
         self.maintain_holder(context);
         self.resume_calls(context);
+        self.advance_ledger(context);
         self.replicate_log(context);
         self.request_record_calls(context);
         self.observe_commits(context.now.monotonic);
@@ -211,6 +216,7 @@ impl Group {
                 Output::BecameLeader => {
                     context.counters.elections_won += 1;
                     self.leader_state = Some(LeaderState::new(context.get_log(self.id)));
+                    self.resume_ledger(context);
                     self.request_reconcile(context);
                 }
                 Output::SteppedDown => self.end_leadership(context),
@@ -252,6 +258,7 @@ impl Group {
     /// Drops the leader's state. This happens before any later commit, which may be of another leader's entries.
     pub fn end_leadership(&mut self, context: &mut ShardContext) {
         self.leader_state = None;
+        self.end_ledger(context);
         self.stop_streams(context);
         self.abandon_leader_calls(context);
         self.reconcile.handle_step_down(context.now.monotonic + context.config.fence_timeout);

@@ -1,6 +1,7 @@
 //! Validates each call, finds its group, charges it to the node's memory limit, and enforces its deadline.
 
 use twinlog_consensus::{BlockedReason, GroupId};
+use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
@@ -42,6 +43,16 @@ impl Shard {
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
         if is_sent_by_client(&request) {
             context.peers.rack_cut.record_client_call(context.now.monotonic);
+        }
+        if context.get_format_version() < ClusterVersion::V5
+            && let Some(feature) = request.find_version_5_feature()
+        {
+            return Err(api::Error::upgrade_not_finalized(feature, ClusterVersion::V5));
+        }
+        if let Request::Deliver(delivery) = &request {
+            self.handle_channel_message(&delivery.message)?;
+            self.context.send_reply(caller, api::call_reply::Result::Deliver(api::DeliverReply {}));
+            return Ok(());
         }
         let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;

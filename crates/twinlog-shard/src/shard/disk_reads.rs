@@ -3,11 +3,11 @@
 use twinlog_consensus::{GroupId, MonotonicTime};
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{Append, IndexValue, RecordPage};
-use twinlog_storage::{ReadId, ScanPage, StorageError};
+use twinlog_state_machine::{Append, RecordPage};
+use twinlog_storage::{GroupLog, ReadId, ScanPage, StorageError};
 
 use super::Shard;
-use crate::calls::{Caller, DiskRead, KeyLookupResult, WaitingAppend, convert_storage_error};
+use crate::calls::{Call, Caller, DiskRead, KeyLookupResult, WaitingAppend, convert_storage_error};
 
 impl Shard {
     /// Refuses the calls whose read has not started within half of their timeout, and those that have expired. So an
@@ -40,10 +40,13 @@ impl Shard {
         }
     }
 
-    pub(crate) fn handle_keys_read(&mut self, read_id: ReadId, result: KeyLookupResult) {
-        let Some((group_id, DiskRead::Get { call, header })) = self.context.calls.take_disk_read(read_id) else {
-            return;
-        };
+    fn resume_get(
+        &mut self,
+        group_id: GroupId,
+        call: Call<api::GetRequest>,
+        header: api::ReplyHeader,
+        result: KeyLookupResult,
+    ) {
         self.context.record_key_lookup(call.caller);
         match self.groups.get(group_id) {
             // The result is of the current state, whose offsets a forced recovery may have reused.
@@ -55,13 +58,21 @@ impl Shard {
         }
     }
 
-    pub(crate) fn handle_index_read(&mut self, read_id: ReadId, result: Result<Vec<Option<IndexValue>>, StorageError>) {
-        if let Some((group_id, DiskRead::Append(mut append))) = self.context.calls.take_disk_read(read_id) {
-            self.context.record_key_lookup(append.call.caller);
-            let result = result.map(|values| append.reads.index_values = Some(values));
-            let result = result.map_err(|error| self.convert_lookup_error(group_id, &append.call.request, error));
-            let result = result.or_else(|error| append.reads.defer_lookup_error(&append.call.request, error));
-            self.resume_append(group_id, append, result);
+    pub(crate) fn handle_index_read(&mut self, read_id: ReadId, result: KeyLookupResult) {
+        match self.context.calls.take_disk_read(read_id) {
+            Some((group_id, DiskRead::Append(mut append))) => {
+                self.context.record_key_lookup(append.call.caller);
+                let result = result.map(|values| append.reads.index_values = Some(values));
+                let result = result.map_err(|error| self.convert_lookup_error(group_id, &append.call.request, error));
+                let result = result.or_else(|error| append.reads.defer_lookup_error(&append.call.request, error));
+                self.resume_append(group_id, append, result);
+            }
+            Some((group_id, DiskRead::Get { call, header })) => self.resume_get(group_id, call, header, result),
+            _ => {
+                if let Some(group) = self.context.channels.take_lookup(read_id).and_then(|id| self.groups.get_mut(id)) {
+                    group.handle_ledger_lookup(&mut self.context, read_id, result);
+                }
+            }
         }
     }
 
@@ -122,14 +133,14 @@ impl Shard {
                 Err(group.create_leader_error(context, api::ErrorCode::Unavailable, "has just recovered"))
             }
             Some(group) => result
-                .map(|page| create_reply(header, page, group.get_two_copy_offset(context)))
+                .map(|page| create_reply(header, page, group.get_two_copy_offset(context), context.get_log(group_id)))
                 .map_err(|error| convert_storage_error(error).with_header(header)),
         };
         context.send_reply(caller, reply.map(Box::new).map_or_else(Reply::Error, Reply::Scan));
     }
 }
 
-fn create_reply(header: api::ReplyHeader, page: ScanPage, two_copy_offset: u64) -> api::ScanReply {
+fn create_reply(header: api::ReplyHeader, page: ScanPage, two_copy_offset: u64, log: &GroupLog) -> api::ScanReply {
     let next_cursor = page.next_position.map(|position| api::ScanCursor {
         generation: header.generation,
         next_offset: position.next_offset,
@@ -143,6 +154,6 @@ fn create_reply(header: api::ReplyHeader, page: ScanPage, two_copy_offset: u64) 
         end_offset: page.end_offset,
         two_copy_offset: two_copy_offset.min(page.end_offset),
         start_offset: page.start_offset,
-        ..Default::default()
+        logical_time: log.get_state().get_logical_time(),
     }
 }

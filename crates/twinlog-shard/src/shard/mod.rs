@@ -3,6 +3,7 @@
 mod admin;
 mod calls;
 mod catch_up;
+mod channels;
 mod damage;
 mod disk_reads;
 mod frames;
@@ -129,6 +130,8 @@ impl Shard {
             context.scheduler.get_next_deadline(context.now.monotonic),
             (!self.status_requests.is_empty()).then_some(context.now.monotonic),
             context.storage.get_next_deadline(),
+            context.channels.get_next_deadline(),
+            context.calls.credit_waits.get_next_deadline(),
             context.witness.get_next_deadline(self.get_awaited_probe()),
             Some(self.detection_deadline),
             self.get_next_catch_up_deadline(),
@@ -183,7 +186,11 @@ impl Shard {
             self.handle_tick();
         }
         self.resume_blocked_streams();
+        self.handle_channel_timers();
         self.advance_ready_groups();
+        self.send_channel_messages();
+        self.advance_ready_groups();
+        self.end_credit_waits();
         self.send_due_commit_notices();
         self.run_catch_up();
         self.advance_status_requests();
@@ -247,7 +254,7 @@ impl Shard {
                     self.handle_writes_durable(sequence);
                 }
                 Event::Tail(event) => self.handle_tail_event(event),
-                Event::KeysRead { read_id, result } => self.handle_keys_read(read_id, result),
+                Event::KeysRead { .. } => unreachable!("the shard looks keys up with read_index"),
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
                 Event::KeysScanned { read_id, result } => self.handle_keys_scanned(read_id, result),

@@ -87,6 +87,7 @@ impl Shard {
             peers,
             catch_up: Default::default(),
             calls: Default::default(),
+            channels: Default::default(),
             scheduler: Default::default(),
             readiness: Default::default(),
             encoder: Default::default(),

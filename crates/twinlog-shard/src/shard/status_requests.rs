@@ -19,6 +19,7 @@ pub(crate) struct StatusRequest {
     next_group_id: GroupId,
     replicas: Vec<api::ReplicaStatus>,
     layout_totals: LayoutTotals,
+    transfers: api::TransferStatus,
 }
 
 impl Shard {
@@ -48,6 +49,7 @@ impl Shard {
             next_group_id: GroupId(0),
             replicas: Vec::with_capacity(replica_count),
             layout_totals: LayoutTotals::default(),
+            transfers: api::TransferStatus::default(),
         });
     }
 
@@ -55,7 +57,8 @@ impl Shard {
     pub(crate) fn advance_status_requests(&mut self) {
         for mut pending in std::mem::take(&mut self.status_requests) {
             if self.visit_next_groups(&mut pending) {
-                let status = self.get_node_status(pending.replicas, &pending.layout_totals);
+                let mut status = self.get_node_status(pending.replicas, &pending.layout_totals);
+                status.transfers = Some(pending.transfers);
                 let reply = Ok(AdminReply::NodeStatus(Box::new(status)));
                 self.context.outputs.push(Output::AdminReply { request_id: pending.request_id, reply });
             } else {
@@ -72,6 +75,7 @@ impl Shard {
         let (selected_ids, previous_count) = (&pending.request.groups, pending.replicas.len());
         for group in remaining_ids.by_ref().take(batch_size).filter_map(|id| self.groups.get(*id)) {
             pending.layout_totals.add_log(self.context.get_log(group.id));
+            group.add_transfer_status(&self.context, &mut pending.transfers);
             if selected_ids.is_empty() || selected_ids.binary_search(&group.id.0).is_ok() {
                 pending.replicas.push(group.get_replica_status(&self.context));
             }

@@ -11,6 +11,7 @@ mod reconciliation;
 mod rejoin;
 mod release;
 mod saved_time;
+mod transfers;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

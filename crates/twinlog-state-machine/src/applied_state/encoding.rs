@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use twinlog_consensus::LogIndex;
 use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_varint};
 
-use super::{AppliedState, TrimPoint};
+use super::{AppliedState, LedgerState, TrimPoint};
 use crate::{Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
 
 /// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
@@ -33,6 +33,12 @@ impl AppliedState {
         if self.format_version >= StoredVersion::V2 {
             self.time_marks.encode(&mut output);
         }
+        if self.logical_time > 0 || self.ledger.is_some() {
+            put_varint(&mut output, self.logical_time);
+        }
+        if let Some(ledger) = &self.ledger {
+            ledger.encode(&mut output);
+        }
         output.into_boxed_slice().into()
     }
 
@@ -47,6 +53,12 @@ impl AppliedState {
         }
         if state.format_version >= StoredVersion::V2 {
             state.time_marks = TimeMarks::decode(&mut decoder)?;
+        }
+        if state.format_version >= StoredVersion::V5 && !decoder.remaining.is_empty() {
+            state.logical_time = decoder.read_varint()?;
+            if !decoder.remaining.is_empty() {
+                state.ledger = Some(LedgerState::decode(&mut decoder)?.into());
+            }
         }
         Ok(state)
     }

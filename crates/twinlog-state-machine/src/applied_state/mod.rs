@@ -1,12 +1,16 @@
-//! The replicated state of a group that is not in its records or its key index: offsets, time and producers.
+//! The replicated state of a group that is not in its records or its key index: offsets, time, producers and
+//! the outbox.
 
 mod encoding;
+mod ledger;
 
 use std::collections::BTreeSet;
 
 use twinlog_consensus::{Entry, LogIndex, prefetch_value};
 use twinlog_core::StoredVersion;
 
+pub(crate) use self::ledger::TimerQueue;
+pub use self::ledger::{LedgerState, OutboxCredit};
 use crate::{Command, CommandHeader, Producer, ProducerId, RequestResult, TimeMarks, get_command};
 
 /// How much of a group's history is gone. Neither field ever decreases.
@@ -27,6 +31,10 @@ pub struct AppliedState {
     trim_point: TrimPoint,
     /// The highest timestamp of the commands of version 2.
     last_timestamp_ms: u64,
+    /// The highest logical time of the commands whose timestamp was lower.
+    logical_time: u64,
+    /// `None` until the group logs a system record.
+    ledger: Option<Box<LedgerState>>,
     time_marks: TimeMarks,
     expired_producer_count: u64,
     /// No forgotten producer has logged a request with a later `first_attempt_ms`.
@@ -43,6 +51,8 @@ impl Default for AppliedState {
             next_offset: 0,
             trim_point: TrimPoint::default(),
             last_timestamp_ms: 0,
+            logical_time: 0,
+            ledger: None,
             time_marks: TimeMarks::default(),
             expired_producer_count: 0,
             forgotten_attempt_ms: 0,
@@ -68,7 +78,15 @@ impl AppliedState {
             Command::Append { header, records } => {
                 self.next_offset = records.get_offsets().end;
                 self.apply_header(index, header, command);
+                if header.logical_lead_ms > 0 {
+                    self.raise_logical_time(header.get_logical_time());
+                }
+                if header.has_system_records {
+                    self.format_version = StoredVersion::V5;
+                    self.ledger.get_or_insert_default().apply_records(index, header, *records);
+                }
             }
+            Command::Seal { logical_time } => self.raise_logical_time(*logical_time),
             Command::Refusal { header } | Command::Renewal { header, .. } => self.apply_header(index, header, command),
             Command::Trim { before_offset } => {
                 let start_offset = &mut self.trim_point.start_offset;
@@ -124,6 +142,11 @@ impl AppliedState {
         self.producer_bytes += producer.get_memory_bytes();
     }
 
+    fn raise_logical_time(&mut self, logical_time: u64) {
+        self.format_version = StoredVersion::V5;
+        self.logical_time = self.logical_time.max(logical_time);
+    }
+
     fn remove_producers(&mut self, producer_ids: impl Iterator<Item = ProducerId>) {
         let producer_ids: BTreeSet<_> = producer_ids.collect();
         for (_, producer) in self.producers.extract_if(.., |(id, _)| producer_ids.contains(id)) {
@@ -169,6 +192,22 @@ impl AppliedState {
     /// Returns the lowest timestamp that the next command may have.
     pub fn get_last_timestamp_ms(&self) -> u64 {
         self.last_timestamp_ms
+    }
+
+    /// Returns the lowest logical time that the next command may have.
+    pub fn get_logical_time(&self) -> u64 {
+        self.logical_time.max(self.last_timestamp_ms)
+    }
+
+    /// Returns whether the group has logged a system record.
+    pub fn has_ledger(&self) -> bool {
+        self.ledger.is_some()
+    }
+
+    /// Returns the outbox, and the summary of the holds.
+    pub fn get_ledger(&self) -> &LedgerState {
+        static EMPTY: LedgerState = LedgerState::new();
+        self.ledger.as_deref().unwrap_or(&EMPTY)
     }
 
     /// Returns what bounds the ages of the entries.

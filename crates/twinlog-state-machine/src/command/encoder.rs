@@ -41,6 +41,27 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Like [`Self::encode_append`], with `encoded_count` further records in `encoded_records`.
+    pub(crate) fn encode_extended_append<'a>(
+        &mut self,
+        header: CommandHeader<'_>,
+        first_offset: u64,
+        records: impl ExactSizeIterator<Item = RecordRef<'a>>,
+        (encoded_records, encoded_count): (&[u8], u64),
+    ) -> Bytes {
+        let offsets = first_offset..first_offset + records.len() as u64 + encoded_count;
+        put_append(&mut self.scratch, header, offsets.clone(), offsets.zip(records));
+        self.scratch.extend_from_slice(encoded_records);
+        self.finish_command()
+    }
+
+    /// Encodes a [`Command::Seal`]. Needs version 5.
+    pub fn encode_seal(&mut self, logical_time: u64) -> Bytes {
+        start_command(&mut self.scratch, KIND_SEAL);
+        put_varint(&mut self.scratch, logical_time);
+        self.finish_command()
+    }
+
     /// Encodes a refusal, whose cause is the outcome of the header's result.
     pub fn encode_refusal(&mut self, header: CommandHeader<'_>) -> Bytes {
         assert!(header.result.is_some(), "a logged refusal has a result");
@@ -154,7 +175,9 @@ fn get_request_kind(header: &CommandHeader<'_>, refusal_flag: u8) -> u8 {
     let flags = refusal_flag
         + u8::from(header.get_producer().is_some()) * producer_flags
         + u8::from(header.get_idempotency_key().is_some()) * REQUEST_HAS_IDEMPOTENCY_KEY
-        + u8::from(!header.writer.is_empty()) * REQUEST_HAS_WRITER;
+        + u8::from(!header.writer.is_empty()) * REQUEST_HAS_WRITER
+        + u8::from(header.logical_lead_ms > 0) * REQUEST_HAS_LOGICAL_LEAD
+        + u8::from(header.has_system_records) * REQUEST_HAS_SYSTEM_RECORDS;
     match (header.format_version, flags) {
         (StoredVersion::V1, 0) => KIND_APPEND,
         (StoredVersion::V1, REQUEST_HAS_PRODUCER) => KIND_TAGGED_APPEND,
@@ -167,6 +190,9 @@ fn get_request_kind(header: &CommandHeader<'_>, refusal_flag: u8) -> u8 {
 fn start_request(output: &mut Vec<u8>, header: CommandHeader<'_>, refusal_flag: u8) {
     start_command(output, get_request_kind(&header, refusal_flag));
     put_header(output, header);
+    if header.logical_lead_ms > 0 {
+        put_varint(output, header.logical_lead_ms);
+    }
 }
 
 #[inline]

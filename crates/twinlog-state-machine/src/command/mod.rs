@@ -11,8 +11,8 @@ use twinlog_core::{DecodeError, Decoder, StoredVersion, compute_checksum};
 
 pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
-pub use self::records::{LoggedChange, RecordRef, Records};
-pub(crate) use self::records::{iterate_headers, put_headers};
+pub use self::records::{CreditOrigin, LoggedChange, RecordRef, Records};
+pub(crate) use self::records::{iterate_headers, put_headers, read_short_varint};
 use crate::{Fingerprint, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
@@ -27,7 +27,8 @@ const KIND_TIME_MARK: u8 = 7;
 // The kinds of version 5.
 const KIND_RENEWAL: u8 = 8;
 const KIND_FORGET_PRODUCERS: u8 = 9;
-/// An append or a refusal, whose low four bits are the flags below.
+const KIND_SEAL: u8 = 10;
+/// An append or a refusal, whose low six bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
 const REQUEST_HAS_PRODUCER: u8 = 2;
@@ -35,7 +36,11 @@ const REQUEST_HAS_IDEMPOTENCY_KEY: u8 = 4;
 /// Version 5.
 const REQUEST_HAS_TIMED_PRODUCER: u8 = REQUEST_HAS_PRODUCER | REQUEST_HAS_IDEMPOTENCY_KEY;
 const REQUEST_HAS_WRITER: u8 = 8;
-const LAST_REQUEST_KIND: u8 = KIND_REQUEST | 0x0f;
+/// Version 5.
+const REQUEST_HAS_LOGICAL_LEAD: u8 = 16;
+/// Version 5.
+const REQUEST_HAS_SYSTEM_RECORDS: u8 = 32;
+const LAST_REQUEST_KIND: u8 = KIND_REQUEST | 0x3f;
 
 /// Identifies a producer by the hash of its `producer_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -95,6 +100,10 @@ pub struct CommandHeader<'a> {
     /// Set if the producer's request has a `first_attempt_ms` of at most [`crate::MAX_ATTEMPT_LEAD_MS`] after
     /// `timestamp_ms`. Needs version 5.
     pub is_producer_timed: bool,
+    /// How far the logical time of an append exceeds `timestamp_ms`. Needs version 5 unless it is 0.
+    pub logical_lead_ms: u64,
+    /// Set if the append has had a system record, so that applying another one need not parse its records.
+    pub has_system_records: bool,
 }
 
 impl<'a> CommandHeader<'a> {
@@ -106,7 +115,21 @@ impl<'a> CommandHeader<'a> {
             result: None,
             writer: &[],
             is_producer_timed: false,
+            logical_lead_ms: 0,
+            has_system_records: false,
         }
+    }
+
+    /// Returns the time that orders the append in a snapshot of all groups.
+    #[inline]
+    pub fn get_logical_time(&self) -> u64 {
+        self.timestamp_ms.saturating_add(self.logical_lead_ms)
+    }
+
+    /// Returns this header with a logical time of at least `logical_time`.
+    #[inline]
+    pub fn with_min_logical_time(self, logical_time: u64) -> Self {
+        Self { logical_lead_ms: self.logical_lead_ms.max(logical_time.saturating_sub(self.timestamp_ms)), ..self }
     }
 
     /// Returns the tag of a producer's request.
@@ -157,6 +180,10 @@ pub enum Command<'a> {
         before_index: LogIndex,
     },
     TimeMark(TimeMarkCommand),
+    /// Raises the logical time of the group.
+    Seal {
+        logical_time: u64,
+    },
 }
 
 impl<'a> Command<'a> {
@@ -211,6 +238,7 @@ impl<'a> Command<'a> {
                 outcome_index: LogIndex(decoder.read_varint()?),
                 first_offset: decoder.read_varint()?.checked_sub(1),
             }),
+            KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),
             _ => Err(DecodeError("the kind of a command is unknown")),
         }
     }
@@ -253,6 +281,10 @@ fn read_header<'a>(
     if flags & REQUEST_HAS_WRITER != 0 {
         header.writer = decoder.read_prefixed_bytes()?;
     }
+    if flags & REQUEST_HAS_LOGICAL_LEAD != 0 {
+        header.logical_lead_ms = decoder.read_varint()?;
+    }
+    header.has_system_records = flags & REQUEST_HAS_SYSTEM_RECORDS != 0;
     Ok(header)
 }
 

@@ -15,6 +15,10 @@ const RECORD_FLAG_BITS: u32 = 2;
 const ATTRIBUTE_EXPIRES: u8 = 1;
 const ATTRIBUTE_HAS_CHANGE: u8 = 2;
 const ATTRIBUTE_HAS_HEADERS: u8 = 4;
+// The flags of version 5.
+const ATTRIBUTE_IS_SYSTEM: u8 = 8;
+const ATTRIBUTE_HAS_ORIGIN: u8 = 16;
+const ALL_ATTRIBUTES: u8 = 2 * ATTRIBUTE_HAS_ORIGIN - 1;
 
 /// How an `add` arrived at the balance that is its record's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +26,15 @@ pub struct LoggedChange {
     pub delta: i64,
     /// `None` if the key was absent.
     pub previous_offset: Option<u64>,
+}
+
+/// Identifies a credit in the whole cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CreditOrigin {
+    /// The group that has logged the debit.
+    pub source_group: u32,
+    /// The offset of the credit's record in the append of that debit.
+    pub sequence: u64,
 }
 
 /// The contents of one record. Version 1 stores only the first three fields.
@@ -36,12 +49,16 @@ pub struct RecordRef<'a> {
     pub change: Option<LoggedChange>,
     /// The length-prefixed key and value of each header.
     pub headers: &'a [u8],
+    /// Set for the state of transfers and holds, whose keys are separate from those of clients. Needs version 5.
+    pub is_system: bool,
+    /// Set if `change` applies a credit. Needs version 5.
+    pub origin: Option<CreditOrigin>,
 }
 
 impl RecordRef<'_> {
     /// Appends the record at `offset`, which follows `gap` unused offsets.
     #[inline]
-    pub(super) fn encode(&self, output: &mut Vec<u8>, format_version: StoredVersion, offset: u64, gap: u64) {
+    pub(crate) fn encode(&self, output: &mut Vec<u8>, format_version: StoredVersion, offset: u64, gap: u64) {
         let flags = u64::from(self.is_tombstone) * RECORD_IS_TOMBSTONE + u64::from(gap > 0) * RECORD_HAS_GAP;
         put_varint(output, (self.key.len() as u64) << RECORD_FLAG_BITS | flags);
         if gap > 0 {
@@ -59,7 +76,9 @@ impl RecordRef<'_> {
     fn encode_length_and_attributes(&self, output: &mut Vec<u8>, offset: u64) {
         let attributes = u8::from(self.expires) * ATTRIBUTE_EXPIRES
             + u8::from(self.change.is_some()) * ATTRIBUTE_HAS_CHANGE
-            + u8::from(!self.headers.is_empty()) * ATTRIBUTE_HAS_HEADERS;
+            + u8::from(!self.headers.is_empty()) * ATTRIBUTE_HAS_HEADERS
+            + u8::from(self.is_system) * ATTRIBUTE_IS_SYSTEM
+            + u8::from(self.origin.is_some()) * ATTRIBUTE_HAS_ORIGIN;
         put_varint(output, (self.value.len() as u64) << 1 | u64::from(attributes != 0));
         if attributes == 0 {
             return;
@@ -71,6 +90,10 @@ impl RecordRef<'_> {
         }
         if !self.headers.is_empty() {
             put_prefixed_bytes(output, self.headers);
+        }
+        if let Some(origin) = self.origin {
+            put_varint(output, origin.source_group.into());
+            put_varint(output, origin.sequence);
         }
     }
 }
@@ -133,7 +156,7 @@ impl<'a> Records<'a> {
     #[inline(always)]
     fn read_attributes(&mut self, offset: u64, record: &mut RecordRef<'a>) -> Result<(), DecodeError> {
         let attributes = self.decoder.read_u8()?;
-        if attributes & !(ATTRIBUTE_EXPIRES | ATTRIBUTE_HAS_CHANGE | ATTRIBUTE_HAS_HEADERS) != 0 {
+        if attributes & !ALL_ATTRIBUTES != 0 {
             return Err(DecodeError("an attribute of a record is unknown"));
         }
         record.expires = attributes & ATTRIBUTE_EXPIRES != 0;
@@ -148,6 +171,11 @@ impl<'a> Records<'a> {
         if attributes & ATTRIBUTE_HAS_HEADERS != 0 {
             record.headers = self.decoder.read_prefixed_bytes()?;
         }
+        record.is_system = attributes & ATTRIBUTE_IS_SYSTEM != 0;
+        if attributes & ATTRIBUTE_HAS_ORIGIN != 0 {
+            let source_group = read_short_varint(&mut self.decoder)?;
+            record.origin = Some(CreditOrigin { source_group, sequence: self.decoder.read_varint()? });
+        }
         Ok(())
     }
 }
@@ -159,6 +187,11 @@ impl<'a> Iterator for Records<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         self.read_record().ok()
     }
+}
+
+/// Reads a varint of at most 32 bits.
+pub(crate) fn read_short_varint(decoder: &mut Decoder<'_>) -> Result<u32, DecodeError> {
+    u32::try_from(decoder.read_varint()?).map_err(|_| DecodeError("a group or a generation exceeds 32 bits"))
 }
 
 /// Appends `headers` in the encoding of [`RecordRef::headers`].

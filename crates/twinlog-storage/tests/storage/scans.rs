@@ -23,7 +23,13 @@ pub struct ModelScan {
 
 impl ModelScan {
     pub fn new(key_prefix: &'static str, limits: ReadLimits) -> Self {
-        let query = ScanQuery { key_prefix: key_prefix.into(), allows_lost_keys: false, position: None, limits };
+        let query = ScanQuery {
+            scope: Default::default(),
+            key_prefix: key_prefix.into(),
+            allows_lost_keys: false,
+            position: None,
+            limits,
+        };
         Self { query, first_end_offset: None, last_offset: None, records: BTreeMap::new() }
     }
 

@@ -92,6 +92,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::ExpireProducers(_)) => ("expire_producers", None),
         Some(Command::TimeMark(_)) => ("time_mark", None),
         Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),
+        Some(Command::Seal { .. }) => ("seal", None),
     };
     let (index, term, subterm, checksum) =
         (entry.index.0, entry.epoch.term.0, entry.epoch.subterm.0, format!("{checksum:08x}"));

@@ -290,7 +290,7 @@ fn check_append(
     );
     let mut expected = history.evaluate_append(request, history.get_state_before(offset));
     for record in expected.iter_mut().flatten() {
-        record.timestamp = header.timestamp_ms;
+        (record.timestamp, record.logical_time) = (header.timestamp_ms, header.get_logical_time());
     }
     let is_equal = expected == Ok(iterate_records(entry, offset).map(Record::from).collect())
         && header.get_idempotency_key().unwrap_or_default() == request.idempotency_key;

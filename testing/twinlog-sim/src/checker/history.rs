@@ -200,7 +200,7 @@ impl History {
             Command::Renewal { header, outcome_index, .. } => {
                 self.idempotency_keys.renew_key(index, &header, outcome_index)?
             }
-            Command::TimeMark(_) => {}
+            Command::TimeMark(_) | Command::Seal { .. } => {}
             // Their outcomes stay here, so none of their sequences may be logged again.
             Command::ForgetProducers(_) => self.has_forgotten_producers = true,
             Command::Trim { before_offset } => {

@@ -13,7 +13,8 @@ use crate::context::ShardContext;
 use crate::group::Group;
 
 impl Group {
-    pub(super) fn start_append(&mut self, context: &mut ShardContext, call: Call<api::AppendRequest>) {
+    pub(super) fn start_append(&mut self, context: &mut ShardContext, mut call: Call<api::AppendRequest>) {
+        call.caller.credit_wait_ms = call.request.credit_wait_ms;
         self.continue_append(context, WaitingAppend { call, reads: AppendReads::default() });
     }
 
@@ -61,7 +62,7 @@ impl Group {
         }
     }
 
-    fn reply_after_commit(
+    pub(super) fn reply_after_commit(
         &mut self,
         context: &mut ShardContext,
         caller: Caller,

@@ -1,13 +1,16 @@
 //! Takes an append through the state machine, with the storage reads that this needs (R16).
 
+use std::mem;
+
 use bytes::Bytes;
+use smallvec::SmallVec;
 use twinlog_consensus::LogIndex;
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{
     AmountCheck, Append, AppendInputs, AppliedState, CommandHeader, IndexKey, KeyBinding, ProducerLimits, Record,
-    Refusal, RequestResult, SequenceConflict, get_entry_offsets, iterate_records,
+    Refusal, RequestResult, RowKey, Rows, SequenceConflict, Transfer, get_entry_offsets, iterate_records,
 };
 use twinlog_storage::{Lookup, ReadId, ReadLimits};
 
@@ -48,7 +51,13 @@ impl Group {
         if !needs_expiry_lookup {
             self.check_sequence(context, request, &append, &limits, reads)?;
         }
-        let inputs = match self.look_up_inputs(context, &append, needs_expiry_lookup, reads) {
+        let transfer = request.transfer.as_deref().map(|transfer| {
+            self.start_ledger(context);
+            let transfer = Transfer::new(self.id.0, self.replica.get_generation(), transfer, &context.metadata);
+            transfer.visit_keys(&Rows::default(), |key| reads.row_keys.insert(key));
+            transfer
+        });
+        let (inputs, rows) = match self.look_up_inputs(context, &append, needs_expiry_lookup, reads) {
             Err(EarlyExit::Refuse(error)) => {
                 reads.defer_lookup_error(request, error).map_err(EarlyExit::Refuse)?;
                 self.look_up_inputs(context, &append, needs_expiry_lookup, reads)?
@@ -61,14 +70,31 @@ impl Group {
         if needs_expiry_lookup {
             self.check_sequence(context, request, &append, &limits, reads)?;
         }
+        let mut transfer = transfer.map(|transfer| (transfer, rows.unwrap_or_default()));
+        if let Some((transfer, rows)) = transfer.as_mut().filter(|_| reads.lookup_error.is_none()) {
+            let missing_keys = self.list_missing_keys(transfer, rows, inputs.key_binding.as_ref());
+            if !missing_keys.is_empty() {
+                reads.row_keys = mem::take(rows).into_keys(missing_keys);
+                return self.decide_append(context, request, reads);
+            }
+        }
         if let Some(binding) = &inputs.key_binding {
             let binding_index = self.renew_old_key(context, request, binding).map_err(EarlyExit::Refuse)?;
-            return Err(self.answer_repeat(context, request, &binding.result, binding_index, None));
+            let mut answer = self.answer_repeat(context, request, &binding.result, binding_index, None);
+            if let (Some((transfer, rows)), EarlyExit::Answer(reply, _)) = (&transfer, &mut answer)
+                && let Reply::Append(reply) = &mut **reply
+            {
+                transfer.restore_outcome(reply, self.get_leader_state().get_ledger(), rows, drop);
+            }
+            return Err(answer);
         }
         if let Some(error) = reads.lookup_error.take() {
             return Err(self.answer_with_error(context, *error));
         }
         self.request_capacity(context, self.get_capacity(context, request.min_copies)).map_err(EarlyExit::Refuse)?;
+        if let Some((transfer, _)) = &transfer {
+            self.check_outbox_capacity(context, transfer).map_err(EarlyExit::Refuse)?;
+        }
 
         let first_offset = self.get_leader_state().get_next_offset();
         let evaluation = if request.min_copies == 2 && !self.expects_two_copies(context) {
@@ -82,21 +108,24 @@ impl Group {
         if let Some(producer_id) = append.get_producer_id() {
             self.expire_excess_producers(context, &limits, Some(producer_id));
         }
-        let command_header = self.prepare_command_header(context);
-        let (command, reply) = append.encode_command(&mut context.encoder, command_header, first_offset, evaluation);
+        let (command, reply) = if let Some((transfer, rows)) = &transfer {
+            self.encode_transfer(context, (&append, transfer), rows, evaluation)
+        } else {
+            let command_header = self.prepare_command_header(context);
+            append.encode_command(&mut context.encoder, command_header, first_offset, evaluation)
+        };
         Ok((command, self.add_reply_header(context, reply)))
     }
 
-    fn get_leader_state(&self) -> &AppliedState {
+    pub(super) fn get_leader_state(&self) -> &AppliedState {
         &self.leader_state.as_ref().expect("only a leader serves calls").state
     }
 
-    fn prepare_command_header(&mut self, context: &mut ShardContext) -> CommandHeader<'static> {
+    pub(in crate::group) fn prepare_command_header(&mut self, context: &mut ShardContext) -> CommandHeader<'static> {
         let timestamp_ms = self.prepare_timestamp_ms(context);
-        CommandHeader::new(
-            context.get_format_version(),
-            timestamp_ms.max(self.get_leader_state().get_last_timestamp_ms()),
-        )
+        let state = self.get_leader_state();
+        CommandHeader::new(context.get_format_version(), timestamp_ms.max(state.get_last_timestamp_ms()))
+            .with_min_logical_time(state.get_logical_time())
     }
 
     fn add_reply_header(&self, context: &ShardContext, reply: Result<api::AppendReply, api::Error>) -> Reply {
@@ -225,24 +254,34 @@ impl Group {
         }
     }
 
-    /// Looks up the idempotency key or the producer, the conditions and the balances together, at the end of the log.
+    /// Looks up the idempotency key or the producer, the conditions, the balances and the rows of a transfer
+    /// together, at the end of the log.
     fn look_up_inputs<'a>(
         &mut self,
         context: &mut ShardContext,
         append: &Append<'a>,
         includes_producer: bool,
         reads: &mut AppendReads,
-    ) -> Result<AppendInputs<'a>, EarlyExit> {
+    ) -> Result<(AppendInputs<'a>, Option<Box<Rows>>), EarlyExit> {
         let mut queries = append.list_queries(includes_producer);
         if reads.lookup_error.is_some() {
             queries.retain(|query| matches!(query.key, IndexKey::Idempotency(_)));
+            reads.row_keys = Default::default();
         }
         if queries.is_empty() {
-            return Ok(AppendInputs::default());
+            return Ok(Default::default());
         }
-        let values = match reads.index_values.take() {
+        let mut read_index = || match reads.row_keys.as_slice() {
+            [] => context.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES),
+            keys => {
+                let queries: SmallVec<[_; 6]> =
+                    queries.iter().copied().chain(keys.iter().map(RowKey::to_query)).collect();
+                context.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES)
+            }
+        };
+        let mut values = match reads.index_values.take() {
             Some(values) if reads.includes_producer == includes_producer => values,
-            _ => match context.storage.read_index(self.id, &queries, MAX_EXAMINED_VALUE_BYTES) {
+            _ => match read_index() {
                 Ok(Lookup::Ready(values)) => values,
                 Ok(Lookup::Pending(read_id)) => {
                     reads.includes_producer = includes_producer;
@@ -256,6 +295,10 @@ impl Group {
             },
         };
         let leader = self.leader_state.as_mut().expect("only a leader serves calls");
-        Ok(AppendInputs::new(leader, context.get_log(self.id), &queries, values))
+        let (log, row_values) = (context.get_log(self.id), &mut values[queries.len()..]);
+        let rows =
+            (!row_values.is_empty()).then(|| Rows::new(leader, log, mem::take(&mut reads.row_keys), row_values).into());
+        values.truncate(queries.len());
+        Ok((AppendInputs::new(leader, log, &queries, values), rows))
     }
 }

@@ -3,8 +3,8 @@
 use std::mem;
 
 use twinlog_consensus::{BlockedReason, CommitMode};
+use twinlog_proto::v1::ErrorCode;
 use twinlog_proto::v1::call::Request;
-use twinlog_proto::v1::{AppendRequest, Error, ErrorCode};
 
 use crate::calls::{Call, Expiry};
 use crate::context::ShardContext;
@@ -40,21 +40,17 @@ impl Group {
 
     fn serve_call(&mut self, context: &mut ShardContext, Call { caller, request }: Call) {
         match request {
-            Request::Append(_) | Request::Trim(_)
+            Request::Append(_) | Request::Trim(_) | Request::Seal(_) | Request::Reconcile(_)
                 if self.calls.awaits_witness() || !self.check_record_progress(context) =>
             {
                 self.calls.queue_for_witness(Call { caller, request })
             }
-            Request::Append(AppendRequest { transfer: Some(_), .. })
-            | Request::Seal(_)
-            | Request::ListCredits(_)
-            | Request::Reconcile(_)
-            | Request::Deliver(_) => {
-                context.refuse_call(caller, Error::invalid_argument("this node does not support transfers"))
-            }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
-            Request::Get(_) | Request::Read(_) | Request::Scan(_) | Request::GetLeader(_) => {
+            Request::Seal(request) => self.start_seal(context, Call { caller, request }),
+            Request::Reconcile(request) => self.start_reconciliation(context, Call { caller, request }),
+            Request::Deliver(_) => unreachable!("a delivery has no group"),
+            Request::Get(_) | Request::Read(_) | Request::ListCredits(_) | Request::Scan(_) | Request::GetLeader(_) => {
                 self.start_read(context, Call { caller, request })
             }
         }

@@ -13,6 +13,7 @@ impl Group {
             .step_replica(context, |replica, step_context| replica.append_command(step_context, command.clone()))
             .ok()?;
         self.leader_state.as_mut()?.apply_command(index, &command);
+        self.track_outbox(context);
         self.credit_catch_up(context, command.len());
         if self.is_solo() {
             context.witness.get_waits_mut().record_logged_bytes(command.len());

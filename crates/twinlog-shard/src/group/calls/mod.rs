@@ -13,3 +13,4 @@ mod producer_memory;
 mod read;
 mod release;
 mod scan;
+mod transfer;

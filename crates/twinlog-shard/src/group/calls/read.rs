@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use twinlog_consensus::{ReadRound, ReadStatus};
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_REPLY_BYTES};
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_storage::{KeyDetail, Lookup, ReadLimits, RecordLimits};
+use twinlog_state_machine::{IndexKey, IndexQuery, RowKey};
+use twinlog_storage::{Lookup, ReadLimits, RecordLimits};
 
 use crate::calls::{Call, Caller, DiskRead, LongPoll, UnconfirmedRead};
 use crate::context::ShardContext;
@@ -49,6 +51,10 @@ impl Group {
                 }
                 Request::Read(request) => self.serve_read(context, Call { caller, request }),
                 Request::Scan(request) => self.serve_scan(context, Call { caller, request }),
+                Request::ListCredits(request) => {
+                    let reply = self.list_credits(context, request.from_sequence);
+                    context.send_reply(caller, api::call_reply::Result::ListCredits(reply.into()));
+                }
                 Request::GetLeader(_) => {
                     let reply = api::GetLeaderReply { header: Some(self.create_header(context)) };
                     context.send_reply(caller, api::call_reply::Result::GetLeader(reply));
@@ -85,7 +91,12 @@ impl Group {
 
     fn serve_get(&self, context: &mut ShardContext, call: Call<api::GetRequest>) {
         let header = self.create_header(context);
-        match context.storage.read_keys(self.id, &call.request.keys, KeyDetail::Value { max_bytes: MAX_REPLY_BYTES }) {
+        let system_keys = RowKey::list_for_get(&call.request);
+        let queries = call.request.keys.iter().map(|key| IndexQuery::new(IndexKey::Record(key), true));
+        let queries: SmallVec<[_; 2]> = queries.chain(system_keys.iter().map(RowKey::to_query)).collect();
+        let lookup = context.storage.read_index(self.id, &queries, MAX_REPLY_BYTES);
+        drop(queries);
+        match lookup {
             Ok(Lookup::Pending(read_id)) => {
                 context.calls.add_disk_read(read_id, self.id, DiskRead::Get { call, header });
             }

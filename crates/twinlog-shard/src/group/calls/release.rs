@@ -25,7 +25,7 @@ pub(super) enum ReplyBasis {
 
 impl Group {
     /// Returns whether a new entry has two copies at its commit, or after a register write that the store is answering.
-    pub(super) fn expects_two_copies(&self, context: &ShardContext) -> bool {
+    pub(in crate::group) fn expects_two_copies(&self, context: &ShardContext) -> bool {
         match self.replica.get_two_copy_status() {
             _ if self.get_replication_state(context).is_wal_corrupt => false,
             TwoCopyStatus::Available => true,
@@ -133,8 +133,9 @@ impl Group {
     ) {
         let has_two_copies = replication.has_two_copies(pending.own_entry);
         let is_replicated = pending.own_entry.index <= replication.two_copy_index;
-        let awaits_second_copy =
-            (!has_two_copies && pending.needs_two_copies) || (!is_replicated && self.is_holding_replies(context));
+        let awaits_second_copy = (!has_two_copies && pending.needs_two_copies)
+            || (matches!(pending.reply, Reply::Seal(_)) && !replication.is_protected(pending.own_entry))
+            || (!is_replicated && self.is_holding_replies(context));
         let is_leadership_proven =
             pending.read_round.is_none_or(|round| self.check_leadership_proof(context, &pending.caller, round));
         if !is_leadership_proven || awaits_second_copy {
@@ -142,6 +143,7 @@ impl Group {
         }
         if let Reply::Append(reply) = &mut pending.reply {
             reply.copies = if has_two_copies { 2 } else { 1 };
+            reply.tail_protected = !has_two_copies && replication.is_protected(pending.own_entry);
             context.counters.acknowledged_appends += 1;
             context.counters.single_copy_acks += u64::from(!has_two_copies);
             if !is_replicated && !self.is_solo() {
@@ -153,7 +155,10 @@ impl Group {
         let now = context.now.monotonic;
         let times = WriteTimes { arrived_at: caller.arrived_at, logged_at, committed_at };
         context.stages.record_write(now, self.id, self.replica.get_peer().map(|peer| peer.node_id), times);
-        context.send_reply(caller, pending.reply);
+        match pending.reply {
+            Reply::Append(reply) if !reply.credit_states.is_empty() => self.reply_after_credits(context, caller, reply),
+            reply => context.send_reply(caller, reply),
+        }
     }
 
     /// Fails every held reply, because the replica has stepped down.

@@ -23,7 +23,13 @@ impl Group {
         let header = self.create_header(context);
         match context.storage.scan_keys(
             self.id,
-            ScanQuery { key_prefix: request.prefix, allows_lost_keys: request.allow_lost_keys, position, limits },
+            ScanQuery {
+                scope: request.scope(),
+                key_prefix: request.prefix,
+                allows_lost_keys: request.allow_lost_keys,
+                position,
+                limits,
+            },
         ) {
             Ok(read_id) => {
                 context.calls.add_disk_read(read_id, self.id, DiskRead::Scan { caller, header });

@@ -132,12 +132,18 @@ pub(crate) struct KeyHasher {
     keys: SipHasher13,
     producers: SipHasher13,
     idempotency_keys: SipHasher13,
+    system_keys: SipHasher13,
 }
 
 impl KeyHasher {
     pub fn new(secret: [u8; 16]) -> Self {
         let create_hasher = |mask: u8| SipHasher13::new_with_key(&secret.map(|byte| byte ^ mask));
-        Self { keys: create_hasher(0), producers: create_hasher(0xff), idempotency_keys: create_hasher(0x55) }
+        Self {
+            keys: create_hasher(0),
+            producers: create_hasher(0xff),
+            idempotency_keys: create_hasher(0x55),
+            system_keys: create_hasher(0xaa),
+        }
     }
 
     pub fn hash_key(&self, key: &[u8]) -> KeyHash {
@@ -150,6 +156,7 @@ impl KeyHasher {
             IndexKey::Record(key) => return self.hash_key(key),
             IndexKey::ExpiredProducer(producer_id) => self.producers.hash(&producer_id.0.to_le_bytes()),
             IndexKey::Idempotency(key) => self.idempotency_keys.hash(key),
+            IndexKey::System(key) => self.system_keys.hash(key),
         };
         KeyHash(hash.h1, hash.h2)
     }

@@ -240,7 +240,7 @@ fn read_first_hashes(disk: &PacedDisk, layout: &Layout) -> Option<Vec<KeyHash>> 
     let scan = Scan { start: ScanStart::Offset(0), expected_bytes: 0, expected_end_offset: 0 };
     let result = scan.visit_entries::<ReadError>(disk, &layout.segments, |entry| {
         let record = iterate_records(&entry, 0).next().filter(|record| record.offset == 0);
-        hashes.extend(record.map(|record| disk.key_hasher.hash_key(&record.key)));
+        hashes.extend(record.map(|record| disk.key_hasher.hash_index_key(record.get_index_key())));
         Ok(if get_entry_offsets(&entry).is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     });
     (result.is_ok() && layout.losses.is_empty()).then_some(hashes)

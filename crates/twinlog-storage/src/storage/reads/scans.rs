@@ -15,7 +15,7 @@ use std::ops::ControlFlow;
 
 use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId};
-use twinlog_state_machine::{IndexKey, ReplySize, TrimPoint, get_entry_offsets, iterate_records};
+use twinlog_state_machine::{ReplySize, TrimPoint, get_entry_offsets, iterate_records};
 
 use super::{ReadQueue, Request};
 use crate::codec::get_payload_bytes;
@@ -292,7 +292,7 @@ fn find_latest_flags(disk: &Disk, layout: &Layout, records: &[(KeyHash, Record)]
     let versions = find_versions(disk, &layout.runs, &hashes)?;
     let is_latest = |(hash, record): &(KeyHash, Record)| {
         let indexed_version = versions[hashes.partition_point(|other| other < hash)];
-        let key = layout.losses.hash_key(IndexKey::Record(&record.key));
+        let key = layout.losses.hash_key(record.get_index_key());
         let version = layout.resolve_version(disk, &key, *hash, indexed_version, TrimPoint::default());
         version.ok().flatten().and_then(Version::get_live_offset) == Some(record.offset)
     };
@@ -376,10 +376,10 @@ impl<'a> CandidateCollector<'a> {
     /// Breaks if the page has no capacity for `record`.
     fn push_record(&mut self, record: Record) -> ControlFlow<()> {
         self.examined_record_count += 1;
-        if record.key.is_empty() || !record.key.starts_with(&self.query.key_prefix) {
+        if !record.matches_scan(self.query.scope, &self.query.key_prefix) {
             return ControlFlow::Continue(());
         }
-        let hash = self.key_hasher.hash_key(&record.key);
+        let hash = self.key_hasher.hash_index_key(record.get_index_key());
         let record_count = self.records.len() + usize::from(!self.records.contains_key(&hash));
         self.size.add_record(&record);
         let ReadLimits { max_records, max_bytes } = self.query.limits;

@@ -30,6 +30,7 @@ async fn generated_client_works_through_every_node() {
             key: "key".into(),
             value: node_id.to_string().into(),
             timestamp,
+            logical_time: timestamp,
             last_in_append: true,
             ..Default::default()
         };

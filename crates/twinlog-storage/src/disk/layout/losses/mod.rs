@@ -244,7 +244,7 @@ impl Losses {
     /// Returns the hashes of `key` that a lookup needs. Without losses, this allocates nothing.
     pub fn hash_key(&self, key: IndexKey<'_>) -> LossKey {
         let kind = match key {
-            IndexKey::Record(_) => KeyKind::Record,
+            IndexKey::Record(_) | IndexKey::System(_) => KeyKind::Record,
             IndexKey::ExpiredProducer(_) => KeyKind::ExpiredProducer,
             IndexKey::Idempotency(_) => KeyKind::Idempotency,
         };

@@ -217,7 +217,7 @@ impl Analysis<'_> {
                     }
                     match key {
                         IndexKey::ExpiredProducer(_) => expiry_count += 1,
-                        IndexKey::Record(_) if entry.index <= indexed_index => {
+                        IndexKey::Record(_) | IndexKey::System(_) if entry.index <= indexed_index => {
                             latest_versions.insert(hash, version);
                         }
                         _ => {}

@@ -1,0 +1,118 @@
+//! The messages in which nodes exchange credits and their acknowledgements. `docs/internals/transfers.md` has the format.
+
+use bytes::{BufMut, Bytes};
+use twinlog_consensus::{GroupId, NodeId};
+use twinlog_core::{ClusterVersion, DecodeError, Decoder, compute_checksum, put_varint};
+use twinlog_state_machine::{Acknowledgement, Delivery};
+
+const KIND_DELIVERY: u8 = 0;
+const KIND_ACKNOWLEDGEMENT: u8 = 1;
+const KIND_REJECTION: u8 = 2;
+
+/// Names one attempt of a delivery. Its reply repeats it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct AttemptTag {
+    pub number: u64,
+    pub source_group: GroupId,
+    pub destination_group: GroupId,
+}
+
+impl AttemptTag {
+    fn start_item(self, kind: u8, output: &mut Vec<u8>) {
+        output.push(kind);
+        for field in [self.number, self.source_group.0.into(), self.destination_group.0.into()] {
+            put_varint(output, field);
+        }
+    }
+
+    /// Appends what precedes an encoded [`Delivery`].
+    pub fn start_delivery(self, output: &mut Vec<u8>) {
+        self.start_item(KIND_DELIVERY, output);
+    }
+}
+
+/// The answer to a delivery.
+#[derive(Debug)]
+pub(crate) enum DeliveryReply {
+    Acknowledgement(Acknowledgement),
+    /// The node cannot log entries of the destination now.
+    Rejection {
+        leader_hint: Option<NodeId>,
+    },
+}
+
+impl DeliveryReply {
+    pub fn encode(&self, tag: AttemptTag, output: &mut Vec<u8>) {
+        match self {
+            Self::Acknowledgement(acknowledgement) => {
+                tag.start_item(KIND_ACKNOWLEDGEMENT, output);
+                acknowledgement.encode(output);
+            }
+            Self::Rejection { leader_hint } => {
+                tag.start_item(KIND_REJECTION, output);
+                put_varint(output, leader_hint.map_or(0, |node_id| u64::from(node_id.0) + 1));
+            }
+        }
+    }
+}
+
+/// A decoded message.
+#[derive(Debug)]
+pub(crate) struct ChannelMessage {
+    pub cluster_id: u64,
+    pub sender: NodeId,
+    pub deliveries: Vec<(AttemptTag, Delivery)>,
+    pub replies: Vec<(AttemptTag, DeliveryReply)>,
+}
+
+impl ChannelMessage {
+    /// Returns the message with the encoded `items`.
+    pub fn encode(cluster_id: u64, sender: NodeId, items: &[u8]) -> Bytes {
+        let mut output = Vec::with_capacity(items.len() + 17);
+        output.push(ClusterVersion::V5.get_number() as u8);
+        output.put_u64_le(cluster_id);
+        output.put_u32_le(sender.0);
+        output.extend_from_slice(items);
+        output.put_u32_le(compute_checksum(&output));
+        output.into()
+    }
+
+    pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let (body, checksum) = bytes.split_last_chunk().ok_or(DecodeError("a channel message has no checksum"))?;
+        if compute_checksum(body) != u32::from_le_bytes(*checksum) {
+            return Err(DecodeError("the checksum of a channel message does not match"));
+        }
+        let mut decoder = Decoder::new(body);
+        if u32::from(decoder.read_u8()?) != ClusterVersion::V5.get_number() {
+            return Err(DecodeError("the format version of a channel message is not supported"));
+        }
+        let (cluster_id, sender) = (decoder.read_u64()?, NodeId(decoder.read_u32()?));
+        let mut message = Self { cluster_id, sender, deliveries: Vec::new(), replies: Vec::new() };
+        while !decoder.remaining.is_empty() {
+            let (kind, number) = (decoder.read_u8()?, decoder.read_varint()?);
+            let (source_group, destination_group) = (GroupId(read_id(&mut decoder)?), GroupId(read_id(&mut decoder)?));
+            let tag = AttemptTag { number, source_group, destination_group };
+            match kind {
+                KIND_DELIVERY => message.deliveries.push((tag, Delivery::decode(source_group.0, &mut decoder, bytes)?)),
+                KIND_ACKNOWLEDGEMENT => {
+                    message.replies.push((tag, DeliveryReply::Acknowledgement(Acknowledgement::decode(&mut decoder)?)));
+                }
+                KIND_REJECTION => {
+                    let leader_hint = read_id(&mut decoder)?.checked_sub(1).map(NodeId);
+                    message.replies.push((tag, DeliveryReply::Rejection { leader_hint }));
+                }
+                _ => return Err(DecodeError("the kind of an item of a channel message is unknown")),
+            }
+        }
+        Ok(message)
+    }
+}
+
+fn read_id(decoder: &mut Decoder<'_>) -> Result<u32, DecodeError> {
+    u32::try_from(decoder.read_varint()?).map_err(|_| DecodeError("an ID in a channel message exceeds 32 bits"))
+}
+
+/// Decodes the message that has the encoded `items` and a valid checksum. For fuzzing.
+pub fn verify_channel_items(items: &[u8]) -> Result<(), DecodeError> {
+    ChannelMessage::decode(&ChannelMessage::encode(0, NodeId(0), items)).map(drop)
+}

@@ -1,0 +1,62 @@
+//! What the groups of a node share for transfers: the routing of credits, the timers and the memory of the outboxes.
+
+pub(crate) mod message;
+mod router;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use twinlog_consensus::{GroupId, MonotonicTime};
+use twinlog_storage::ReadId;
+
+pub(crate) use self::router::{ChannelRouter, DeliveryTask};
+
+/// An idle node runs the timers of its groups together, at most this late.
+const TIMER_SLACK: Duration = Duration::from_millis(50);
+
+/// Identifies one leadership of a group, so that what an earlier one has scheduled is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LedgerHandle {
+    pub group_id: GroupId,
+    number: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct NodeChannels {
+    pub router: ChannelRouter,
+    handle_count: u32,
+    timers: BTreeSet<(MonotonicTime, LedgerHandle)>,
+    lookups: BTreeMap<ReadId, GroupId>,
+    /// The memory of the outboxes of the groups that the node leads.
+    pub outbox_bytes: usize,
+}
+
+impl NodeChannels {
+    pub fn create_handle(&mut self, group_id: GroupId) -> LedgerHandle {
+        self.handle_count = self.handle_count.wrapping_add(1);
+        LedgerHandle { group_id, number: self.handle_count }
+    }
+
+    pub fn start_timer(&mut self, due_at: MonotonicTime, handle: LedgerHandle) {
+        self.timers.insert((due_at, handle));
+    }
+
+    /// Removes a due timer, and returns when it was due.
+    pub fn pop_due_timer(&mut self, now: MonotonicTime) -> Option<(MonotonicTime, LedgerHandle)> {
+        self.timers.first().filter(|(due_at, _)| *due_at <= now)?;
+        self.timers.pop_first()
+    }
+
+    pub fn add_lookup(&mut self, read_id: ReadId, group_id: GroupId) {
+        self.lookups.insert(read_id, group_id);
+    }
+
+    pub fn take_lookup(&mut self, read_id: ReadId) -> Option<GroupId> {
+        self.lookups.remove(&read_id)
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let timer_deadline = self.timers.first().map(|(due_at, _)| *due_at + TIMER_SLACK);
+        timer_deadline.into_iter().chain(self.router.get_next_deadline()).min()
+    }
+}

@@ -1,0 +1,313 @@
+//! Decides when each delivery is sent, and to which node (X3).
+//!
+//! A [`DeliveryTask`] is always in one of four states: queued for a node, in flight, behind the backoff of a destination
+//! that has failed, or delayed because its channel cannot continue.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
+use twinlog_core::Backoff;
+use twinlog_proto::v1::ClusterMetadata;
+use twinlog_state_machine::DeliveryKind;
+
+use super::LedgerHandle;
+use super::message::{AttemptTag, DeliveryReply};
+
+/// The least time between two messages to one node. A message costs more CPU time than the credits in it.
+const MESSAGE_INTERVAL: Duration = Duration::from_millis(2);
+/// A message takes no further reply at this size, and no further delivery at twice that.
+const MAX_REPLY_BYTES: usize = 384 << 10;
+/// The credits in flight to one node. Each sender has an equal share, which bounds the delay that a backlog causes there.
+const NODE_WINDOW_CREDITS: usize = 4096;
+const MIN_LINK_WINDOW_CREDITS: usize = 64;
+const DESTINATION_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
+/// The time between two deliveries of a channel that cannot continue.
+const STOPPED_CHANNEL_DELAY: Duration = Duration::from_secs(1);
+
+/// The need of one channel for a delivery. Its credits are selected when it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DeliveryTask {
+    pub source: LedgerHandle,
+    pub destination_group: GroupId,
+    pub kind: DeliveryKind,
+}
+
+type DestinationKey = (GroupId, DeliveryKind);
+
+impl DeliveryTask {
+    fn get_destination_key(self) -> DestinationKey {
+        (self.destination_group, self.kind)
+    }
+}
+
+/// The next message to one node.
+#[derive(Default)]
+struct Link {
+    /// Each task, and whether it tests a destination that has failed.
+    queued_tasks: VecDeque<(DeliveryTask, bool)>,
+    encoded_replies: Vec<u8>,
+    credits_in_flight: usize,
+    next_send_at: MonotonicTime,
+    last_message_at: MonotonicTime,
+    /// Set if no message has arrived for a whole timeout.
+    is_silent: bool,
+    /// Set while the link is in `due_links`.
+    is_scheduled: bool,
+}
+
+struct Attempt {
+    task: DeliveryTask,
+    node_id: NodeId,
+    credit_count: usize,
+    sent_at: MonotonicTime,
+    deadline: MonotonicTime,
+}
+
+/// A destination whose last delivery has failed. Its channels take turns to test it, one per delay.
+struct FailedDestination {
+    tasks: VecDeque<DeliveryTask>,
+    backoff: Backoff,
+    retry_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(crate) struct ChannelRouter {
+    links: BTreeMap<NodeId, Link>,
+    due_links: BTreeSet<(MonotonicTime, NodeId)>,
+    /// By group. Without a hint, the primary node is tried first.
+    leader_hints: Vec<Option<NodeId>>,
+    /// In the order of their numbers. `None` for one that has ended, which the first never has.
+    attempts: VecDeque<Option<Attempt>>,
+    first_attempt_number: u64,
+    failed_destinations: BTreeMap<DestinationKey, FailedDestination>,
+    /// The failed destinations that have a task.
+    retries: BTreeSet<(MonotonicTime, DestinationKey)>,
+    delayed_tasks: VecDeque<(MonotonicTime, DeliveryTask)>,
+}
+
+fn list_placement(metadata: &ClusterMetadata, group_id: GroupId) -> impl Iterator<Item = NodeId> {
+    metadata.groups.get(group_id.0 as usize).into_iter().flat_map(|placement| placement.list_node_ids()).map(NodeId)
+}
+
+impl ChannelRouter {
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let deadlines = [
+            self.due_links.first().map(|(due_at, _)| *due_at),
+            self.attempts.front().and_then(|attempt| Some(attempt.as_ref()?.deadline)),
+            self.retries.first().map(|(retry_at, _)| *retry_at),
+            self.delayed_tasks.front().map(|(due_at, _)| *due_at),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Queues `task` for the probable leader of its destination, or behind the backoff of that group.
+    pub fn add_task(&mut self, metadata: &ClusterMetadata, task: DeliveryTask) {
+        if self.failed_destinations.contains_key(&task.get_destination_key()) {
+            return self.add_failed_task(task);
+        }
+        let Some(mut node_id) = self.find_leader(metadata, task.destination_group) else { return };
+        let is_silent = |node_id: &NodeId| self.links.get(node_id).is_some_and(|link| link.is_silent);
+        if is_silent(&node_id) {
+            node_id = list_placement(metadata, task.destination_group).find(|id| !is_silent(id)).unwrap_or(node_id);
+        }
+        self.schedule_link(node_id).queued_tasks.push_back((task, false));
+    }
+
+    /// Makes all tasks of this kind and destination wait for a successful one.
+    pub fn add_failed_task(&mut self, task: DeliveryTask) {
+        let destination = self.failed_destinations.entry(task.get_destination_key()).or_insert_with(|| {
+            FailedDestination { tasks: VecDeque::new(), backoff: DESTINATION_BACKOFF, retry_at: Default::default() }
+        });
+        destination.tasks.push_back(task);
+        self.retries.insert((destination.retry_at, task.get_destination_key()));
+    }
+
+    pub fn add_delayed_task(&mut self, now: MonotonicTime, task: DeliveryTask) {
+        self.delayed_tasks.push_back((now + STOPPED_CHANNEL_DELAY, task));
+    }
+
+    /// Adds a reply to the next message for `node_id`.
+    pub fn send_reply(&mut self, node_id: NodeId, tag: AttemptTag, reply: &DeliveryReply) {
+        let link = self.schedule_link(node_id);
+        if link.encoded_replies.len() < MAX_REPLY_BYTES {
+            reply.encode(tag, &mut link.encoded_replies);
+        }
+    }
+
+    pub fn record_message(&mut self, now: MonotonicTime, sender: NodeId) {
+        if let Some(link) = self.links.get_mut(&sender) {
+            (link.last_message_at, link.is_silent) = (now, false);
+        }
+    }
+
+    /// Returns the task of an acknowledged attempt, unless that has timed out.
+    pub fn handle_reply(
+        &mut self,
+        metadata: &ClusterMetadata,
+        sender: NodeId,
+        tag: AttemptTag,
+        reply: &DeliveryReply,
+    ) -> Option<DeliveryTask> {
+        let task = self.end_attempt(sender, tag);
+        match reply {
+            DeliveryReply::Acknowledgement(acknowledgement) => {
+                self.set_leader_hint(metadata, tag.destination_group, Some(sender));
+                self.release_tasks(metadata, (tag.destination_group, DeliveryKind::Credits));
+                if acknowledgement.has_two_copies {
+                    self.release_tasks(metadata, (tag.destination_group, DeliveryKind::Confirmation));
+                }
+                task
+            }
+            DeliveryReply::Rejection { leader_hint } => {
+                self.fail_attempt(metadata, task?, sender, *leader_hint);
+                None
+            }
+        }
+    }
+
+    /// Ends the attempts that have timed out, and queues the tasks whose delay is over.
+    pub fn handle_timers(&mut self, now: MonotonicTime, metadata: &ClusterMetadata) {
+        while let Some(attempt) =
+            self.attempts.front_mut().and_then(|slot| slot.take_if(|attempt| attempt.deadline <= now))
+        {
+            let link = self.release_window(&attempt);
+            if link.last_message_at < attempt.sent_at && !mem::replace(&mut link.is_silent, true) {
+                mem::take(&mut link.queued_tasks).into_iter().for_each(|(task, _)| self.add_task(metadata, task));
+            }
+            self.fail_attempt(metadata, attempt.task, attempt.node_id, None);
+        }
+        while let Some((_, task)) = self.delayed_tasks.pop_front_if(|(due_at, _)| *due_at <= now) {
+            self.add_task(metadata, task);
+        }
+        while let Some(&(_, key)) = self.retries.first().filter(|(retry_at, _)| *retry_at <= now) {
+            self.retry_destination(metadata, key, Some(now));
+        }
+    }
+
+    /// Returns a node and the items of the message that is due for it. `encode_delivery` appends the delivery of a task
+    /// and returns the number of its credits, or `None` if the task has ended.
+    pub fn take_due_items(
+        &mut self,
+        (now, timeout): (MonotonicTime, Duration),
+        metadata: &ClusterMetadata,
+        mut encode_delivery: impl FnMut(DeliveryTask, &mut Vec<u8>) -> Option<usize>,
+    ) -> Option<(NodeId, Vec<u8>)> {
+        self.due_links.first().filter(|(due_at, _)| *due_at <= now)?;
+        let (_, node_id) = self.due_links.pop_first()?;
+        let window_credits = (NODE_WINDOW_CREDITS / metadata.nodes.len().max(1)).max(MIN_LINK_WINDOW_CREDITS);
+        let mut items = mem::take(&mut self.get_link(node_id).encoded_replies);
+        while items.len() < 2 * MAX_REPLY_BYTES
+            && let link = self.get_link(node_id)
+            && link.credits_in_flight < window_credits
+            && let Some((task, is_retry)) = link.queued_tasks.pop_front()
+        {
+            if !is_retry && self.failed_destinations.contains_key(&task.get_destination_key()) {
+                self.add_failed_task(task);
+                continue;
+            }
+            let (start, number) = (items.len(), self.first_attempt_number + self.attempts.len() as u64);
+            AttemptTag { number, source_group: task.source.group_id, destination_group: task.destination_group }
+                .start_delivery(&mut items);
+            if let Some(credit_count) = encode_delivery(task, &mut items) {
+                self.get_link(node_id).credits_in_flight += credit_count;
+                self.attempts.push_back(Some(Attempt {
+                    task,
+                    node_id,
+                    credit_count,
+                    sent_at: now,
+                    deadline: now + timeout,
+                }));
+            } else {
+                items.truncate(start);
+                if is_retry {
+                    self.retry_destination(metadata, task.get_destination_key(), None);
+                }
+            }
+        }
+        let link = self.get_link(node_id);
+        link.is_scheduled = false;
+        link.queued_tasks.shrink_to(4 * link.queued_tasks.len().max(64));
+        if !items.is_empty() {
+            link.next_send_at = now + MESSAGE_INTERVAL;
+        }
+        Some((node_id, items))
+    }
+
+    fn get_link(&mut self, node_id: NodeId) -> &mut Link {
+        self.links.entry(node_id).or_default()
+    }
+
+    fn schedule_link(&mut self, node_id: NodeId) -> &mut Link {
+        let link = self.links.entry(node_id).or_default();
+        if !mem::replace(&mut link.is_scheduled, true) {
+            self.due_links.insert((link.next_send_at, node_id));
+        }
+        link
+    }
+
+    fn find_leader(&self, metadata: &ClusterMetadata, group_id: GroupId) -> Option<NodeId> {
+        let hint = self.leader_hints.get(group_id.0 as usize).copied().flatten();
+        hint.or_else(|| list_placement(metadata, group_id).next())
+    }
+
+    fn set_leader_hint(&mut self, metadata: &ClusterMetadata, group_id: GroupId, hint: Option<NodeId>) {
+        self.leader_hints.resize(metadata.groups.len(), None);
+        if let Some(slot) = self.leader_hints.get_mut(group_id.0 as usize) {
+            *slot = hint;
+        }
+    }
+
+    fn end_attempt(&mut self, sender: NodeId, tag: AttemptTag) -> Option<DeliveryTask> {
+        let index = usize::try_from(tag.number.checked_sub(self.first_attempt_number)?).ok()?;
+        // An earlier process of this node has used the same numbers.
+        let attempt = self.attempts.get_mut(index)?.take_if(|Attempt { task, node_id, .. }| {
+            (*node_id, task.source.group_id, task.destination_group)
+                == (sender, tag.source_group, tag.destination_group)
+        })?;
+        self.release_window(&attempt);
+        Some(attempt.task)
+    }
+
+    /// Frees the share of the window of an attempt that has been taken from `attempts`.
+    fn release_window(&mut self, attempt: &Attempt) -> &mut Link {
+        while self.attempts.pop_front_if(|slot| slot.is_none()).is_some() {
+            self.first_attempt_number += 1;
+        }
+        let link = self.get_link(attempt.node_id);
+        link.credits_in_flight -= attempt.credit_count;
+        if link.queued_tasks.is_empty() { self.get_link(attempt.node_id) } else { self.schedule_link(attempt.node_id) }
+    }
+
+    /// Without a `hint`, the next attempt goes to the node that follows `node_id` in the group's placement.
+    fn fail_attempt(&mut self, metadata: &ClusterMetadata, task: DeliveryTask, node_id: NodeId, hint: Option<NodeId>) {
+        let next_node_id = list_placement(metadata, task.destination_group).skip_while(|id| *id != node_id).nth(1);
+        self.set_leader_hint(metadata, task.destination_group, hint.or(next_node_id));
+        self.add_failed_task(task);
+    }
+
+    /// Queues the first task of a failed destination. With `now`, that starts the next delay.
+    fn retry_destination(&mut self, metadata: &ClusterMetadata, key: DestinationKey, now: Option<MonotonicTime>) {
+        let Some(destination) = self.failed_destinations.get_mut(&key) else { return };
+        self.retries.remove(&(destination.retry_at, key));
+        if let Some(now) = now {
+            destination.backoff.record_failure();
+            destination.retry_at = now + destination.backoff.get_delay();
+        }
+        let task = destination.tasks.pop_front();
+        if !destination.tasks.is_empty() {
+            self.retries.insert((destination.retry_at, key));
+        }
+        if let Some((task, node_id)) = task.zip(self.find_leader(metadata, key.0)) {
+            self.schedule_link(node_id).queued_tasks.push_front((task, true));
+        }
+    }
+
+    fn release_tasks(&mut self, metadata: &ClusterMetadata, key: DestinationKey) {
+        if let Some(destination) = self.failed_destinations.remove(&key) {
+            self.retries.remove(&(destination.retry_at, key));
+            destination.tasks.into_iter().for_each(|task| self.add_task(metadata, task));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Serves the calls of transfers: the transfer of an append, `Seal` and `Reconcile`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_proto::v1 as api;
+use twinlog_proto::v1::call_reply::Result as Reply;
+use twinlog_state_machine::{Append, Evaluation, KeyBinding, RowKey, Rows, Transaction, Transfer};
+
+use super::release::ReplyBasis;
+use crate::calls::{Call, Caller, CreditWait, EntryLocation};
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// How far the logical time of a seal may be ahead of the leader's clock.
+const MAX_SEAL_LEAD_MS: u64 = 3 * 60 * 60 * 1000;
+
+impl Group {
+    /// Returns the keys that the decision of `transfer` or the reply to its repeat needs besides `rows`.
+    pub(super) fn list_missing_keys(
+        &self,
+        transfer: &Transfer<'_>,
+        rows: &Rows,
+        binding: Option<&KeyBinding>,
+    ) -> Vec<RowKey> {
+        let mut keys = Vec::new();
+        match binding.map(|binding| binding.result.restore_reply()) {
+            None => transfer.visit_keys(rows, |key| keys.extend((!rows.contains_key(&key)).then_some(key))),
+            Some(Ok(mut reply)) => {
+                transfer.restore_outcome(&mut reply, self.get_leader_state().get_ledger(), rows, |key| keys.push(key));
+            }
+            Some(Err(_)) => {}
+        }
+        keys
+    }
+
+    /// Returns the command that logs `evaluation` and `transfer`, and the reply without its header.
+    pub(super) fn encode_transfer(
+        &mut self,
+        context: &mut ShardContext,
+        (append, transfer): (&Append<'_>, &Transfer<'_>),
+        rows: &Rows,
+        evaluation: Evaluation,
+    ) -> (Bytes, Result<api::AppendReply, api::Error>) {
+        let header = self.prepare_command_header(context);
+        let transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
+        let (command, result) = append.encode_transfer(&mut context.encoder, transaction, evaluation, transfer);
+        let reply = result.map(|(reply, counts)| {
+            context.add_transaction_counts(counts);
+            reply
+        });
+        (command, reply)
+    }
+
+    /// Sends the reply to a committed transfer, or keeps it until its credits have their outcomes (X8).
+    pub(super) fn reply_after_credits(&self, context: &mut ShardContext, caller: Caller, mut reply: api::AppendReply) {
+        self.update_credit_states(&mut reply);
+        // The reply must reach the caller before its timeout, which would make the outcome unknown.
+        let max_duration = caller.deadline.duration_since(caller.arrived_at) * 7 / 8;
+        let end_time = caller.arrived_at + Duration::from_millis(caller.credit_wait_ms.into()).min(max_duration);
+        let wait = CreditWait { group_id: self.id, caller, reply };
+        if end_time > context.now.monotonic && wait.iterate_pending_sequences().next().is_some() {
+            context.calls.credit_waits.add_wait(end_time, wait);
+        } else {
+            context.send_reply(caller, Reply::Append(wait.reply));
+        }
+    }
+
+    /// X13.
+    pub(super) fn start_seal(&mut self, context: &mut ShardContext, Call { caller, request }: Call<api::SealRequest>) {
+        if let Err(error) =
+            self.check_generation(context, Some(request.generation).filter(|generation| *generation != 0))
+        {
+            return self.reject_after_confirmation(context, caller, error);
+        }
+        let (state, header) = (self.get_leader_state(), self.create_header(context));
+        let reply = Reply::Seal(api::SealReply { header: Some(header), end_offset: state.get_next_offset() });
+        let mut index = Some(self.replica.get_log().get_last_index());
+        if state.get_logical_time() <= request.logical_time {
+            let (logical_time, unix_ms) = (request.logical_time, context.clock.estimate_unix_ms(context.now));
+            if logical_time > unix_ms.saturating_add(MAX_SEAL_LEAD_MS).max(state.get_logical_time()) {
+                let message =
+                    format!("logical_time {logical_time} is more than 3 hours ahead of the leader's clock, {unix_ms}");
+                return context.refuse_call(caller, api::Error::invalid_argument(message).with_header(header));
+            }
+            let command = context.encoder.encode_seal(logical_time.saturating_add(1));
+            index = self.append_command(context, command);
+        }
+        self.reply_after_commit(context, caller, index, reply, 1);
+    }
+
+    /// X11.
+    pub(super) fn start_reconciliation(&mut self, context: &mut ShardContext, call: Call<api::ReconcileRequest>) {
+        let header = self.create_header(context);
+        match self.reconcile_channel(context, &call.request) {
+            Ok(index) => {
+                let reply = Reply::Reconcile(api::ReconcileReply { header: Some(header) });
+                self.reply_after_commit(context, call.caller, index, reply, 1);
+            }
+            Err(error) => self.reject_after_confirmation(context, call.caller, error.with_header(header)),
+        }
+    }
+
+    fn reject_after_confirmation(&mut self, context: &mut ShardContext, caller: Caller, error: api::Error) {
+        self.queue_reply(
+            context,
+            caller,
+            Reply::Error(error),
+            ReplyBasis::ExistingEntries(EntryLocation::default()),
+            1,
+        );
+    }
+}

@@ -1,0 +1,46 @@
+//! Logs the expiry of holds (X19).
+
+use std::task::Poll;
+
+use crate::context::ShardContext;
+use crate::group::Group;
+
+impl Group {
+    /// Handles one batch of due timers. The commit of its entry starts the next.
+    pub(super) fn expire_holds(&mut self, context: &mut ShardContext) {
+        if !self.ledger.as_ref().is_some_and(|ledger| ledger.is_expiry_due) {
+            return;
+        }
+        let can_log = self.can_serve_calls(context);
+        let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else { return };
+        if !can_log {
+            return ledger.expiry_lookup.cancel_lookup();
+        }
+        if !ledger.expiry_lookup.is_started() {
+            let timestamp_ms = context.clock.estimate_unix_ms(context.now).max(leader.state.get_last_timestamp_ms());
+            let due_ms = ledger.expiry.find_next_due_ms(leader.state.get_ledger());
+            ledger.is_expiry_due = due_ms.is_some_and(|due_ms| due_ms <= timestamp_ms);
+            if !ledger.is_expiry_due || ledger.timer_index > self.replica.get_commit_index() {
+                return;
+            }
+            ledger.expiry.start_batch(leader.state.get_ledger(), timestamp_ms);
+        }
+        let expiry = &ledger.expiry;
+        match ledger.expiry_lookup.poll_rows(context, self.id, leader, |rows, visit| expiry.visit_keys(rows, visit)) {
+            Poll::Pending => {}
+            Poll::Ready(Err(_)) => ledger.is_expiry_due = false,
+            Poll::Ready(Ok(rows)) => {
+                self.log_transaction(context, &rows, |ledger, _, transaction| {
+                    ledger.is_expiry_due = ledger.expiry.apply_batch(transaction);
+                });
+                self.record_timer_entry();
+            }
+        }
+    }
+
+    pub(super) fn record_timer_entry(&mut self) {
+        if let Some(ledger) = &mut self.ledger {
+            ledger.timer_index = self.replica.get_log().get_last_index();
+        }
+    }
+}

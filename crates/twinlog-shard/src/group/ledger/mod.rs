@@ -1,0 +1,176 @@
+//! What a leader does for transfers and holds besides serving calls. `docs/internals/transfers.md` has the rules.
+//!
+//! A group that has never had a transfer has no [`LedgerLeader`].
+
+mod holds;
+mod receiving;
+mod row_lookup;
+mod sending;
+mod status;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::Rng;
+use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound};
+use twinlog_state_machine::{
+    CreditReceiver, CreditSender, HoldExpiry, LedgerState, Rows, Transaction, TransactionCounts,
+};
+use twinlog_storage::ReadId;
+
+use self::receiving::{Inbox, PendingAcknowledgement};
+use self::row_lookup::RowLookup;
+use super::Group;
+use crate::calls::KeyLookupResult;
+use crate::channels::LedgerHandle;
+use crate::context::ShardContext;
+
+/// The period in which a leader looks for expired holds. It settles its acknowledged credits in every second one.
+const TIMER_PERIOD: Duration = Duration::from_millis(500);
+
+/// The state of one leadership. The next leader derives its own from the log.
+pub(crate) struct LedgerLeader {
+    handle: LedgerHandle,
+    sender: CreditSender,
+    inbox: Inbox,
+    /// In ascending order of index.
+    acknowledgements: VecDeque<PendingAcknowledgement>,
+    receiver: CreditReceiver,
+    expiry: HoldExpiry,
+    /// Set from the timer until no timer of a hold is due.
+    is_expiry_due: bool,
+    is_settlement_period: bool,
+    /// The last entry that the timer has caused. A leader that cannot commit logs no further one.
+    timer_index: LogIndex,
+    /// The group's share of the node's `outbox_bytes`.
+    charged_bytes: usize,
+    /// Confirms that this leader was current when a channel last stopped.
+    stop_round: Option<ReadRound>,
+    /// Set from a failed lookup of settled positions until the timer.
+    has_position_lookup_failed: bool,
+    inbox_lookup: RowLookup,
+    expiry_lookup: RowLookup,
+    position_lookup: RowLookup,
+}
+
+impl Group {
+    /// Creates the [`LedgerLeader`] of a leader that has none.
+    pub(super) fn start_ledger(&mut self, context: &mut ShardContext) {
+        let (None, Some(leader)) = (&self.ledger, &self.leader_state) else { return };
+        let (handle, is_recovered) = (context.channels.create_handle(self.id), self.replica.get_generation().0 > 1);
+        // The groups that a node takes over together must not settle together.
+        let delay = TIMER_PERIOD.mul_f64(context.random.random());
+        context.channels.start_timer(context.now.monotonic + delay, handle);
+        self.ledger = Some(Box::new(LedgerLeader {
+            handle,
+            sender: CreditSender::new(&leader.state, is_recovered),
+            inbox: Inbox::default(),
+            acknowledgements: VecDeque::new(),
+            receiver: CreditReceiver::new(&leader.state, is_recovered),
+            expiry: HoldExpiry::default(),
+            is_expiry_due: false,
+            is_settlement_period: context.random.random(),
+            timer_index: LogIndex(0),
+            charged_bytes: 0,
+            stop_round: None,
+            has_position_lookup_failed: false,
+            inbox_lookup: RowLookup::default(),
+            expiry_lookup: RowLookup::default(),
+            position_lookup: RowLookup::default(),
+        }));
+        self.track_outbox(context);
+    }
+
+    /// Continues the transfers and holds that a new leader has inherited.
+    pub(super) fn resume_ledger(&mut self, context: &mut ShardContext) {
+        if self.leader_state.as_ref().is_some_and(|leader| leader.state.has_ledger()) {
+            self.start_ledger(context);
+        }
+    }
+
+    pub(super) fn end_ledger(&mut self, context: &mut ShardContext) {
+        let Some(mut ledger) = self.ledger.take() else { return };
+        context.channels.outbox_bytes -= ledger.charged_bytes;
+        context.calls.credit_waits.end_group_waits(self.id);
+        ledger.reject_all_deliveries(context, self.find_leader_hint(context));
+    }
+
+    /// Does the work that new deliveries, commits and copies allow.
+    #[inline]
+    pub(super) fn advance_ledger(&mut self, context: &mut ShardContext) {
+        if self.ledger.is_some() {
+            self.apply_deliveries(context);
+            self.expire_holds(context);
+            self.load_settled_positions(context);
+            self.send_protected_credits(context);
+            self.release_acknowledgements(context);
+        }
+    }
+
+    pub fn handle_ledger_timer(&mut self, context: &mut ShardContext, due_at: MonotonicTime, handle: LedgerHandle) {
+        let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.handle == handle) else { return };
+        // The phase survives a pause of the process.
+        let period_count = context.now.monotonic.duration_since(due_at).div_duration_f64(TIMER_PERIOD) as u32 + 1;
+        context.channels.start_timer(due_at + TIMER_PERIOD * period_count, handle);
+        (ledger.is_expiry_due, ledger.has_position_lookup_failed) = (true, false);
+        ledger.is_settlement_period ^= true;
+        if ledger.is_settlement_period {
+            ledger.receiver.evict_idle_channels();
+            ledger.release_unused_memory();
+            if ledger.timer_index <= self.replica.get_commit_index() && self.can_serve_calls(context) {
+                self.settle_credits(context);
+            }
+        }
+        self.mark_ready(context);
+    }
+
+    /// Continues the work that has waited for the lookup `read_id`. The result is exact only now.
+    pub fn handle_ledger_lookup(&mut self, context: &mut ShardContext, read_id: ReadId, result: KeyLookupResult) {
+        let Some(ledger) = &mut self.ledger else { return };
+        if ledger.inbox_lookup.awaits_read(read_id) {
+            ledger.inbox_lookup.set_result(result);
+            self.apply_deliveries(context);
+        } else if ledger.expiry_lookup.awaits_read(read_id) {
+            ledger.expiry_lookup.set_result(result);
+            self.expire_holds(context);
+        } else if ledger.position_lookup.awaits_read(read_id) {
+            ledger.position_lookup.set_result(result);
+            self.load_settled_positions(context);
+        }
+        self.mark_ready(context);
+    }
+
+    /// Logs the records that `fill_transaction` derives from `rows`, and returns its result. Returns `None` if the
+    /// replica accepts no command.
+    fn log_transaction<T>(
+        &mut self,
+        context: &mut ShardContext,
+        rows: &Rows,
+        fill_transaction: impl FnOnce(&mut LedgerLeader, &LedgerState, &mut Transaction<'_>) -> T,
+    ) -> Option<T> {
+        let header = self.prepare_command_header(context);
+        let state = &self.leader_state.as_ref()?.state;
+        let mut transaction = Transaction::new(self.id.0, state, rows, header);
+        let result = fill_transaction(self.ledger.as_mut()?, state.get_ledger(), &mut transaction);
+        let counts = transaction.get_counts();
+        let Some(command) = transaction.into_command(&mut context.encoder) else { return Some(result) };
+        if self.append_command(context, command).is_none() {
+            // `fill_transaction` has relied on the entry.
+            self.end_ledger(context);
+            self.resume_ledger(context);
+            return None;
+        }
+        context.add_transaction_counts(counts);
+        Some(result)
+    }
+}
+
+impl ShardContext {
+    pub(super) fn add_transaction_counts(&mut self, counts: TransactionCounts) {
+        self.counters.sent_credits += counts.sent_credits;
+        self.counters.applied_credits += counts.applied_credits;
+        self.counters.rejected_credits += counts.rejected_credits;
+        self.counters.opened_holds += counts.opened_holds;
+        self.counters.expired_holds += counts.expired_holds;
+    }
+}

@@ -1,0 +1,161 @@
+//! Logs the credits that other groups deliver, and acknowledges them (X4, X5).
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use twinlog_consensus::{LogIndex, NodeId, ReadRound, ReadStatus};
+use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery};
+
+use super::LedgerLeader;
+use crate::calls::EntryLocation;
+use crate::channels::message::{AttemptTag, DeliveryReply};
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// Deliveries are rejected while this many bytes of them wait for the disk.
+const MAX_INBOX_BYTES: usize = 2 << 20;
+/// Deliveries are rejected while this many wait for a commit.
+const MAX_PENDING_ACKNOWLEDGEMENT_COUNT: usize = 8192;
+
+/// The receiver of the reply to a delivery.
+type ReplyAddress = (NodeId, AttemptTag);
+
+/// The deliveries of the current loop iteration, and those behind a disk read.
+#[derive(Default)]
+pub(super) struct Inbox {
+    deliveries: VecDeque<(ReplyAddress, Delivery)>,
+    byte_count: usize,
+    /// How many of the deliveries share the next entry.
+    batch_length: usize,
+}
+
+impl Inbox {
+    fn iterate_batch(&self) -> impl Iterator<Item = &Delivery> {
+        self.deliveries.range(..self.batch_length).map(|(_, delivery)| delivery)
+    }
+
+    fn remove_deliveries(&mut self, count: usize) -> impl Iterator<Item = ReplyAddress> {
+        self.byte_count -= self.deliveries.range(..count).map(|(_, delivery)| delivery.get_byte_count()).sum::<usize>();
+        self.deliveries.drain(..count).map(|(address, _)| address)
+    }
+}
+
+pub(super) struct PendingAcknowledgement {
+    address: ReplyAddress,
+    /// The last entry that the decision saw.
+    required_index: LogIndex,
+    /// Set if the commit of that entry does not prove the acknowledgement.
+    read_round: Option<ReadRound>,
+    acknowledgement: Acknowledgement,
+}
+
+impl ShardContext {
+    pub fn reject_delivery(&mut self, (node_id, tag): ReplyAddress, leader_hint: Option<NodeId>) {
+        self.counters.rejected_deliveries += 1;
+        self.channels.router.send_reply(node_id, tag, &DeliveryReply::Rejection { leader_hint });
+    }
+}
+
+impl LedgerLeader {
+    fn reject_deliveries(&mut self, context: &mut ShardContext, count: usize, leader_hint: Option<NodeId>) {
+        self.inbox_lookup.cancel_lookup();
+        self.inbox.remove_deliveries(count).for_each(|address| context.reject_delivery(address, leader_hint));
+    }
+
+    pub(super) fn reject_all_deliveries(&mut self, context: &mut ShardContext, leader_hint: Option<NodeId>) {
+        self.reject_deliveries(context, self.inbox.deliveries.len(), leader_hint);
+        self.acknowledgements.drain(..).for_each(|pending| context.reject_delivery(pending.address, leader_hint));
+    }
+
+    /// Frees the capacity that a burst of deliveries has left.
+    pub(super) fn release_unused_memory(&mut self) {
+        self.inbox.deliveries.shrink_to(4);
+        self.acknowledgements.shrink_to(4);
+    }
+}
+
+impl Group {
+    /// Queues `delivery` for the end of the loop iteration, so that all deliveries of that iteration share one entry.
+    pub fn accept_delivery(&mut self, context: &mut ShardContext, address: ReplyAddress, delivery: Delivery) {
+        self.start_ledger(context);
+        let has_capacity = |ledger: &&mut LedgerLeader| {
+            ledger.inbox.byte_count < MAX_INBOX_BYTES
+                && ledger.acknowledgements.len() < MAX_PENDING_ACKNOWLEDGEMENT_COUNT
+        };
+        let Some(ledger) = self.ledger.as_deref_mut().filter(has_capacity) else {
+            return context.reject_delivery(address, self.find_leader_hint(context));
+        };
+        ledger.inbox.byte_count += delivery.get_byte_count();
+        ledger.inbox.deliveries.push_back((address, delivery));
+        self.mark_ready(context);
+    }
+
+    pub(super) fn find_leader_hint(&self, context: &ShardContext) -> Option<NodeId> {
+        let leader = self.replica.get_leader().filter(|_| !self.replica.is_leader());
+        leader.filter(|leader| !context.peers.is_suspected(*leader)).map(|leader| leader.node_id)
+    }
+
+    pub(super) fn apply_deliveries(&mut self, context: &mut ShardContext) {
+        let is_ready = |ledger: &LedgerLeader| !ledger.inbox.deliveries.is_empty() && !ledger.inbox_lookup.is_waiting();
+        while self.ledger.as_deref().is_some_and(is_ready) {
+            self.apply_delivery_batch(context);
+        }
+    }
+
+    /// Logs or rejects the first deliveries of the inbox, or starts a disk read for them.
+    fn apply_delivery_batch(&mut self, context: &mut ShardContext) {
+        let can_log = self.can_serve_calls(context)
+            && self.check_record_progress(context)
+            && self.request_capacity(context, self.get_capacity(context, 1)).is_ok();
+        let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else {
+            return self.end_ledger(context);
+        };
+        if !can_log {
+            return ledger.reject_deliveries(context, ledger.inbox.deliveries.len(), None);
+        }
+        let LedgerLeader { inbox, inbox_lookup, receiver, .. } = ledger;
+        if !inbox_lookup.is_started() {
+            inbox.batch_length = CreditReceiver::count_batch(inbox.deliveries.iter().map(|(_, delivery)| delivery));
+        }
+        let rows = match inbox_lookup.poll_rows(context, self.id, leader, |rows, visit| {
+            inbox.iterate_batch().for_each(|delivery| receiver.visit_keys(delivery, rows, &mut *visit));
+        }) {
+            Poll::Pending => return,
+            Poll::Ready(Err(_)) => return ledger.reject_deliveries(context, ledger.inbox.batch_length, None),
+            Poll::Ready(Ok(rows)) => rows,
+        };
+        let acknowledgements = self.log_transaction(context, &rows, |ledger, _, transaction| {
+            ledger.receiver.apply_deliveries(transaction, ledger.inbox.iterate_batch())
+        });
+        let (Some(ledger), Some(acknowledgements)) = (self.ledger.as_deref_mut(), acknowledgements) else { return };
+        let required_index = self.replica.get_log().get_last_index();
+        for (address, acknowledgement) in ledger.inbox.remove_deliveries(acknowledgements.len()).zip(acknowledgements) {
+            let read_round = (!acknowledgement.is_match).then(|| self.replica.start_read().expect("the replica leads"));
+            ledger.acknowledgements.push_back(PendingAcknowledgement {
+                address,
+                required_index,
+                read_round,
+                acknowledgement,
+            });
+        }
+    }
+
+    pub(super) fn release_acknowledgements(&mut self, context: &mut ShardContext) {
+        while let Some(pending) = self.ledger.as_ref().and_then(|ledger| ledger.acknowledgements.front())
+            && pending.required_index <= self.replica.get_commit_index()
+            && pending.read_round.is_none_or(|round| self.replica.get_read_status(round) == ReadStatus::Confirmed)
+        {
+            let entry = EntryLocation { is_new: true, ..pending.required_index.into() };
+            let has_two_copies = self.get_replication_state(context).is_protected(entry);
+            if !has_two_copies && self.expects_two_copies(context) {
+                return;
+            }
+            let Some(pending) = self.ledger.as_mut().and_then(|ledger| ledger.acknowledgements.pop_front()) else {
+                return;
+            };
+            let PendingAcknowledgement { address: (node_id, tag), mut acknowledgement, .. } = pending;
+            acknowledgement.has_two_copies = has_two_copies;
+            context.channels.router.send_reply(node_id, tag, &DeliveryReply::Acknowledgement(acknowledgement));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Reports the pending and rejected credits, the holds and the stopped channels of a leader.
+
+use twinlog_consensus::ReadStatus;
+use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS};
+use twinlog_proto::v1 as api;
+use twinlog_state_machine::{OutboxCredit, ReplySize};
+
+use crate::context::ShardContext;
+use crate::group::Group;
+
+const MAX_REPORTED_CHANNEL_COUNT: usize = 100;
+
+impl Group {
+    /// The destination of an outdated leader is ahead of its log, so only a confirmed leader reports a stop.
+    pub(super) fn iterate_stopped_channels(&self) -> impl Iterator<Item = api::StoppedChannel> {
+        let is_confirmed = |round| self.replica.get_read_status(round) == ReadStatus::Confirmed;
+        let ledger = self.ledger.iter().filter(move |ledger| ledger.stop_round.is_some_and(is_confirmed));
+        ledger.flat_map(|ledger| ledger.sender.get_stopped_channels()).map(|(group, channel)| api::StoppedChannel {
+            source_group: self.id.0,
+            destination_group: *group,
+            settled_sequence: channel.settled.sequence,
+            received_sequence: channel.received.sequence,
+        })
+    }
+
+    fn is_credit_pending(&self, credit: &OutboxCredit) -> bool {
+        self.ledger.as_ref().is_none_or(|ledger| ledger.sender.is_pending(credit))
+    }
+
+    /// Adds the group to `status` if this replica leads it.
+    pub fn add_transfer_status(&self, context: &ShardContext, status: &mut api::TransferStatus) {
+        let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return };
+        let (state, unix_ms) = (leader.state.get_ledger(), context.clock.estimate_unix_ms(context.now));
+        let raise_age = |age_ms: &mut u64, timestamp_ms: Option<u64>| {
+            *age_ms = unix_ms.saturating_sub(timestamp_ms.unwrap_or(unix_ms)).max(*age_ms);
+        };
+        if ledger.sender.get_pending_count() > 0 {
+            let oldest_credit = state.get_outbox().iter().find(|credit| self.is_credit_pending(credit));
+            raise_age(&mut status.oldest_pending_credit_age_ms, oldest_credit.map(|credit| credit.timestamp_ms));
+        }
+        raise_age(&mut status.oldest_rejected_credit_age_ms, state.get_oldest_rejection_ms());
+        status.pending_credit_count += ledger.sender.get_pending_count() as u64;
+        status.rejected_credit_count += state.count_rejected_credits();
+        status.open_hold_count += state.get_open_hold_count();
+        status.stopped_channel_count += self.iterate_stopped_channels().count() as u64;
+        let free_count = MAX_REPORTED_CHANNEL_COUNT - status.stopped_channels.len();
+        status.stopped_channels.extend(self.iterate_stopped_channels().take(free_count));
+    }
+
+    /// Returns the page of committed, pending credits that starts at `from_sequence`.
+    pub(in crate::group) fn list_credits(&self, context: &ShardContext, from_sequence: u64) -> api::ListCreditsReply {
+        let state = context.get_log(self.id).get_state();
+        // A snapshot at this time has the outcome of every credit that the page omits (X15).
+        let logical_time = self.leader_state.as_ref().map_or(state, |leader| &leader.state).get_logical_time();
+        let acknowledged_time = self.ledger.as_ref().map_or(0, |ledger| ledger.sender.get_acknowledged_logical_time());
+        let mut reply = api::ListCreditsReply {
+            header: Some(self.create_header(context)),
+            end_offset: state.get_next_offset(),
+            logical_time: logical_time.max(acknowledged_time),
+            stopped_channels: self.iterate_stopped_channels().collect(),
+            ..Default::default()
+        };
+        let mut size = ReplySize::default();
+        for credit in
+            state.get_ledger().iterate_credits_from(from_sequence).filter(|credit| self.is_credit_pending(credit))
+        {
+            if reply.records.len() == DEFAULT_READ_RECORDS || !size.is_within(DEFAULT_READ_BYTES) {
+                reply.next_sequence = credit.sequence;
+                break;
+            }
+            let record = credit.to_record();
+            size.add_record(&record);
+            reply.records.push(record.into());
+        }
+        reply
+    }
+}

@@ -1,0 +1,88 @@
+//! Carries credits and their acknowledgements between the groups of this node and those of all others.
+
+use bytes::Bytes;
+use twinlog_consensus::MonotonicTime;
+use twinlog_proto::v1::call_reply::Result as Reply;
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+use super::Shard;
+use crate::channels::message::{ChannelMessage, DeliveryReply};
+use crate::interface::Output;
+
+impl Shard {
+    pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {
+        let context = &mut self.context;
+        let ChannelMessage { cluster_id, sender, deliveries, replies } =
+            ChannelMessage::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
+        if cluster_id != context.metadata.cluster_id {
+            let message =
+                format!("the message is from cluster {cluster_id:016x}, not {:016x}", context.metadata.cluster_id);
+            return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
+        }
+        context.channels.router.record_message(context.now.monotonic, sender);
+        for (tag, reply) in &replies {
+            let task = context.channels.router.handle_reply(&context.metadata, sender, *tag, reply);
+            if let DeliveryReply::Acknowledgement(acknowledgement) = reply
+                && let Some(group) = self.groups.get_mut(tag.source_group)
+            {
+                group.handle_acknowledgement(context, tag.destination_group, task, acknowledgement);
+            }
+        }
+        for (tag, delivery) in deliveries {
+            match self.groups.get_mut(tag.destination_group) {
+                Some(group) => group.accept_delivery(&mut self.context, (sender, tag), delivery),
+                None => self.context.reject_delivery((sender, tag), None),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_channel_timers(&mut self) {
+        let context = &mut self.context;
+        context.channels.router.handle_timers(context.now.monotonic, &context.metadata);
+        while let Some((due_at, handle)) = context.channels.pop_due_timer(context.now.monotonic) {
+            if let Some(group) = self.groups.get_mut(handle.group_id) {
+                group.handle_ledger_timer(context, due_at, handle);
+            }
+        }
+    }
+
+    /// Sends the messages that are due. One for this node is handled at once, and makes groups ready.
+    pub(super) fn send_channel_messages(&mut self) {
+        loop {
+            let (context, mut idle_group_ids) = (&mut self.context, Vec::new());
+            let times = (context.now.monotonic, context.config.fence_timeout);
+            let due_items = context.channels.router.take_due_items(times, &context.metadata, |task, output| {
+                let group = self.groups.get_mut(task.source.group_id)?;
+                let credit_count = group.encode_delivery(&context.metadata, task, output);
+                context.counters.delivered_credits += credit_count.unwrap_or(0) as u64;
+                idle_group_ids.extend(credit_count.is_none().then_some(group.id));
+                credit_count
+            });
+            let Some((node_id, items)) = due_items else { return };
+            // A delivery may have ended because it needs a lookup.
+            for group_id in idle_group_ids {
+                self.groups.get_mut(group_id).into_iter().for_each(|group| group.mark_ready(context));
+            }
+            if items.is_empty() {
+                continue;
+            }
+            let message = ChannelMessage::encode(context.metadata.cluster_id, context.get_node_id(), &items);
+            if node_id != context.get_node_id() {
+                context.counters.channel_messages += 1;
+                context.outputs.push(Output::SendChannelMessage { node_id, message });
+            } else if let Err(error) = self.handle_channel_message(&message) {
+                tracing::error!(error.message, "the node has rejected its own channel message");
+            }
+        }
+    }
+
+    /// Answers the transfers whose credits have their outcomes, or whose wait is over.
+    pub(super) fn end_credit_waits(&mut self) {
+        let context = &mut self.context;
+        let time = if context.lifecycle.is_serving() { context.now.monotonic } else { MonotonicTime(u64::MAX) };
+        while let Some(wait) = context.calls.credit_waits.pop_due_wait(time) {
+            context.send_reply(wait.caller, Reply::Append(wait.reply));
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! Transfers, holds and seals between the groups 0 and 1. The simulator adds faults and further nodes.
+
+use std::time::Duration;
+
+use twinlog_consensus::GroupId;
+use twinlog_proto::v1::CreditState::{Applied, Pending, Rejected};
+use twinlog_proto::v1::{
+    self as api, AppendRequest, Credit, CreditState, ErrorCode, NewHold, NewRecord, Payer, call::Request,
+    call_reply::Result as Reply, system_record::Row,
+};
+use twinlog_shard::ShardConfig;
+use twinlog_storage::StorageConfig;
+
+use crate::pair::{START_UNIX_MS, ShardPair};
+use crate::{FOLLOWER, LEADER};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns a transfer from the external account of group 0.
+fn create_transfer(key: &str, credits: impl IntoIterator<Item = Credit>) -> AppendRequest {
+    let request = AppendRequest::new_transfer(Payer::new_external("bank"), credits);
+    AppendRequest { group: Some(0), credit_wait_ms: 100, ..request.with_idempotency_key(key.to_owned()) }
+}
+
+fn create_credit(group: u32, key: &'static str, amount: u64) -> Credit {
+    Credit::new(key, amount).with_group(group)
+}
+
+fn create_hold(id: &str, amount: u64, timeout: Duration) -> AppendRequest {
+    create_transfer(&format!("open-{id}-{amount}"), []).with_hold(NewHold::new(id.to_owned(), amount, timeout))
+}
+
+impl ShardPair {
+    fn execute_call(&mut self, node_index: usize, request: impl Into<Request>) -> Reply {
+        let call_id = self.start_call(node_index, request);
+        while self.find_reply(call_id).is_none() {
+            self.run_for(Duration::from_millis(1));
+        }
+        self.find_reply(call_id).unwrap().clone()
+    }
+
+    fn execute_transfer(&mut self, request: AppendRequest) -> Result<Vec<CreditState>, ErrorCode> {
+        match self.execute_call(self.find_leader(), request) {
+            Reply::Append(reply) => Ok(reply.credit_states().collect()),
+            Reply::Error(error) => Err(error.code()),
+            reply => panic!("the reply is {reply:?}, expected that of an append"),
+        }
+    }
+
+    fn find_leader(&self) -> usize {
+        if self.get_commit_mode(FOLLOWER, GroupId(0)).is_some() { FOLLOWER } else { LEADER }
+    }
+
+    fn get_balance(&mut self, group: u32, key: &'static str) -> Option<i64> {
+        let request = api::GetRequest { group: Some(group), ..api::GetRequest::new([key]) };
+        let reply = self.execute_call(self.find_leader(), request);
+        let Reply::Get(reply) = reply else { panic!("the reply is {reply:?}, expected that of a get") };
+        reply.results[0].record.as_ref()?.parse_balance()
+    }
+
+    fn list_holds(&mut self, group: u32) -> Vec<api::Hold> {
+        let request = api::ScanRequest { group, scope: api::ScanScope::Holds.into(), ..Default::default() };
+        let Reply::Scan(reply) = self.execute_call(LEADER, request) else { panic!("the scan has failed") };
+        let convert_record = |record: &api::Record| match record.get_system_row() {
+            Some(Row::Hold(hold)) => hold.clone(),
+            _ => panic!("the record is {record:?}, expected a hold"),
+        };
+        reply.records.iter().map(convert_record).collect()
+    }
+
+    fn get_ledger(&self, node_index: usize, group: u32) -> &twinlog_state_machine::LedgerState {
+        self.nodes[node_index].shard.get_storage().get_log(GroupId(group)).unwrap().get_state().get_ledger()
+    }
+
+    fn start_with_config(config: &ShardConfig, edit_metadata: impl Fn(&mut api::ClusterMetadata)) -> Self {
+        let mut pair = Self::with_shard_config(3, Duration::ZERO, &StorageConfig::default(), config, edit_metadata);
+        pair.run_for(2 * SECOND);
+        pair
+    }
+}
+
+#[test]
+fn transfer_commits_with_its_records_and_is_applied_once() {
+    let mut pair = ShardPair::start(2);
+    let mut request = create_transfer("1", [create_credit(1, "bob", 30), create_credit(0, "fee", 2)]);
+    request.records = vec![NewRecord::put("bank", "100"), NewRecord::add_to_balance("fee", 5, None)];
+    for is_repeat in [false, true, true] {
+        let Reply::Append(reply) = pair.execute_call(LEADER, request.clone()) else {
+            panic!("the transfer has failed")
+        };
+        assert_eq!(reply.credit_states().collect::<Vec<_>>(), [Applied, Applied]);
+        assert_eq!((reply.balances, reply.payer_balance), (vec![5], Some(68)));
+        assert_eq!((reply.credit_sequences, reply.deduplicated), (vec![3, 4], is_repeat));
+        pair.run_for(2 * SECOND * u32::from(is_repeat));
+    }
+    let balances = [(0, "bank"), (0, "fee"), (1, "bob")].map(|(group, key)| pair.get_balance(group, key));
+    assert_eq!(balances, [68, 7, 30].map(Some));
+    assert!([LEADER, FOLLOWER].iter().all(|node_index| pair.get_ledger(*node_index, 0).get_outbox().is_empty()));
+    request.transfer.as_mut().unwrap().credits[0].amount = 31;
+    assert_eq!(pair.execute_transfer(request), Err(ErrorCode::IdempotencyMismatch));
+}
+
+#[test]
+fn record_of_a_credit_names_its_origin_and_its_predecessor() {
+    let mut pair = ShardPair::start(2);
+    let credits = [create_credit(1, "bob", 30), create_credit(1, "bob", 4).with_header("order", "7")];
+    assert_eq!(pair.execute_transfer(create_transfer("1", credits.clone())), Ok(vec![Applied, Applied]));
+    let Reply::Read(reply) = pair.execute_call(LEADER, api::ReadRequest { group: 1, ..Default::default() }) else {
+        panic!("the read has failed")
+    };
+    let [_, credit, position] = &reply.records[..] else { panic!("the records are {:?}", reply.records) };
+    assert_eq!((credit.parse_balance(), credit.delta, credit.previous_offset), (Some(34), Some(4), Some(0)));
+    assert_eq!((credit.source_group, credit.sequence, &credit.headers), (Some(0), 2, &credits[1].headers));
+    assert_eq!(position.get_system_row(), Some(&Row::Received(api::ChannelPosition { group: 0, sequence: 2 })));
+    assert!(position.key.is_empty() && position.value.is_empty() && position.last_in_append);
+}
+
+#[test]
+fn key_of_a_client_never_replaces_a_system_record() {
+    let mut pair = ShardPair::start(2);
+    assert_eq!(pair.execute_transfer(create_hold("h", 9, 60 * SECOND)), Ok(vec![]));
+    assert_eq!(pair.get_balance(0, "\x03h"), None);
+    assert_eq!(pair.execute_transfer(create_transfer("1", [create_credit(0, "\x03h", 5)])), Ok(vec![Applied]));
+    assert_eq!((pair.get_balance(0, "\x03h"), pair.list_holds(0)[0].amount), (Some(5), 9));
+}
+
+#[test]
+fn rejected_credit_becomes_a_hold_and_keeps_its_state_after_the_refund() {
+    let mut pair = ShardPair::start(2);
+    let records = [NewRecord::put("large", vec![b'1'; 1 << 20]), NewRecord::put("full", i64::MAX.to_string())];
+    assert_eq!(pair.execute_transfer(AppendRequest { group: Some(1), ..AppendRequest::new(records) }), Ok(vec![]));
+    let [remote, local] = [1, 0].map(|group| Credit { require_existing: true, ..create_credit(group, "closed", 3) });
+    let credits =
+        [create_credit(1, "large", 1), create_credit(1, "full", 2), remote, create_credit(1, "bob", 4), local];
+    let (request, expected) =
+        (create_transfer("1", credits), Ok(vec![Rejected, Rejected, Rejected, Applied, Rejected]));
+    assert_eq!(pair.execute_transfer(request.clone()), expected);
+    assert_eq!([0, 1].map(|group| pair.get_ledger(LEADER, group).count_rejected_credits()), [1, 3]);
+    for group in [0, 1] {
+        for hold in pair.list_holds(group) {
+            let refund = AppendRequest::new_capture(group, hold.id.clone(), [create_credit(0, "bank", hold.amount)]);
+            assert!(pair.execute_transfer(refund.with_idempotency_key(hold.id)).is_ok());
+        }
+    }
+    pair.run_for(2 * SECOND);
+    assert_eq!([0, 1].map(|group| pair.get_ledger(FOLLOWER, group).count_rejected_credits()), [0, 0]);
+    assert_eq!((pair.execute_transfer(request), pair.get_balance(0, "bank")), (expected, Some(-4)));
+}
+
+#[test]
+fn hold_resolves_once_and_returns_its_remainder() {
+    let mut pair = ShardPair::start(2);
+    let create_capture = |key: &'static str, amount| {
+        AppendRequest::new_capture(0, "h", [create_credit(1, "shop", amount)]).with_idempotency_key(key)
+    };
+    let overdraft = AppendRequest::new_transfer(Payer::new("alice"), [create_credit(1, "shop", 1)]);
+    let steps = [
+        (AppendRequest { group: Some(0), ..overdraft.with_idempotency_key("0") }, Err(ErrorCode::Overdraft)),
+        (create_capture("1", 1), Err(ErrorCode::HoldNotOpen)),
+        (create_hold("h", 50, SECOND), Ok(vec![])),
+        (create_hold("h", 51, SECOND), Err(ErrorCode::HoldExists)),
+        (create_capture("2", 51), Err(ErrorCode::HoldExceeded)),
+        (create_capture("3", 20).with_hold(NewHold::new("h", 25, 60 * SECOND)), Ok(vec![Pending])),
+    ];
+    for (request, expected) in steps {
+        assert_eq!(pair.execute_transfer(request.clone()), expected, "{request:?}");
+    }
+    // The timer of the first hold does not end the second.
+    pair.run_for(3 * SECOND);
+    assert_eq!((pair.get_balance(0, "bank"), pair.get_balance(1, "shop")), (Some(-45), Some(20)));
+    assert_eq!(pair.execute_transfer(AppendRequest::new_void(0, "h").with_idempotency_key("4")), Ok(vec![]));
+    assert_eq!(pair.execute_transfer(create_capture("5", 1)), Err(ErrorCode::HoldNotOpen));
+    assert_eq!(pair.get_balance(0, "bank"), Some(-20));
+}
+
+#[test]
+fn holds_with_any_timeouts_expire_within_a_second_of_their_deadlines() {
+    let mut pair = ShardPair::start(2);
+    let create_call = |number: u64| {
+        let timeout = Duration::from_millis(if number < 1000 { 1 + 7 * number } else { 3000 });
+        let request = Some(create_hold(&number.to_string(), 1, timeout).into());
+        api::Call { id: u64::MAX - number, request, ..Default::default() }
+    };
+    pair.submit_calls(LEADER, (0..3000).map(create_call).collect());
+    pair.run_for(9 * SECOND);
+    assert_eq!((pair.get_balance(0, "bank"), pair.get_ledger(FOLLOWER, 0)), (Some(0), &Default::default()));
+    let (mut request, mut delays_ms) = (api::ReadRequest::default(), Vec::new());
+    while let Reply::Read(reply) = pair.execute_call(LEADER, request)
+        && !reply.records.is_empty()
+    {
+        request.from_offset += reply.records.len() as u64;
+        delays_ms.extend(reply.records.iter().filter_map(|record| match record.get_system_row()? {
+            Row::ExpiredHold(hold) => Some(record.timestamp - hold.deadline_ms),
+            _ => None,
+        }));
+    }
+    assert_eq!(delays_ms.len(), 3000);
+    assert!(delays_ms.iter().all(|delay_ms| *delay_ms < 1000), "the longest delay is {:?}", delays_ms.iter().max());
+}
+
+#[test]
+fn credit_waits_for_the_second_copy_of_its_debit_and_only_its_channel_fills() {
+    let mut pair =
+        ShardPair::start_with_config(&ShardConfig { max_credits_per_channel: 8, ..Default::default() }, |_| {});
+    pair.fail_over_to(LEADER);
+    pair.run_for(SECOND);
+    let requests = [("1", 1, 8), ("2", 1, 1), ("3", 2, 1)]
+        .map(|(key, group, credit_count)| create_transfer(key, vec![create_credit(group, "bob", 1); credit_count]));
+    let expected = [Ok(vec![Pending; 8]), Err(ErrorCode::OutboxFull), Ok(vec![Pending])];
+    assert_eq!(requests.clone().map(|request| pair.execute_transfer(request)), expected);
+    let Reply::ListCredits(reply) = pair.execute_call(LEADER, api::ListCreditsRequest::default()) else {
+        panic!("the call has failed")
+    };
+    assert_eq!((reply.records.len(), pair.get_balance(1, "bob")), (9, None));
+
+    pair.is_link_cut = false;
+    pair.replace_links();
+    pair.run_for(3 * SECOND);
+    let expected = [Ok(vec![Applied; 8]), Ok(vec![Applied]), Ok(vec![Applied])];
+    assert_eq!(requests.map(|request| pair.execute_transfer(request)), expected);
+    assert_eq!(pair.get_balance(1, "bob"), Some(9));
+}
+
+#[test]
+fn seal_raises_the_logical_time_of_later_debits_and_credits_and_needs_two_copies() {
+    let mut pair = ShardPair::start(2);
+    let create_seal = |lead_ms: u64| api::SealRequest { logical_time: START_UNIX_MS + lead_ms, ..Default::default() };
+    let reply = pair.execute_call(LEADER, create_seal(4 * 3_600_000));
+    assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::InvalidArgument), "{reply:?}");
+    assert!(matches!(pair.execute_call(LEADER, create_seal(60_000)), Reply::Seal(_)));
+    assert_eq!(pair.execute_transfer(create_transfer("1", [create_credit(1, "bob", 1)])), Ok(vec![Applied]));
+    let Reply::Read(reply) = pair.execute_call(LEADER, api::ReadRequest { group: 1, ..Default::default() }) else {
+        panic!("the read has failed")
+    };
+    assert_eq!(reply.records[0].logical_time, START_UNIX_MS + 60_001);
+    assert!(reply.records[0].timestamp < START_UNIX_MS + 10_000);
+
+    pair.fail_over_to(LEADER);
+    let reply = pair.execute_call(LEADER, create_seal(70_000));
+    assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::DeadlineExceeded), "{reply:?}");
+}
+
+#[test]
+fn format_version_4_rejects_transfers_and_seals() {
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 4);
+    let requests: [Request; 3] = [
+        create_transfer("1", [create_credit(1, "bob", 1)]).into(),
+        api::SealRequest::default().into(),
+        api::ListCreditsRequest::default().into(),
+    ];
+    for request in requests {
+        let reply = pair.execute_call(LEADER, request);
+        assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::UpgradeNotFinalized), "{reply:?}");
+    }
+}

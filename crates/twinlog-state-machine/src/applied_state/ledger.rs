@@ -1,0 +1,281 @@
+//! The part of a group's state that its system records determine, and that no key lookup could find.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use twinlog_consensus::LogIndex;
+use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::system_record::read_outbox_prefix;
+use crate::{ChannelPosition, CommandHeader, CreditRef, Record, RecordAttributes, Records, SystemRecord};
+
+/// Further rejected credits join the last range, so the age of the oldest one can be overstated.
+const MAX_REJECTED_RANGE_COUNT: usize = 64;
+
+/// A debited credit that its destination has not been logged to have on two copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutboxCredit {
+    pub sequence: u64,
+    /// The entry of the debit.
+    pub index: LogIndex,
+    pub timestamp_ms: u64,
+    pub logical_time: u64,
+    pub destination_group: u32,
+    pub generation: u32,
+    /// The encoding of a [`CreditRef`].
+    pub(crate) body: SmallVec<[u8; 32]>,
+}
+
+impl OutboxCredit {
+    pub(crate) fn get_position(&self) -> ChannelPosition {
+        let fields = [self.index.0, self.timestamp_ms, self.logical_time, xxh3_64(&self.body)];
+        let checksum = xxh3_64(fields.map(u64::to_le_bytes).as_flattened()) as u32;
+        ChannelPosition { sequence: self.sequence, generation: self.generation, checksum }
+    }
+
+    /// Returns the outbox record of the credit, without what depends on the rest of its append.
+    pub fn to_record(&self) -> Record {
+        let mut value = Vec::new();
+        let Self { timestamp_ms, logical_time, destination_group, generation, .. } = *self;
+        let credit = CreditRef::parse(&self.body).expect("the body has been parsed");
+        SystemRecord::Outbox { destination_group, generation, credit }.encode_value(&mut value);
+        let attributes = RecordAttributes { timestamp_ms, logical_time, is_system: true, ..Default::default() };
+        Record { offset: self.sequence, key: Bytes::new(), value: value.into(), is_tombstone: false, attributes }
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + if self.body.spilled() { self.body.len() } else { 0 }
+    }
+}
+
+/// The timers that have one delay. Timestamps never decrease, so they are due in the order of their numbers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct TimerQueue {
+    pub delay_ms: u64,
+    /// Not empty.
+    pub numbers: Range<u64>,
+}
+
+/// The open rejected credits from `first_offset` up to that of the next range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct RejectedRange {
+    first_offset: u64,
+    timestamp_ms: u64,
+    credit_count: u64,
+}
+
+/// The outbox, the bounds of the timer queues, and the counts of holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LedgerState {
+    /// In ascending order of sequence.
+    outbox: VecDeque<OutboxCredit>,
+    outbox_bytes: usize,
+    timer_queues: Vec<TimerQueue>,
+    /// Without rejected credits.
+    open_hold_count: u64,
+    rejected_ranges: Vec<RejectedRange>,
+}
+
+impl LedgerState {
+    pub(super) const fn new() -> Self {
+        Self {
+            outbox: VecDeque::new(),
+            outbox_bytes: 0,
+            timer_queues: Vec::new(),
+            open_hold_count: 0,
+            rejected_ranges: Vec::new(),
+        }
+    }
+
+    /// Returns the credits of all channels, in ascending order of sequence.
+    pub fn get_outbox(&self) -> &VecDeque<OutboxCredit> {
+        &self.outbox
+    }
+
+    /// Iterates over the credits in the outbox from `sequence` on.
+    pub fn iterate_credits_from(&self, sequence: u64) -> impl Iterator<Item = &OutboxCredit> {
+        self.outbox.range(self.count_credits_before(sequence)..)
+    }
+
+    pub fn find_credit(&self, sequence: u64) -> Option<&OutboxCredit> {
+        self.iterate_credits_from(sequence).next().filter(|credit| credit.sequence == sequence)
+    }
+
+    fn count_credits_before(&self, sequence: u64) -> usize {
+        // Nearly every search is for one of the last credits, and each step of a binary search misses the CPU's cache.
+        match self.outbox.iter().rev().take(4).position(|credit| credit.sequence < sequence) {
+            Some(later_count) => self.outbox.len() - later_count,
+            None => self.outbox.partition_point(|credit| credit.sequence < sequence),
+        }
+    }
+
+    /// Returns the approximate memory of the outbox, which exceeds the size of its encoding.
+    pub fn get_outbox_bytes(&self) -> usize {
+        self.outbox_bytes
+    }
+
+    pub(crate) fn get_timer_queues(&self) -> &[TimerQueue] {
+        &self.timer_queues
+    }
+
+    pub fn get_open_hold_count(&self) -> u64 {
+        self.open_hold_count
+    }
+
+    /// Returns the number of rejected credits whose holds are open.
+    pub fn count_rejected_credits(&self) -> u64 {
+        self.rejected_ranges.iter().map(|range| range.credit_count).sum()
+    }
+
+    /// Returns a timestamp that is not above that of any open rejected credit.
+    pub fn get_oldest_rejection_ms(&self) -> Option<u64> {
+        self.rejected_ranges.first().map(|range| range.timestamp_ms)
+    }
+
+    /// Applies the system records of the append at `index`.
+    pub(super) fn apply_records(&mut self, index: LogIndex, header: &CommandHeader<'_>, records: Records<'_>) {
+        let mut settled_sequences = Vec::new();
+        for (offset, record) in records.filter(|(_, record)| record.is_system) {
+            match SystemRecord::parse(record.key, record.value, record.is_tombstone) {
+                Ok(SystemRecord::Outbox { destination_group, generation, .. }) => {
+                    let mut value = Decoder::new(record.value);
+                    read_outbox_prefix(&mut value).expect("the record has been parsed");
+                    self.add_credit(OutboxCredit {
+                        sequence: offset,
+                        index,
+                        timestamp_ms: header.timestamp_ms,
+                        logical_time: header.get_logical_time(),
+                        destination_group,
+                        generation,
+                        body: SmallVec::from_slice(value.remaining),
+                    });
+                }
+                Ok(SystemRecord::Settled { destination_group, position, is_reconciliation: false }) => {
+                    settled_sequences.push((destination_group, position.sequence));
+                }
+                Ok(SystemRecord::Hold { hold, .. }) if hold.deadline_ms == 0 => {
+                    self.add_rejected_credit(offset, header.timestamp_ms);
+                }
+                Ok(SystemRecord::ClosedHold { hold, .. }) if hold.deadline_ms == 0 => {
+                    self.remove_rejected_credit(record.change.and_then(|change| change.previous_offset).unwrap_or(0));
+                }
+                Ok(SystemRecord::Hold { .. }) => self.open_hold_count += 1,
+                Ok(SystemRecord::ClosedHold { .. }) => self.open_hold_count = self.open_hold_count.saturating_sub(1),
+                Ok(SystemRecord::Timer { delay_ms, number, timer }) => {
+                    self.apply_timer(delay_ms, number, timer.is_some())
+                }
+                _ => {}
+            }
+        }
+        if !settled_sequences.is_empty() {
+            self.remove_settled_credits(settled_sequences);
+        }
+    }
+
+    fn add_credit(&mut self, credit: OutboxCredit) {
+        self.outbox_bytes += credit.get_memory_bytes();
+        self.outbox.push_back(credit);
+    }
+
+    /// `settled_sequences` has at most one sequence for each destination.
+    fn remove_settled_credits(&mut self, mut settled_sequences: Vec<(u32, u64)>) {
+        settled_sequences.sort_unstable();
+        self.outbox.retain(|credit| {
+            let position = settled_sequences.binary_search_by_key(&credit.destination_group, |(group, _)| *group);
+            let is_settled = position.is_ok_and(|position| credit.sequence <= settled_sequences[position].1);
+            self.outbox_bytes -= if is_settled { credit.get_memory_bytes() } else { 0 };
+            !is_settled
+        });
+        if self.outbox.capacity() > 4 * self.outbox.len().max(32) {
+            self.outbox.shrink_to(2 * self.outbox.len());
+        }
+    }
+
+    fn apply_timer(&mut self, delay_ms: u64, number: u64, is_new: bool) {
+        let next_number = number.saturating_add(1);
+        match self.timer_queues.iter_mut().find(|queue| queue.delay_ms == delay_ms) {
+            Some(queue) if is_new => queue.numbers.end = next_number,
+            Some(queue) => queue.numbers.start = next_number,
+            None if is_new => self.timer_queues.push(TimerQueue { delay_ms, numbers: number..next_number }),
+            None => {}
+        }
+        self.timer_queues.retain(|queue| !queue.numbers.is_empty());
+    }
+
+    fn add_rejected_credit(&mut self, offset: u64, timestamp_ms: u64) {
+        match self.rejected_ranges.get_mut(MAX_REJECTED_RANGE_COUNT - 1) {
+            Some(last_range) => last_range.credit_count += 1,
+            None => self.rejected_ranges.push(RejectedRange { first_offset: offset, timestamp_ms, credit_count: 1 }),
+        }
+    }
+
+    fn remove_rejected_credit(&mut self, offset: u64) {
+        if let Some(range) = self.rejected_ranges.iter_mut().rfind(|range| range.first_offset <= offset) {
+            range.credit_count = range.credit_count.saturating_sub(1);
+        }
+        self.rejected_ranges.retain(|range| range.credit_count > 0);
+    }
+
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        put_varint(output, self.outbox.len() as u64);
+        let mut previous_fields = [0; 4];
+        for credit in &self.outbox {
+            let fields = [credit.sequence, credit.index.0, credit.timestamp_ms, credit.logical_time];
+            for (field, previous_field) in fields.into_iter().zip(std::mem::replace(&mut previous_fields, fields)) {
+                put_varint(output, field.wrapping_sub(previous_field));
+            }
+            put_varint(output, credit.destination_group.into());
+            put_varint(output, credit.generation.into());
+            put_prefixed_bytes(output, &credit.body);
+        }
+        put_varint(output, self.timer_queues.len() as u64);
+        for TimerQueue { delay_ms, numbers } in &self.timer_queues {
+            [*delay_ms, numbers.start, numbers.end].into_iter().for_each(|field| put_varint(output, field));
+        }
+        put_varint(output, self.open_hold_count);
+        put_varint(output, self.rejected_ranges.len() as u64);
+        for range in &self.rejected_ranges {
+            let fields = [range.first_offset, range.timestamp_ms, range.credit_count];
+            fields.into_iter().for_each(|field| put_varint(output, field));
+        }
+    }
+
+    pub(super) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+        let (mut state, mut fields) = (Self::new(), [0_u64; 4]);
+        for _ in 0..decoder.read_varint()? {
+            for field in &mut fields {
+                *field = field.wrapping_add(decoder.read_varint()?);
+            }
+            let [sequence, index, timestamp_ms, logical_time] = fields;
+            let ((destination_group, generation), body) =
+                (read_outbox_prefix(decoder)?, decoder.read_prefixed_bytes()?);
+            CreditRef::parse(body)?;
+            let (index, body) = (LogIndex(index), SmallVec::from_slice(body));
+            state.add_credit(OutboxCredit {
+                sequence,
+                index,
+                timestamp_ms,
+                logical_time,
+                destination_group,
+                generation,
+                body,
+            });
+        }
+        for _ in 0..decoder.read_varint()? {
+            let (delay_ms, numbers) = (decoder.read_varint()?, decoder.read_varint()?..decoder.read_varint()?);
+            state.timer_queues.push(TimerQueue { delay_ms, numbers });
+        }
+        state.open_hold_count = decoder.read_varint()?;
+        for _ in 0..decoder.read_varint()? {
+            state.rejected_ranges.push(RejectedRange {
+                first_offset: decoder.read_varint()?,
+                timestamp_ms: decoder.read_varint()?,
+                credit_count: decoder.read_varint()?,
+            });
+        }
+        Ok(state)
+    }
+}

@@ -1,0 +1,168 @@
+//! What the two ends of a channel send to each other.
+
+use bytes::Bytes;
+use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
+
+use crate::{ChannelPosition, CreditRef, OutboxCredit};
+
+pub(super) const MAX_DELIVERY_CREDIT_COUNT: usize = 256;
+/// A delivery takes no further credit once it has this size.
+pub(super) const MAX_DELIVERY_BYTES: usize = 128 << 10;
+
+/// What the source knows about the credit before the first one of a delivery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Predecessor {
+    /// If there is one, it has an acknowledgement of two copies. Its position would take a lookup.
+    Unnamed,
+    /// It has an acknowledgement of two copies.
+    Acknowledged(ChannelPosition),
+    /// It has an acknowledgement of one copy.
+    Pending(ChannelPosition),
+}
+
+impl Predecessor {
+    pub fn get_position(self) -> Option<ChannelPosition> {
+        match self {
+            Self::Unnamed => None,
+            Self::Acknowledged(position) | Self::Pending(position) => Some(position),
+        }
+    }
+
+    fn encode(self, output: &mut Vec<u8>) {
+        output.push(match self {
+            Self::Unnamed => 0,
+            Self::Acknowledged(_) => 1,
+            Self::Pending(_) => 2,
+        });
+        self.get_position().into_iter().for_each(|position| position.encode(output));
+    }
+
+    fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+        match decoder.read_u8()? {
+            0 => Ok(Self::Unnamed),
+            1 => ChannelPosition::decode(decoder).map(Self::Acknowledged),
+            2 => ChannelPosition::decode(decoder).map(Self::Pending),
+            _ => Err(DecodeError("the kind of a delivery's predecessor is unknown")),
+        }
+    }
+}
+
+/// Consecutive credits of one channel.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub source_group: u32,
+    /// Set if the source has had a forced recovery.
+    pub(super) is_source_recovered: bool,
+    pub(super) predecessor: Predecessor,
+    /// That of the debit of the first credit.
+    pub(super) first_logical_time: u64,
+    pub(super) last_logical_time: u64,
+    /// At least 1.
+    pub(super) credit_count: usize,
+    pub(super) encoded_credits: Bytes,
+}
+
+impl Delivery {
+    /// Appends a delivery of `credits`, which are not empty.
+    pub(super) fn encode(
+        output: &mut Vec<u8>,
+        is_source_recovered: bool,
+        predecessor: Predecessor,
+        credits: &[&OutboxCredit],
+    ) {
+        output.push(is_source_recovered.into());
+        predecessor.encode(output);
+        put_varint(output, credits[0].logical_time);
+        put_varint(output, credits[credits.len() - 1].logical_time.wrapping_sub(credits[0].logical_time));
+        put_varint(output, credits.len() as u64);
+        for credit in credits {
+            credit.get_position().encode(output);
+            put_prefixed_bytes(output, &credit.body);
+        }
+    }
+
+    /// Reads a delivery from `decoder`, whose bytes are a part of `message`.
+    pub fn decode(source_group: u32, decoder: &mut Decoder<'_>, message: &Bytes) -> Result<Self, DecodeError> {
+        let (is_source_recovered, predecessor) = (decoder.read_u8()? != 0, Predecessor::decode(decoder)?);
+        let first_logical_time = decoder.read_varint()?;
+        let last_logical_time = first_logical_time.wrapping_add(decoder.read_varint()?);
+        let credit_count = decoder.read_varint()? as usize;
+        if !(1..=MAX_DELIVERY_CREDIT_COUNT).contains(&credit_count) {
+            return Err(DecodeError("a delivery has no credit or too many"));
+        }
+        let start = decoder.remaining;
+        (0..credit_count).try_for_each(|_| read_credit(decoder).map(drop))?;
+        let encoded_credits = message.slice_ref(&start[..start.len() - decoder.remaining.len()]);
+        Ok(Self {
+            source_group,
+            is_source_recovered,
+            predecessor,
+            first_logical_time,
+            last_logical_time,
+            credit_count,
+            encoded_credits,
+        })
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        size_of::<Self>() + self.encoded_credits.len()
+    }
+
+    pub(super) fn iterate_credits(&self) -> impl Iterator<Item = (ChannelPosition, CreditRef<'_>)> {
+        let mut decoder = Decoder::new(&self.encoded_credits);
+        std::iter::from_fn(move || read_credit(&mut decoder).ok())
+    }
+
+    pub(super) fn get_first_sequence(&self) -> u64 {
+        Decoder::new(&self.encoded_credits).read_varint().expect("a delivery has a credit")
+    }
+}
+
+fn read_credit<'a>(decoder: &mut Decoder<'a>) -> Result<(ChannelPosition, CreditRef<'a>), DecodeError> {
+    Ok((ChannelPosition::decode(decoder)?, CreditRef::parse(decoder.read_prefixed_bytes()?)?))
+}
+
+/// The state of a channel at its destination after a [`Delivery`]. It stays true however late it arrives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Acknowledgement {
+    /// That of the delivery.
+    pub(super) predecessor: Predecessor,
+    pub(super) first_sequence: u64,
+    pub(super) credit_count: usize,
+    pub(super) received: ChannelPosition,
+    /// At least that of the entry which has logged `received`.
+    pub(super) logical_time: u64,
+    /// The rejected ones among the credits of the delivery.
+    pub(super) rejected_sequences: Vec<u64>,
+    /// Set if that entry survives the loss of one disk.
+    pub has_two_copies: bool,
+    /// False if `received` is none of the delivery's credits. An outdated leader must not send that.
+    pub is_match: bool,
+}
+
+impl Acknowledgement {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.push(u8::from(self.has_two_copies) | u8::from(self.is_match) << 1);
+        self.predecessor.encode(output);
+        put_varint(output, self.first_sequence);
+        put_varint(output, self.credit_count as u64);
+        self.received.encode(output);
+        put_varint(output, self.logical_time);
+        put_varint(output, self.rejected_sequences.len() as u64);
+        self.rejected_sequences.iter().for_each(|sequence| put_varint(output, *sequence));
+    }
+
+    pub fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+        let flags = decoder.read_u8()?;
+        Ok(Self {
+            has_two_copies: flags & 1 != 0,
+            is_match: flags & 2 != 0,
+            predecessor: Predecessor::decode(decoder)?,
+            first_sequence: decoder.read_varint()?,
+            credit_count: decoder.read_varint()? as usize,
+            received: ChannelPosition::decode(decoder)?,
+            logical_time: decoder.read_varint()?,
+            rejected_sequences: (0..decoder.read_varint()?).map(|_| decoder.read_varint()).collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,20 @@
+//! What a leader decides about transfers and holds. `docs/internals/transfers.md` has the rules X1 to X19.
+//!
+//! Each decision first names the [`Rows`] that it needs, possibly in several rounds, and then writes its records to a
+//! [`Transaction`].
+
+mod delivery;
+mod expiry;
+mod receiver;
+mod rows;
+mod sender;
+mod transaction;
+mod transfer;
+
+pub use self::delivery::{Acknowledgement, Delivery};
+pub use self::expiry::HoldExpiry;
+pub use self::receiver::CreditReceiver;
+pub use self::rows::{RowKeys, Rows};
+pub use self::sender::{AcknowledgementEffect, CreditSender, DeliveryKind, StoppedChannel};
+pub use self::transaction::{Transaction, TransactionCounts};
+pub use self::transfer::Transfer;

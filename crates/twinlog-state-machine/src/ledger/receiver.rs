@@ -1,0 +1,181 @@
+//! The receiving end of a group's channels: applies each delivered credit exactly once (X4, X7).
+
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
+
+use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_CREDIT_COUNT, Predecessor};
+use super::rows::Rows;
+use super::transaction::Transaction;
+use crate::{AppliedState, ChannelPosition, CreditOrigin, RowKey, SystemRecord};
+
+/// A credit takes up to three records: its hold, its rejection and the position of its channel.
+const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 3;
+const _: () = assert!(MAX_DELIVERY_CREDIT_COUNT <= MAX_BATCH_CREDIT_COUNT);
+
+/// A channel for which this leader has recently logged a credit.
+struct RecentChannel {
+    received: ChannelPosition,
+    /// The highest logical time among the debits of those credits.
+    logical_time: u64,
+    /// Set since the last eviction.
+    is_used: bool,
+}
+
+/// What one leader remembers of its channels, so that a new credit needs no lookup of its channel's row.
+pub struct CreditReceiver {
+    /// Set if the group has had a forced recovery.
+    is_recovered: bool,
+    recent_channels: HashMap<u32, RecentChannel, FixedState>,
+    /// Outside `recent_channels`, the log has no credit whose debit has a higher logical time.
+    evicted_logical_time: u64,
+}
+
+impl CreditReceiver {
+    /// `state` is that at the end of the leader's log.
+    pub fn new(state: &AppliedState, is_recovered: bool) -> Self {
+        Self { is_recovered, recent_channels: HashMap::default(), evicted_logical_time: state.get_logical_time() }
+    }
+
+    pub fn has_recent_channels(&self) -> bool {
+        !self.recent_channels.is_empty()
+    }
+
+    /// Forgets the channels that have had no credit since the previous call.
+    pub fn evict_idle_channels(&mut self) {
+        self.recent_channels.retain(|_, channel| {
+            if !channel.is_used {
+                self.evicted_logical_time = self.evicted_logical_time.max(channel.logical_time);
+            }
+            std::mem::take(&mut channel.is_used)
+        });
+        self.recent_channels.shrink_to(4 * self.recent_channels.len());
+    }
+
+    /// Returns how many of `deliveries` fit into one append.
+    pub fn count_batch<'a>(deliveries: impl Iterator<Item = &'a Delivery>) -> usize {
+        let (mut credit_count, mut byte_count) = (0, 0);
+        let fits = |delivery: &&Delivery| {
+            let is_first = credit_count == 0;
+            credit_count += delivery.credit_count;
+            byte_count += delivery.get_byte_count();
+            is_first || (credit_count <= MAX_BATCH_CREDIT_COUNT && byte_count <= MAX_APPEND_BYTES / 2)
+        };
+        deliveries.take_while(fits).count()
+    }
+
+    /// Returns whether every credit before `delivery` is known to be in the log. Only a forced recovery loses entries
+    /// with two copies, so after one the positions of both ends must agree (X11).
+    fn trusts_predecessors(&self, delivery: &Delivery) -> bool {
+        delivery.predecessor == Predecessor::Unnamed && !self.is_recovered && !delivery.is_source_recovered
+    }
+
+    /// Returns the channel's position without a lookup, or one that has the same effect on `delivery`.
+    fn infer_position(&self, delivery: &Delivery) -> Option<ChannelPosition> {
+        if let Some(channel) = self.recent_channels.get(&delivery.source_group) {
+            return Some(channel.received);
+        }
+        let is_new = delivery.first_logical_time > self.evicted_logical_time;
+        (is_new && self.trusts_predecessors(delivery)).then(ChannelPosition::default)
+    }
+
+    /// Returns how many credits of `delivery` precede its new ones, or `None` if it does not continue `received`.
+    fn count_duplicates(&self, delivery: &Delivery, received: ChannelPosition) -> Option<usize> {
+        let follows = self.trusts_predecessors(delivery) && received.sequence < delivery.get_first_sequence();
+        if follows || delivery.predecessor.get_position() == Some(received) {
+            return Some(0);
+        }
+        delivery.iterate_credits().position(|(position, _)| position == received).map(|index| index + 1)
+    }
+
+    /// Visits the keys that `delivery` needs, as far as `rows` show them.
+    pub fn visit_keys(&self, delivery: &Delivery, rows: &Rows, mut visit: impl FnMut(RowKey)) {
+        let source_group = delivery.source_group;
+        let received = self.infer_position(delivery).or_else(|| {
+            visit(RowKey::for_received_position(source_group));
+            rows.find_position(&RowKey::for_received_position(source_group))
+        });
+        for (ChannelPosition { sequence, .. }, credit) in delivery.iterate_credits() {
+            visit(RowKey::for_balance(credit.key));
+            if received.is_some_and(|received| sequence <= received.sequence) {
+                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }));
+            }
+            if delivery.is_source_recovered {
+                visit(RowKey::for_rejected_hold(CreditOrigin { source_group, sequence }));
+            }
+        }
+    }
+
+    /// Adds the new credits of `deliveries` to `transaction`, which the caller must log, and returns the
+    /// acknowledgement of each delivery.
+    pub fn apply_deliveries<'a>(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        deliveries: impl Iterator<Item = &'a Delivery>,
+    ) -> Vec<Acknowledgement> {
+        let mut new_rejections = Vec::new();
+        let mut acknowledgements: Vec<_> =
+            deliveries.map(|delivery| self.apply_delivery(transaction, delivery, &mut new_rejections)).collect();
+        for acknowledgement in &mut acknowledgements {
+            acknowledgement.logical_time = transaction.header.get_logical_time();
+        }
+        acknowledgements
+    }
+
+    fn apply_delivery(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        delivery: &Delivery,
+        new_rejections: &mut Vec<CreditOrigin>,
+    ) -> Acknowledgement {
+        let (rows, source_group) = (transaction.rows, delivery.source_group);
+        let old_position = self
+            .infer_position(delivery)
+            .or_else(|| rows.find_position(&RowKey::for_received_position(source_group)))
+            .expect("the position of the channel has been looked up");
+        let mut first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
+        let (mut received, mut is_match, mut rejected_sequences) = (old_position, false, Vec::new());
+        for (index, (position, credit)) in delivery.iterate_credits().enumerate() {
+            let origin = CreditOrigin { source_group, sequence: position.sequence };
+            // A source that has lost entries reuses sequences, so a rejection could overwrite an open hold.
+            if delivery.is_source_recovered
+                && index >= first_new_index
+                && rows.find_record(&RowKey::for_rejected_hold(origin)).is_some()
+            {
+                first_new_index = usize::MAX;
+            }
+            let is_rejected = if index >= first_new_index {
+                received = position;
+                let is_applied = transaction.apply_credit(credit, Some(origin));
+                if !is_applied {
+                    transaction.add_system_record(SystemRecord::Rejection(origin));
+                    new_rejections.push(origin);
+                }
+                !is_applied
+            } else {
+                new_rejections.contains(&origin) || rows.find_record(&RowKey::for_rejection(origin)).is_some()
+            };
+            rejected_sequences.extend(is_rejected.then_some(position.sequence));
+            is_match |= position == received;
+        }
+        if received != old_position {
+            transaction.add_system_record(SystemRecord::Received { source_group, position: received });
+            transaction.raise_logical_time(delivery.last_logical_time);
+            let new_channel = RecentChannel { received, logical_time: 0, is_used: true };
+            let channel = self.recent_channels.entry(source_group).or_insert(new_channel);
+            let logical_time = channel.logical_time.max(delivery.last_logical_time);
+            *channel = RecentChannel { received, logical_time, is_used: true };
+        }
+        Acknowledgement {
+            predecessor: delivery.predecessor,
+            first_sequence: delivery.get_first_sequence(),
+            credit_count: delivery.credit_count,
+            received,
+            logical_time: 0,
+            rejected_sequences,
+            has_two_copies: false,
+            is_match,
+        }
+    }
+}

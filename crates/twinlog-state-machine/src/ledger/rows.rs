@@ -1,0 +1,133 @@
+//! The balances and system records that one decision has looked up.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::conditions::KeyState;
+use crate::{ChannelPosition, HoldRef, IndexKey, IndexQuery, IndexValue, LeaderState, LogView, RowKey, SystemRecord};
+
+impl RowKey {
+    /// Returns the query for the row and its value.
+    pub fn to_query(&self) -> IndexQuery<'_> {
+        IndexQuery::new(IndexKey::from_record_key(self.get_record_key(), self.is_system()), true)
+    }
+}
+
+/// A set of keys to look up.
+#[derive(Clone, Debug, Default)]
+pub struct RowKeys(Vec<RowKey>);
+
+impl RowKeys {
+    pub fn insert(&mut self, key: RowKey) {
+        if let Err(position) = self.0.binary_search(&key) {
+            self.0.insert(position, key);
+        }
+    }
+
+    pub fn retain(&mut self, is_retained: impl FnMut(&RowKey) -> bool) {
+        self.0.retain(is_retained);
+    }
+
+    /// Returns the keys in ascending order.
+    pub fn as_slice(&self) -> &[RowKey] {
+        &self.0
+    }
+}
+
+#[derive(Clone, Debug)]
+enum RowValue {
+    Absent,
+    Present {
+        offset: u64,
+        value: Bytes,
+    },
+    /// Corruption has destroyed the record, or its value is too large for a balance.
+    Unreadable,
+}
+
+/// The latest records of some keys at the end of a leader's log.
+#[derive(Clone, Debug, Default)]
+pub struct Rows {
+    keys: RowKeys,
+    values: SmallVec<[RowValue; 4]>,
+}
+
+impl Rows {
+    /// Combines the `values` that the key index has for `keys` at the applied index with the entries after it.
+    pub fn new(leader: &mut LeaderState, log: &impl LogView, keys: RowKeys, values: &mut [Option<IndexValue>]) -> Self {
+        let queries: SmallVec<[_; 4]> = keys.0.iter().map(RowKey::to_query).collect();
+        leader.update_values(log, &queries, values);
+        drop(queries);
+        let start_offset = leader.state.get_start_offset();
+        let values = values.iter_mut().map(|value| match value.take() {
+            // A trim that is not applied yet has expired the key too.
+            Some(IndexValue::Record(record)) if !record.attributes.expires || record.offset >= start_offset => {
+                RowValue::Present { offset: record.offset, value: record.value }
+            }
+            _ => RowValue::Absent,
+        });
+        Self { values: values.collect(), keys }
+    }
+
+    /// Adds a key whose lookup fails permanently.
+    pub fn add_unreadable_key(&mut self, key: RowKey) {
+        if let Err(position) = self.keys.0.binary_search(&key) {
+            self.keys.0.insert(position, key);
+            self.values.insert(position, RowValue::Unreadable);
+        }
+    }
+
+    pub fn contains_key(&self, key: &RowKey) -> bool {
+        self.find_key(key).is_some()
+    }
+
+    /// Returns the keys of the next round: those of the rows, and `further_keys`.
+    pub fn into_keys(mut self, further_keys: Vec<RowKey>) -> RowKeys {
+        further_keys.into_iter().for_each(|key| self.keys.insert(key));
+        self.keys
+    }
+
+    pub(super) fn find_key(&self, key: &RowKey) -> Option<usize> {
+        self.keys.0.binary_search(key).ok()
+    }
+
+    /// Returns the state of each key, in the order of [`Self::find_key`]. An unreadable key has no balance.
+    pub(super) fn list_key_states(&self) -> SmallVec<[Option<KeyState>; 4]> {
+        let convert_value = |value: &RowValue| match value {
+            RowValue::Absent => None,
+            RowValue::Present { offset, value } => Some(KeyState::new(*offset, value)),
+            RowValue::Unreadable => Some(KeyState::new(0, &[])),
+        };
+        self.values.iter().map(convert_value).collect()
+    }
+
+    pub(super) fn is_unreadable(&self, key: &RowKey) -> bool {
+        self.find_key(key).is_some_and(|position| matches!(self.values[position], RowValue::Unreadable))
+    }
+
+    /// Returns a system record and its offset, unless it is absent, unreadable or not looked up.
+    pub(super) fn find_record(&self, key: &RowKey) -> Option<(u64, SystemRecord<'_>)> {
+        let position = self.find_key(key)?;
+        let RowValue::Present { offset, value } = &self.values[position] else { return None };
+        Some((*offset, SystemRecord::parse(self.keys.0[position].get_record_key(), value, false).ok()?))
+    }
+
+    /// Returns an open hold and the offset of its record.
+    pub(super) fn find_hold(&self, hold_id: &[u8]) -> Option<(u64, HoldRef<'_>)> {
+        match self.find_record(&RowKey::for_hold(hold_id))? {
+            (offset, SystemRecord::Hold { hold, .. }) => Some((offset, hold)),
+            _ => None,
+        }
+    }
+
+    /// Returns the settled or received position of a channel, if `key` has been looked up.
+    pub(super) fn find_position(&self, key: &RowKey) -> Option<ChannelPosition> {
+        Some(match (&self.values[self.find_key(key)?], self.find_record(key)) {
+            (_, Some((_, SystemRecord::Settled { position, .. } | SystemRecord::Received { position, .. }))) => {
+                position
+            }
+            (RowValue::Absent, _) => ChannelPosition::default(),
+            _ => ChannelPosition::LOST,
+        })
+    }
+}

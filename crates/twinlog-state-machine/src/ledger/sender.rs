@@ -1,0 +1,379 @@
+//! The sending end of a group's channels: selects the credits to deliver, and settles the acknowledged ones (X3, X6).
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use foldhash::fast::FixedState;
+use smallvec::SmallVec;
+use twinlog_consensus::LogIndex;
+use twinlog_proto::limits::MAX_APPEND_RECORDS;
+use twinlog_proto::v1::CreditState;
+
+use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_BYTES, MAX_DELIVERY_CREDIT_COUNT, Predecessor};
+use super::rows::Rows;
+use super::transaction::Transaction;
+use crate::{AppliedState, ChannelPosition, CreditOrigin, LedgerState, OutboxCredit, RowKey, SystemRecord};
+
+/// The most settled positions in one lookup.
+const MAX_LOOKUP_COUNT: usize = 64;
+
+/// A channel has at most one delivery of each kind in progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DeliveryKind {
+    /// Has the credits that the destination is not known to have.
+    Credits = 0,
+    /// Repeats the credits that the destination has acknowledged with one copy, to learn of the second.
+    Confirmation = 1,
+}
+
+/// What the source has learned from an acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AcknowledgementEffect {
+    /// The next delivery may follow at once.
+    Continue,
+    /// The destination cannot take the next credit now.
+    Wait,
+    /// The positions of the two ends disagree (X11).
+    Stop { is_new: bool },
+}
+
+/// The positions of a channel whose ends disagree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoppedChannel {
+    pub settled: ChannelPosition,
+    pub received: ChannelPosition,
+}
+
+#[derive(Default)]
+struct Channel {
+    /// The credits without an acknowledgement of two copies, in ascending order.
+    pending_sequences: VecDeque<u64>,
+    /// How many of them have an acknowledgement of one copy.
+    single_copy_count: usize,
+    /// The credit before the pending ones, once this leader knows it.
+    acknowledged: Option<ChannelPosition>,
+    /// Set once a delivery has not continued the destination's position. All further ones name their predecessor.
+    names_predecessor: bool,
+    is_settlement_due: bool,
+    /// For each [`DeliveryKind`], set while the caller has such a delivery queued or in flight.
+    is_scheduled: [bool; 2],
+}
+
+/// What one leader knows about the credits in its outbox. Every `ledger` is the state at the end of its log.
+pub struct CreditSender {
+    /// Set if the group has had a forced recovery.
+    is_recovered: bool,
+    /// By destination. Nothing depends on their order.
+    channels: HashMap<u32, Channel, FixedState>,
+    /// The credits from this sequence on are in no channel yet.
+    next_sequence: u64,
+    /// The credits below this sequence have two copies.
+    sendable_end: u64,
+    protected_index: LogIndex,
+    pending_count: usize,
+    /// The destinations whose settled position must be looked up before their next delivery.
+    unknown_positions: BTreeSet<u32>,
+    stopped_channels: BTreeMap<u32, StoppedChannel>,
+    /// The destinations of the channels with `is_settlement_due`.
+    unsettled_groups: Vec<u32>,
+    /// The rejected ones among the acknowledged credits, until their rows are logged.
+    rejected_sequences: BTreeSet<u64>,
+    /// The highest sequence that has left `rejected_sequences`.
+    last_logged_rejection: u64,
+    /// The offset of this leader's first record.
+    first_own_sequence: u64,
+    acknowledged_logical_time: u64,
+}
+
+fn get_credit(ledger: &LedgerState, sequence: u64) -> &OutboxCredit {
+    ledger.find_credit(sequence).expect("a pending credit is in the outbox")
+}
+
+impl CreditSender {
+    /// `state` is that at the end of the leader's log.
+    pub fn new(state: &AppliedState, is_recovered: bool) -> Self {
+        Self {
+            is_recovered,
+            channels: HashMap::default(),
+            next_sequence: 0,
+            sendable_end: 0,
+            protected_index: LogIndex(0),
+            pending_count: 0,
+            unknown_positions: BTreeSet::new(),
+            stopped_channels: BTreeMap::new(),
+            unsettled_groups: Vec::new(),
+            rejected_sequences: BTreeSet::new(),
+            last_logged_rejection: 0,
+            first_own_sequence: state.get_next_offset(),
+            acknowledged_logical_time: 0,
+        }
+    }
+
+    /// Adds the new credits of the outbox to their channels. Call it after each debit.
+    pub fn add_new_credits(&mut self, ledger: &LedgerState) {
+        for credit in ledger.iterate_credits_from(self.next_sequence) {
+            self.channels.entry(credit.destination_group).or_default().pending_sequences.push_back(credit.sequence);
+            self.next_sequence = credit.sequence + 1;
+            self.pending_count += 1;
+        }
+    }
+
+    /// Sets the index up to which entries have two copies, and visits the destinations that now need a delivery of
+    /// [`DeliveryKind::Credits`].
+    pub fn set_protected_index(&mut self, ledger: &LedgerState, index: LogIndex, mut visit: impl FnMut(u32)) {
+        if index < std::mem::replace(&mut self.protected_index, index) {
+            self.sendable_end = 0;
+        }
+        if self.sendable_end == self.next_sequence {
+            return;
+        }
+        for credit in ledger.iterate_credits_from(self.sendable_end).take_while(|credit| credit.index <= index) {
+            self.sendable_end = credit.sequence + 1;
+            if self.schedule_delivery(credit.destination_group, DeliveryKind::Credits) {
+                visit(credit.destination_group);
+            }
+        }
+    }
+
+    /// Returns true if a delivery is needed and was not scheduled. The caller then repeats [`Self::encode_delivery`]
+    /// until that returns `None`, or until it calls [`Self::end_delivery`].
+    pub fn schedule_delivery(&mut self, destination_group: u32, kind: DeliveryKind) -> bool {
+        let Some(channel) = self.channels.get_mut(&destination_group) else { return false };
+        let sequences = channel.pending_sequences.range(channel.select_credits(kind));
+        sequences.take(1).any(|sequence| *sequence < self.sendable_end)
+            && !std::mem::replace(&mut channel.is_scheduled[kind as usize], true)
+    }
+
+    pub fn end_delivery(&mut self, destination_group: u32, kind: DeliveryKind) {
+        if let Some(channel) = self.channels.get_mut(&destination_group) {
+            channel.is_scheduled[kind as usize] = false;
+        }
+    }
+
+    /// Appends a scheduled [`Delivery`] to `output`, and returns the number of its credits. Returns `None` if there is
+    /// nothing to send.
+    pub fn encode_delivery(
+        &mut self,
+        ledger: &LedgerState,
+        (destination_group, kind): (u32, DeliveryKind),
+        is_destination_recovered: bool,
+        output: &mut Vec<u8>,
+    ) -> Option<usize> {
+        let channel = self.channels.get_mut(&destination_group)?;
+        let indexes = channel.select_credits(kind);
+        let sequences = channel.pending_sequences.range(indexes.clone()).take(MAX_DELIVERY_CREDIT_COUNT);
+        let (mut credits, mut byte_count) = (SmallVec::<[_; 4]>::new(), 0);
+        for &sequence in sequences {
+            if sequence >= self.sendable_end || byte_count >= MAX_DELIVERY_BYTES {
+                break;
+            }
+            let credit = get_credit(ledger, sequence);
+            byte_count += credit.body.len();
+            credits.push(credit);
+        }
+        channel.names_predecessor |= self.is_recovered || is_destination_recovered;
+        let needs_lookup = channel.names_predecessor && channel.acknowledged.is_none();
+        if needs_lookup || credits.is_empty() {
+            self.unknown_positions.extend(needs_lookup.then_some(destination_group));
+            channel.is_scheduled[kind as usize] = false;
+            return None;
+        }
+        let predecessor = match (indexes.start.checked_sub(1), channel.acknowledged) {
+            (Some(index), _) => {
+                Predecessor::Pending(get_credit(ledger, channel.pending_sequences[index]).get_position())
+            }
+            (None, Some(position)) if channel.names_predecessor => Predecessor::Acknowledged(position),
+            (None, _) => Predecessor::Unnamed,
+        };
+        Delivery::encode(output, self.is_recovered, predecessor, &credits);
+        Some(credits.len())
+    }
+
+    /// Returns the next destinations whose settled position is needed.
+    pub fn list_unknown_positions(&self) -> Vec<u32> {
+        self.unknown_positions.iter().copied().take(MAX_LOOKUP_COUNT).collect()
+    }
+
+    pub fn has_unknown_positions(&self) -> bool {
+        !self.unknown_positions.is_empty()
+    }
+
+    /// Takes the settled position of a channel from `rows`.
+    pub fn load_position(&mut self, destination_group: u32, rows: &Rows) {
+        self.unknown_positions.remove(&destination_group);
+        if let Some(channel) = self.channels.get_mut(&destination_group) {
+            let key = RowKey::for_settled_position(destination_group);
+            channel.acknowledged = channel.acknowledged.or(rows.find_position(&key));
+        }
+    }
+
+    /// Applies an acknowledgement of any age, and visits each credit that it gives a final state.
+    pub fn handle_acknowledgement(
+        &mut self,
+        ledger: &LedgerState,
+        destination_group: u32,
+        acknowledgement: &Acknowledgement,
+        mut visit: impl FnMut(u64, CreditState),
+    ) -> AcknowledgementEffect {
+        let Acknowledgement { first_sequence, received, has_two_copies, .. } = *acknowledgement;
+        let Some(channel) = self.channels.get_mut(&destination_group) else { return AcknowledgementEffect::Continue };
+        let Ok(first_index) = channel.pending_sequences.binary_search(&first_sequence) else {
+            return AcknowledgementEffect::Continue;
+        };
+        let last_index = channel.pending_sequences.binary_search(&received.sequence).ok();
+        let Some(last_index) = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received)
+        else {
+            channel.single_copy_count = 0;
+            channel.names_predecessor = true;
+            let is_current = |settled: &_| acknowledgement.predecessor == Predecessor::Acknowledged(*settled);
+            let Some(settled) = channel.acknowledged.filter(is_current) else { return AcknowledgementEffect::Continue };
+            return self.compare_positions(destination_group, StoppedChannel { settled, received });
+        };
+        self.stopped_channels.remove(&destination_group);
+        if !has_two_copies {
+            channel.single_copy_count = last_index + 1;
+            return AcknowledgementEffect::Continue;
+        }
+        // Only a delivery of a credit shows whether it was rejected, so the earlier and later ones are sent again.
+        channel.single_copy_count = 0;
+        let credit_count = if first_index == 0 { acknowledgement.credit_count.min(last_index + 1) } else { 0 };
+        let Some(&last_sequence) = channel.pending_sequences.range(..credit_count).next_back() else {
+            return AcknowledgementEffect::Continue;
+        };
+        channel.acknowledged = Some(match last_sequence == received.sequence {
+            true => received,
+            false => get_credit(ledger, last_sequence).get_position(),
+        });
+        for sequence in channel.pending_sequences.drain(..credit_count) {
+            let is_rejected = acknowledgement.rejected_sequences.binary_search(&sequence).is_ok();
+            self.rejected_sequences.extend(is_rejected.then_some(sequence));
+            visit(sequence, if is_rejected { CreditState::Rejected } else { CreditState::Applied });
+        }
+        self.pending_count -= credit_count;
+        self.acknowledged_logical_time = self.acknowledged_logical_time.max(acknowledgement.logical_time);
+        if !std::mem::replace(&mut channel.is_settlement_due, true) {
+            self.unsettled_groups.push(destination_group);
+        }
+        AcknowledgementEffect::Continue
+    }
+
+    fn compare_positions(&mut self, destination_group: u32, positions: StoppedChannel) -> AcknowledgementEffect {
+        if positions.settled == positions.received {
+            self.stopped_channels.remove(&destination_group);
+            return AcknowledgementEffect::Wait;
+        }
+        AcknowledgementEffect::Stop { is_new: self.stopped_channels.insert(destination_group, positions).is_none() }
+    }
+
+    pub fn has_unsettled_credits(&self) -> bool {
+        !self.unsettled_groups.is_empty()
+    }
+
+    /// Adds records that remove acknowledged credits from the outbox to `transaction`, which the caller must log.
+    pub fn settle_credits(&mut self, transaction: &mut Transaction<'_>) {
+        transaction.raise_logical_time(self.acknowledged_logical_time);
+        for _ in 0..MAX_APPEND_RECORDS {
+            if let Some(sequence) = self.rejected_sequences.pop_first() {
+                self.last_logged_rejection = self.last_logged_rejection.max(sequence);
+                let origin = CreditOrigin { source_group: transaction.group, sequence };
+                transaction.add_system_record(SystemRecord::Rejection(origin));
+                continue;
+            }
+            let Some(destination_group) = self.unsettled_groups.pop() else { break };
+            let channel = self.channels.get_mut(&destination_group).expect("an unsettled channel is kept");
+            channel.is_settlement_due = false;
+            let position = channel.acknowledged.expect("an unsettled channel has an acknowledgement");
+            transaction.add_system_record(SystemRecord::Settled {
+                destination_group,
+                position,
+                is_reconciliation: false,
+            });
+            if channel.pending_sequences.is_empty() {
+                self.channels.remove(&destination_group);
+            }
+        }
+        self.channels.shrink_to(4 * self.channels.len().max(32));
+    }
+
+    /// Makes a stopped channel continue from the position of its destination. No credit may be unsettled, and the
+    /// caller must log `transaction`.
+    pub fn reconcile_channel(
+        &mut self,
+        ledger: &LedgerState,
+        transaction: &mut Transaction<'_>,
+        destination_group: u32,
+    ) {
+        assert!(!self.has_unsettled_credits(), "a later settlement would use the position of the destination");
+        let Some(StoppedChannel { received, .. }) = self.stopped_channels.remove(&destination_group) else { return };
+        let Some(channel) = self.channels.get_mut(&destination_group) else { return };
+        // If the source has lost the received credit, the destination has its predecessors too.
+        let positions = channel.pending_sequences.iter().map(|sequence| get_credit(ledger, *sequence).get_position());
+        let precedes = |(_, position): &(_, ChannelPosition)| {
+            position.generation == received.generation && position.sequence < received.sequence
+        };
+        if let Some((last_index, position)) = positions.enumerate().rfind(precedes) {
+            self.pending_count -= channel.pending_sequences.drain(..=last_index).count();
+            transaction.add_system_record(SystemRecord::Settled {
+                destination_group,
+                position,
+                is_reconciliation: false,
+            });
+        }
+        (channel.acknowledged, channel.single_copy_count) = (Some(received), 0);
+        let record = SystemRecord::Settled { destination_group, position: received, is_reconciliation: true };
+        transaction.add_system_record(record);
+    }
+
+    pub fn get_stopped_channels(&self) -> &BTreeMap<u32, StoppedChannel> {
+        &self.stopped_channels
+    }
+
+    /// Returns whether a credit of the outbox lacks an acknowledgement of two copies.
+    pub fn is_pending(&self, credit: &OutboxCredit) -> bool {
+        let channel = self.channels.get(&credit.destination_group);
+        channel.and_then(|channel| channel.pending_sequences.front()).is_some_and(|first| *first <= credit.sequence)
+    }
+
+    /// Returns the state of a credit for another group, or `None` if only its row can tell.
+    pub fn find_credit_state(&self, ledger: &LedgerState, sequence: u64) -> Option<CreditState> {
+        let credit = ledger.find_credit(sequence);
+        if credit.is_some_and(|credit| self.is_pending(credit)) {
+            Some(CreditState::Pending)
+        } else if self.rejected_sequences.contains(&sequence) {
+            Some(CreditState::Rejected)
+        } else {
+            let is_known = credit.is_some() || sequence >= self.first_own_sequence;
+            (is_known && sequence > self.last_logged_rejection).then_some(CreditState::Applied)
+        }
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.pending_count
+    }
+
+    pub fn count_pending_credits(&self, destination_group: u32) -> usize {
+        self.channels.get(&destination_group).map_or(0, |channel| channel.pending_sequences.len())
+    }
+
+    pub fn find_first_pending_credit<'a>(
+        &self,
+        ledger: &'a LedgerState,
+        destination_group: u32,
+    ) -> Option<&'a OutboxCredit> {
+        ledger.find_credit(*self.channels.get(&destination_group)?.pending_sequences.front()?)
+    }
+
+    /// Returns a logical time at which the destinations had every credit that is no longer pending.
+    pub fn get_acknowledged_logical_time(&self) -> u64 {
+        self.acknowledged_logical_time
+    }
+}
+
+impl Channel {
+    /// Returns the indexes in `pending_sequences` that a delivery of `kind` starts with.
+    fn select_credits(&self, kind: DeliveryKind) -> std::ops::Range<usize> {
+        match kind {
+            DeliveryKind::Credits => self.single_copy_count..self.pending_sequences.len(),
+            DeliveryKind::Confirmation => 0..self.single_copy_count,
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Builds the balance changes and system records of one append.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use twinlog_core::StoredVersion;
+use twinlog_proto::v1 as api;
+
+use super::rows::Rows;
+use crate::applied_state::TimerQueue;
+use crate::conditions::{KeyState, apply_change};
+use crate::system_record::get_hold_id;
+use crate::{
+    AppliedState, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, HoldRef, LoggedChange, RecordRef, Refusal,
+    RowKey, SystemRecord, TimerRef,
+};
+
+/// A timeout gets a queue of its own while a group has fewer queues. Others are divided into powers of two.
+const MAX_EXACT_QUEUE_COUNT: usize = 8;
+const MIN_TIMER_DELAY_MS: u64 = 128;
+
+/// What a [`Transaction`] has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransactionCounts {
+    pub sent_credits: u64,
+    pub applied_credits: u64,
+    pub rejected_credits: u64,
+    pub opened_holds: u64,
+    pub expired_holds: u64,
+}
+
+/// The records that a leader adds to an append. Each change of a balance sees the earlier ones.
+pub struct Transaction<'a> {
+    pub(super) group: u32,
+    pub(super) rows: &'a Rows,
+    pub(crate) header: CommandHeader<'static>,
+    pub(super) timer_queues: &'a [TimerQueue],
+    key_states: SmallVec<[Option<KeyState>; 4]>,
+    /// The delay of each timer that the transaction has started.
+    new_timer_delays_ms: SmallVec<[u64; 2]>,
+    first_offset: u64,
+    next_offset: u64,
+    encoded_records: Vec<u8>,
+    pub(super) counts: TransactionCounts,
+}
+
+impl<'a> Transaction<'a> {
+    /// Starts the next append of `group`, whose log ends with `state` and `rows`.
+    pub fn new(group: u32, state: &'a AppliedState, rows: &'a Rows, header: CommandHeader<'static>) -> Self {
+        Self {
+            group,
+            rows,
+            header,
+            timer_queues: state.get_ledger().get_timer_queues(),
+            key_states: rows.list_key_states(),
+            new_timer_delays_ms: SmallVec::new(),
+            first_offset: state.get_next_offset(),
+            next_offset: state.get_next_offset(),
+            encoded_records: Vec::with_capacity(256),
+            counts: TransactionCounts::default(),
+        }
+    }
+
+    pub fn get_counts(&self) -> TransactionCounts {
+        self.counts
+    }
+
+    /// Returns the command with the transaction's records, unless there are none.
+    pub fn into_command(self, encoder: &mut CommandEncoder) -> Option<Bytes> {
+        let (header, records) = (self.header, self.get_encoded_records());
+        (records.1 > 0).then(|| encoder.encode_extended_append(header, self.first_offset, std::iter::empty(), records))
+    }
+
+    /// Returns the records and their number.
+    pub(crate) fn get_encoded_records(&self) -> (&[u8], u64) {
+        (&self.encoded_records, self.next_offset - self.first_offset)
+    }
+
+    pub(crate) fn get_next_offset(&self) -> u64 {
+        self.next_offset
+    }
+
+    /// X12.
+    pub(super) fn raise_logical_time(&mut self, logical_time: u64) {
+        self.header = self.header.with_min_logical_time(logical_time);
+    }
+
+    /// Places the transaction after the `records` of its request. `balances` are the results of those with `add`.
+    pub(crate) fn skip_request_records(&mut self, records: &[api::NewRecord], mut balances: impl Iterator<Item = i64>) {
+        for record in records {
+            let mut buffer = itoa::Buffer::new();
+            let balance = record.add.and_then(|_| balances.next());
+            if let Some(position) = self.rows.find_key(&RowKey::for_balance(&record.key)) {
+                let value = balance.map_or(&record.value[..], |balance| buffer.format(balance).as_bytes());
+                self.key_states[position] = (!record.tombstone).then(|| KeyState::new(self.next_offset, value));
+            }
+            self.next_offset += 1;
+        }
+        self.first_offset = self.next_offset;
+    }
+
+    fn add_record(&mut self, record: RecordRef<'_>) {
+        record.encode(&mut self.encoded_records, StoredVersion::V5, self.next_offset, 0);
+        self.next_offset += 1;
+    }
+
+    pub(super) fn add_system_record(&mut self, record: SystemRecord<'_>) {
+        self.add_system_record_with(record, RecordRef::default());
+    }
+
+    fn add_system_record_with(&mut self, record: SystemRecord<'_>, attributes: RecordRef<'_>) {
+        let (key, mut value) = (record.get_key(), Vec::with_capacity(64));
+        record.encode_value(&mut value);
+        let key = key.as_ref().map_or(&[][..], RowKey::get_record_key);
+        self.header.has_system_records = true;
+        self.add_record(RecordRef {
+            key,
+            value: &value,
+            is_tombstone: record.is_tombstone(),
+            is_system: true,
+            ..attributes
+        });
+    }
+
+    fn find_balance(&self, key: &[u8]) -> usize {
+        self.rows.find_key(&RowKey::for_balance(key)).expect("the key of each balance change has been looked up")
+    }
+
+    /// Logs `record` with the result of `change` as its value, and returns that.
+    pub(super) fn change_balance(&mut self, record: RecordRef<'_>, change: api::BalanceChange) -> Result<i64, Refusal> {
+        let position = self.find_balance(record.key);
+        let update = apply_change(0, change, self.key_states[position])?;
+        let mut buffer = itoa::Buffer::new();
+        let value = buffer.format(update.balance).as_bytes();
+        self.key_states[position] = Some(KeyState::from_balance(self.next_offset, update.balance));
+        self.add_record(RecordRef { value, change: Some(update.change), ..record });
+        Ok(update.balance)
+    }
+
+    /// Adds `credit` to its key's balance, or else logs it as a hold without a deadline (X7). Returns whether it is
+    /// applied. Without `origin`, it is the remainder of a hold.
+    pub(super) fn apply_credit(&mut self, credit: CreditRef<'_>, origin: Option<CreditOrigin>) -> bool {
+        let is_closed = credit.requires_existing && self.key_states[self.find_balance(credit.key)].is_none();
+        let record = RecordRef { key: credit.key, headers: credit.headers, origin, ..RecordRef::default() };
+        let change = api::BalanceChange { delta: credit.amount, minimum: None };
+        if !is_closed && self.change_balance(record, change).is_ok() {
+            self.counts.applied_credits += u64::from(origin.is_some());
+            return true;
+        }
+        let key = RowKey::for_rejected_hold(origin.unwrap_or(self.get_local_origin()));
+        let id = get_hold_id(key.get_record_key()).expect("the key is that of a hold");
+        let record = SystemRecord::Hold { id, hold: HoldRef { deadline_ms: 0, credit } };
+        self.add_system_record_with(record, RecordRef { origin, ..RecordRef::default() });
+        self.counts.rejected_credits += 1;
+        false
+    }
+
+    /// Returns the origin of a credit that the next record logs.
+    pub(super) fn get_local_origin(&self) -> CreditOrigin {
+        CreditOrigin { source_group: self.group, sequence: self.next_offset }
+    }
+
+    /// Logs a hold for `key` that expires after `timeout_ms`, and its timer (X17).
+    pub(super) fn open_hold(&mut self, key: &[u8], api::NewHold { id, amount, timeout_ms }: &api::NewHold) {
+        // The remainder must not reopen an account that has been closed meanwhile.
+        let credit = CreditRef { key, amount: amount.cast_signed(), requires_existing: true, headers: &[] };
+        let hold = HoldRef { deadline_ms: self.header.timestamp_ms.saturating_add(*timeout_ms), credit };
+        let hold_offset = self.next_offset;
+        self.add_system_record(SystemRecord::Hold { id, hold });
+        self.counts.opened_holds += 1;
+        let has_queue = self.timer_queues.iter().any(|queue| queue.delay_ms == *timeout_ms);
+        if has_queue || self.timer_queues.len() < MAX_EXACT_QUEUE_COUNT {
+            self.add_timer(id, hold_offset, *timeout_ms);
+        } else {
+            self.add_rounded_timer(id, hold_offset, *timeout_ms);
+        }
+    }
+
+    /// Logs a timer whose delay is the largest power of two up to `remaining_ms`, and at least [`MIN_TIMER_DELAY_MS`].
+    pub(super) fn add_rounded_timer(&mut self, hold_id: &[u8], hold_offset: u64, remaining_ms: u64) {
+        self.add_timer(hold_id, hold_offset, 1 << remaining_ms.max(MIN_TIMER_DELAY_MS).ilog2());
+    }
+
+    fn add_timer(&mut self, hold_id: &[u8], hold_offset: u64, delay_ms: u64) {
+        let queue = self.timer_queues.iter().find(|queue| queue.delay_ms == delay_ms);
+        let new_count = self.new_timer_delays_ms.iter().filter(|other_ms| **other_ms == delay_ms).count();
+        let number = queue.map_or(0, |queue| queue.numbers.end) + new_count as u64;
+        self.new_timer_delays_ms.push(delay_ms);
+        let timer = TimerRef { due_ms: self.header.timestamp_ms.saturating_add(delay_ms), hold_offset, hold_id };
+        self.add_system_record(SystemRecord::Timer { delay_ms, number, timer: Some(timer) });
+    }
+
+    /// Deletes the hold whose record is at `hold_offset`, and returns all but `captured_amount` to its key (X18).
+    pub(super) fn close_hold(&mut self, id: &[u8], (hold_offset, hold): (u64, HoldRef<'_>), captured_amount: i64) {
+        let record = SystemRecord::ClosedHold { id, hold, has_expired: hold.has_expired(self.header.timestamp_ms) };
+        let change = LoggedChange { delta: -hold.credit.amount, previous_offset: Some(hold_offset) };
+        self.add_system_record_with(record, RecordRef { change: Some(change), ..RecordRef::default() });
+        if captured_amount < hold.credit.amount {
+            self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None);
+        }
+    }
+}

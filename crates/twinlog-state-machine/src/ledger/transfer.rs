@@ -1,0 +1,182 @@
+//! Decides the transfer of an append: its debit, its credits and its holds (X2, X17, X18).
+
+use smallvec::SmallVec;
+use twinlog_consensus::Generation;
+use twinlog_core::put_signed_varint;
+use twinlog_proto::v1::{self as api, CreditState, transfer::Funding};
+
+use super::rows::Rows;
+use super::transaction::Transaction;
+use crate::{CreditOrigin, CreditRef, LedgerState, RecordRef, Refusal, RowKey, SystemRecord};
+
+/// A validated transfer out of `group`.
+pub struct Transfer<'a> {
+    group: u32,
+    generation: u32,
+    request: &'a api::Transfer,
+    /// The group of each credit.
+    destination_groups: SmallVec<[u32; 8]>,
+}
+
+/// What the reply to a transfer reports.
+#[derive(Default)]
+pub(crate) struct TransferOutcome {
+    payer_balance: Option<i64>,
+    /// The sequence of each credit, and its state when the transfer was logged.
+    credits: SmallVec<[(u64, CreditState); 2]>,
+}
+
+impl TransferOutcome {
+    /// Appends the outcome to the balances of the request's records.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let credits = self.credits.iter().map(|(sequence, state)| sequence.cast_signed() << 2 | *state as i64);
+        self.payer_balance.into_iter().chain(credits).for_each(|value| put_signed_varint(output, value));
+    }
+
+    pub fn fill_reply(&self, reply: &mut api::AppendReply) {
+        reply.payer_balance = self.payer_balance;
+        reply.credit_sequences = self.credits.iter().map(|(sequence, _)| *sequence).collect();
+        reply.credit_states = self.credits.iter().map(|(_, state)| (*state).into()).collect();
+    }
+}
+
+impl<'a> Transfer<'a> {
+    /// `request` must be valid for `metadata`.
+    pub fn new(
+        group: u32,
+        generation: Generation,
+        request: &'a api::Transfer,
+        metadata: &api::ClusterMetadata,
+    ) -> Self {
+        let resolve_group = |credit: &api::Credit| credit.resolve_group(metadata).expect("a valid credit has a group");
+        let destination_groups = request.credits.iter().map(resolve_group).collect();
+        Self { group, generation: generation.0 as u32, request, destination_groups }
+    }
+
+    /// Iterates over the index and the group of each credit for another group.
+    pub fn iterate_remote_credits(&self) -> impl Iterator<Item = (u32, u32)> + Clone {
+        (0..).zip(self.destination_groups.iter().copied()).filter(|(_, group)| *group != self.group)
+    }
+
+    /// Visits the keys that the decision needs, as far as `rows` show them.
+    pub fn visit_keys(&self, rows: &Rows, mut visit: impl FnMut(RowKey)) {
+        match &self.request.funding {
+            Some(Funding::Payer(payer)) => visit(RowKey::for_balance(&payer.key)),
+            Some(Funding::HoldId(hold_id)) => {
+                visit(RowKey::for_hold(hold_id));
+                let hold = rows.find_hold(hold_id).filter(|(_, hold)| hold.credit.amount > self.compute_debit());
+                hold.into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
+            }
+            None => {}
+        }
+        self.request.new_hold.iter().for_each(|hold| visit(RowKey::for_hold(&hold.id)));
+        for (credit, group) in self.request.credits.iter().zip(&self.destination_groups) {
+            if *group == self.group {
+                visit(RowKey::for_balance(&credit.key));
+            }
+        }
+    }
+
+    fn compute_debit(&self) -> i64 {
+        i64::try_from(self.request.compute_debit()).expect("a valid debit fits into a balance")
+    }
+
+    /// Adds the records of the transfer to `transaction`, which is useless after a refusal.
+    pub(crate) fn evaluate(&self, transaction: &mut Transaction<'_>) -> Result<TransferOutcome, Refusal> {
+        let (rows, debit) = (transaction.rows, self.compute_debit());
+        let funding = self.request.funding.as_ref().expect("a valid transfer has a funding");
+        if let Some(api::NewHold { id, .. }) = &self.request.new_hold
+            && rows.find_hold(id).is_some()
+            && !matches!(funding, Funding::HoldId(hold_id) if hold_id == id)
+        {
+            return Err(Refusal::HoldExists);
+        }
+        let mut outcome = TransferOutcome::default();
+        let payer_key = match funding {
+            Funding::Payer(payer) => {
+                outcome.payer_balance = Some(debit_payer(transaction, payer, debit)?);
+                &payer.key[..]
+            }
+            Funding::HoldId(hold_id) => {
+                let timestamp_ms = transaction.header.timestamp_ms;
+                let row = rows.find_hold(hold_id).filter(|(_, hold)| !hold.has_expired(timestamp_ms));
+                let row @ (_, hold) = row.ok_or(Refusal::HoldNotOpen)?;
+                if debit > hold.credit.amount {
+                    return Err(Refusal::HoldExceeded);
+                }
+                transaction.close_hold(hold_id, row, debit);
+                hold.credit.key
+            }
+        };
+        if let Some(new_hold) = &self.request.new_hold {
+            transaction.open_hold(payer_key, new_hold);
+        }
+        let mut body = Vec::with_capacity(64);
+        for (credit, &destination_group) in self.request.credits.iter().zip(&self.destination_groups) {
+            body.clear();
+            CreditRef::encode_request(credit, &mut body);
+            let credit = CreditRef::parse(&body).expect("a valid credit has a key");
+            let origin = transaction.get_local_origin();
+            let state = if destination_group != self.group {
+                transaction.add_system_record(SystemRecord::Outbox {
+                    destination_group,
+                    generation: self.generation,
+                    credit,
+                });
+                transaction.counts.sent_credits += 1;
+                CreditState::Pending
+            } else if transaction.apply_credit(credit, Some(origin)) {
+                CreditState::Applied
+            } else {
+                CreditState::Rejected
+            };
+            outcome.credits.push((origin.sequence, state));
+        }
+        Ok(outcome)
+    }
+
+    /// Moves the outcome of the transfer from the `balances` of a restored reply to its own fields.
+    fn split_outcome(&self, reply: &mut api::AppendReply) {
+        let values = reply.balances.split_off(reply.balances.len().saturating_sub(self.request.credits.len()));
+        let decode_credit =
+            |value: i64| ((value >> 2).cast_unsigned(), CreditState::try_from((value & 3) as i32).unwrap_or_default());
+        let has_payer = matches!(self.request.funding, Some(Funding::Payer(_)));
+        let payer_balance = if has_payer { reply.balances.pop() } else { None };
+        TransferOutcome { payer_balance, credits: values.into_iter().map(decode_credit).collect() }.fill_reply(reply);
+    }
+
+    /// Completes the reply to a repeat, with the states of the credits that have left the outbox (X8). Visits the keys
+    /// that `rows` lack for that.
+    pub fn restore_outcome(
+        &self,
+        reply: &mut api::AppendReply,
+        ledger: &LedgerState,
+        rows: &Rows,
+        mut visit_missing_key: impl FnMut(RowKey),
+    ) {
+        self.split_outcome(reply);
+        for (state, &sequence) in reply.credit_states.iter_mut().zip(&reply.credit_sequences) {
+            if *state != CreditState::Pending as i32 || ledger.find_credit(sequence).is_some() {
+                continue;
+            }
+            let key = RowKey::for_rejection(CreditOrigin { source_group: self.group, sequence });
+            if !rows.contains_key(&key) {
+                visit_missing_key(key);
+            } else if rows.find_record(&key).is_some() {
+                *state = CreditState::Rejected.into();
+            } else {
+                *state = CreditState::Applied.into();
+            }
+        }
+    }
+}
+
+fn debit_payer(transaction: &mut Transaction<'_>, payer: &api::Payer, debit: i64) -> Result<i64, Refusal> {
+    let change = api::BalanceChange { delta: -debit, minimum: Some(payer.minimum) };
+    let result = transaction.change_balance(RecordRef { key: &payer.key, ..RecordRef::default() }, change);
+    result.map_err(|refusal| match refusal {
+        Refusal::Overdraft { minimum, .. } => Refusal::PayerOverdraft { minimum },
+        Refusal::BalanceOverflow { .. } => Refusal::PayerOverflow,
+        _ => Refusal::PayerNotABalance,
+    })
+}

@@ -1,0 +1,342 @@
+//! The keys and values of system records. `docs/internals/transfers.md` has the format.
+
+use bytes::{BufMut, Bytes};
+use smallvec::SmallVec;
+use twinlog_core::{DecodeError, Decoder, put_varint};
+use twinlog_proto::limits::REJECTED_CREDIT_PREFIX;
+use twinlog_proto::v1::{self as api, system_record::Row};
+
+use crate::CreditOrigin;
+use crate::command::{iterate_headers, put_headers, read_short_varint};
+
+// The first byte of a [`RowKey`]. A system record without a key is a credit in the outbox.
+/// The key of a client. It is stored without this byte.
+const KIND_BALANCE: u8 = 0;
+const KIND_SETTLED: u8 = 1;
+const KIND_RECEIVED: u8 = 2;
+const KIND_HOLD: u8 = 3;
+const KIND_TIMER: u8 = 4;
+const KIND_REJECTION: u8 = 5;
+
+/// The key of a balance or of a system record.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowKey(SmallVec<[u8; 32]>);
+
+impl RowKey {
+    fn new(kind: u8, parts: &[&[u8]]) -> Self {
+        let mut bytes = SmallVec::new();
+        bytes.push(kind);
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        Self(bytes)
+    }
+
+    pub fn for_balance(key: &[u8]) -> Self {
+        Self::new(KIND_BALANCE, &[key])
+    }
+
+    /// The row has the last credit that has left the outbox for `destination_group`.
+    pub fn for_settled_position(destination_group: u32) -> Self {
+        Self::new(KIND_SETTLED, &[&destination_group.to_le_bytes()])
+    }
+
+    /// The row has the last credit from `source_group` that the group has applied or rejected.
+    pub fn for_received_position(source_group: u32) -> Self {
+        Self::new(KIND_RECEIVED, &[&source_group.to_le_bytes()])
+    }
+
+    pub fn for_hold(hold_id: &[u8]) -> Self {
+        Self::new(KIND_HOLD, &[hold_id])
+    }
+
+    /// Returns the system keys that follow the `keys` of `request`.
+    pub fn list_for_get(request: &api::GetRequest) -> Vec<Self> {
+        let positions = request.source_groups.iter().copied().map(Self::for_received_position);
+        request.hold_ids.iter().map(|hold_id| Self::for_hold(hold_id)).chain(positions).collect()
+    }
+
+    pub(crate) fn for_rejected_hold(origin: CreditOrigin) -> Self {
+        Self::for_hold(format!("{REJECTED_CREDIT_PREFIX}{}/{}", origin.source_group, origin.sequence).as_bytes())
+    }
+
+    pub(crate) fn for_timer(delay_ms: u64, number: u64) -> Self {
+        Self::new(KIND_TIMER, &[&delay_ms.to_le_bytes(), &number.to_le_bytes()])
+    }
+
+    /// The row exists at both ends of a channel if the credit was rejected. Unlike the hold, it is never deleted.
+    pub(crate) fn for_rejection(origin: CreditOrigin) -> Self {
+        Self::new(KIND_REJECTION, &[&origin.source_group.to_le_bytes(), &origin.sequence.to_le_bytes()])
+    }
+
+    pub(crate) fn is_system(&self) -> bool {
+        self.0[0] != KIND_BALANCE
+    }
+
+    /// Returns the key as a record stores it.
+    pub fn get_record_key(&self) -> &[u8] {
+        &self.0[usize::from(!self.is_system())..]
+    }
+}
+
+pub(crate) fn is_channel_key(system_key: &[u8]) -> bool {
+    matches!(system_key, [KIND_SETTLED | KIND_RECEIVED, ..])
+}
+
+pub(crate) fn get_hold_id(system_key: &[u8]) -> Option<&[u8]> {
+    system_key.strip_prefix(&[KIND_HOLD])
+}
+
+/// An amount that is due to a key. Outbox records, deliveries and holds share its encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CreditRef<'a> {
+    pub key: &'a [u8],
+    /// Not negative.
+    pub amount: i64,
+    pub requires_existing: bool,
+    /// In the encoding of [`crate::RecordRef::headers`].
+    pub headers: &'a [u8],
+}
+
+impl<'a> CreditRef<'a> {
+    /// Appends the encoding of a validated `credit`.
+    pub(crate) fn encode_request(credit: &api::Credit, output: &mut Vec<u8>) {
+        let amount = credit.amount.cast_signed();
+        CreditRef { key: &credit.key, amount, requires_existing: credit.require_existing, headers: &[] }.encode(output);
+        put_headers(output, &credit.headers);
+    }
+
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        put_varint(output, self.amount.cast_unsigned() << 1 | u64::from(self.requires_existing));
+        twinlog_core::put_prefixed_bytes(output, self.key);
+        output.extend_from_slice(self.headers);
+    }
+
+    pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        let (amount_and_flag, key) = (decoder.read_varint()?, decoder.read_prefixed_bytes()?);
+        if key.is_empty() {
+            return Err(DecodeError("the key of a credit is empty"));
+        }
+        let amount = (amount_and_flag >> 1).cast_signed();
+        Ok(Self { key, amount, requires_existing: amount_and_flag & 1 != 0, headers: decoder.remaining })
+    }
+}
+
+/// Names one credit of a channel. The default precedes the first credit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChannelPosition {
+    pub sequence: u64,
+    /// That of the source at the debit.
+    pub generation: u32,
+    /// Distinguishes the credits that have had this sequence before and after a loss of entries.
+    pub checksum: u32,
+}
+
+impl ChannelPosition {
+    /// Stands for a position that corruption has destroyed.
+    pub const LOST: Self = Self { sequence: u64::MAX, generation: 0, checksum: 0 };
+
+    pub(crate) fn encode(self, output: &mut Vec<u8>) {
+        put_varint(output, self.sequence);
+        put_varint(output, self.generation.into());
+        output.put_u32_le(self.checksum);
+    }
+
+    pub(crate) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            sequence: decoder.read_varint()?,
+            generation: read_short_varint(decoder)?,
+            checksum: decoder.read_u32()?,
+        })
+    }
+}
+
+/// A reserved amount, or a rejected credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldRef<'a> {
+    /// 0 for a rejected credit, which does not expire.
+    pub deadline_ms: u64,
+    /// What a void applies.
+    pub credit: CreditRef<'a>,
+}
+
+impl<'a> HoldRef<'a> {
+    pub(crate) fn has_expired(&self, timestamp_ms: u64) -> bool {
+        (1..=timestamp_ms).contains(&self.deadline_ms)
+    }
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        put_varint(output, self.deadline_ms);
+        self.credit.encode(output);
+    }
+
+    fn decode(mut decoder: Decoder<'a>) -> Result<Self, DecodeError> {
+        Ok(Self { deadline_ms: decoder.read_varint()?, credit: CreditRef::parse(decoder.remaining)? })
+    }
+}
+
+/// Makes the leader check the hold whose record is at `hold_offset`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimerRef<'a> {
+    pub due_ms: u64,
+    pub hold_offset: u64,
+    pub hold_id: &'a [u8],
+}
+
+/// A parsed system record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SystemRecord<'a> {
+    /// A debited credit for another group. Its offset is its sequence.
+    Outbox {
+        destination_group: u32,
+        generation: u32,
+        credit: CreditRef<'a>,
+    },
+    /// Removes the channel's credits up to `position` from the outbox, unless an operator has set the position.
+    Settled {
+        destination_group: u32,
+        position: ChannelPosition,
+        is_reconciliation: bool,
+    },
+    Received {
+        source_group: u32,
+        position: ChannelPosition,
+    },
+    Hold {
+        id: &'a [u8],
+        hold: HoldRef<'a>,
+    },
+    /// The tombstone of a hold.
+    ClosedHold {
+        id: &'a [u8],
+        hold: HoldRef<'a>,
+        has_expired: bool,
+    },
+    /// `timer` is `None` in a tombstone.
+    Timer {
+        delay_ms: u64,
+        number: u64,
+        timer: Option<TimerRef<'a>>,
+    },
+    Rejection(CreditOrigin),
+}
+
+impl<'a> SystemRecord<'a> {
+    pub fn parse(key: &'a [u8], value: &'a [u8], is_tombstone: bool) -> Result<Self, DecodeError> {
+        let (mut key, mut value) = (Decoder::new(key), Decoder::new(value));
+        if key.remaining.is_empty() {
+            let (destination_group, generation) = read_outbox_prefix(&mut value)?;
+            return Ok(Self::Outbox { destination_group, generation, credit: CreditRef::parse(value.remaining)? });
+        }
+        Ok(match key.read_u8()? {
+            KIND_SETTLED => Self::Settled {
+                destination_group: key.read_u32()?,
+                position: ChannelPosition::decode(&mut value)?,
+                is_reconciliation: value.read_u8()? != 0,
+            },
+            KIND_RECEIVED => {
+                Self::Received { source_group: key.read_u32()?, position: ChannelPosition::decode(&mut value)? }
+            }
+            KIND_HOLD if is_tombstone => {
+                let has_expired = value.read_u8()? != 0;
+                Self::ClosedHold { id: key.remaining, hold: HoldRef::decode(value)?, has_expired }
+            }
+            KIND_HOLD => Self::Hold { id: key.remaining, hold: HoldRef::decode(value)? },
+            KIND_TIMER => {
+                let mut timer = None;
+                if !is_tombstone {
+                    let (due_ms, hold_offset) = (value.read_varint()?, value.read_varint()?);
+                    timer = Some(TimerRef { due_ms, hold_offset, hold_id: value.remaining });
+                }
+                Self::Timer { delay_ms: key.read_u64()?, number: key.read_u64()?, timer }
+            }
+            KIND_REJECTION => {
+                Self::Rejection(CreditOrigin { source_group: key.read_u32()?, sequence: key.read_u64()? })
+            }
+            _ => return Err(DecodeError("the kind of a system record is unknown")),
+        })
+    }
+
+    /// Returns `None` for a record without a key.
+    pub(crate) fn get_key(&self) -> Option<RowKey> {
+        Some(match *self {
+            Self::Outbox { .. } => return None,
+            Self::Settled { destination_group, .. } => RowKey::for_settled_position(destination_group),
+            Self::Received { source_group, .. } => RowKey::for_received_position(source_group),
+            Self::Hold { id, .. } | Self::ClosedHold { id, .. } => RowKey::for_hold(id),
+            Self::Timer { delay_ms, number, .. } => RowKey::for_timer(delay_ms, number),
+            Self::Rejection(origin) => RowKey::for_rejection(origin),
+        })
+    }
+
+    pub(crate) fn is_tombstone(&self) -> bool {
+        matches!(self, Self::ClosedHold { .. } | Self::Timer { timer: None, .. })
+    }
+
+    pub(crate) fn encode_value(&self, output: &mut Vec<u8>) {
+        match *self {
+            Self::Outbox { destination_group, generation, credit } => {
+                put_varint(output, destination_group.into());
+                put_varint(output, generation.into());
+                credit.encode(output);
+            }
+            Self::Settled { position, is_reconciliation, .. } => {
+                position.encode(output);
+                output.push(is_reconciliation.into());
+            }
+            Self::Received { position, .. } => position.encode(output),
+            Self::Hold { hold, .. } => hold.encode(output),
+            Self::ClosedHold { hold, has_expired, .. } => {
+                output.push(has_expired.into());
+                hold.encode(output);
+            }
+            Self::Timer { timer: Some(timer), .. } => {
+                put_varint(output, timer.due_ms);
+                put_varint(output, timer.hold_offset);
+                output.extend_from_slice(timer.hold_id);
+            }
+            Self::Timer { timer: None, .. } | Self::Rejection(_) => {}
+        }
+    }
+
+    /// Returns what clients see of the record at `offset`, which was parsed from `key` and `value`.
+    pub(crate) fn to_api_row(self, offset: u64, key: &Bytes, value: &Bytes) -> Option<Row> {
+        let convert_hold = |id, HoldRef { deadline_ms, credit }| api::Hold {
+            id: key.slice_ref(id),
+            key: value.slice_ref(credit.key),
+            amount: credit.amount.cast_unsigned(),
+            deadline_ms,
+            headers: convert_headers(credit.headers, value),
+        };
+        Some(match self {
+            Self::Outbox { destination_group, credit, .. } => {
+                let credit = api::Credit {
+                    group: Some(destination_group),
+                    key: value.slice_ref(credit.key),
+                    amount: credit.amount.cast_unsigned(),
+                    require_existing: credit.requires_existing,
+                    headers: convert_headers(credit.headers, value),
+                };
+                Row::Outbox(api::OutboxCredit { sequence: offset, credit: Some(credit) })
+            }
+            Self::Received { source_group, position } => {
+                Row::Received(api::ChannelPosition { group: source_group, sequence: position.sequence })
+            }
+            Self::Hold { id, hold } => Row::Hold(convert_hold(id, hold)),
+            Self::ClosedHold { id, hold, has_expired: false } => Row::ClosedHold(convert_hold(id, hold)),
+            Self::ClosedHold { id, hold, has_expired: true } => Row::ExpiredHold(convert_hold(id, hold)),
+            Self::Settled { .. } | Self::Timer { .. } | Self::Rejection(_) => return None,
+        })
+    }
+}
+
+/// Reads the destination and the generation that precede the credit in the value of an outbox record.
+pub(crate) fn read_outbox_prefix(value: &mut Decoder<'_>) -> Result<(u32, u32), DecodeError> {
+    Ok((read_short_varint(value)?, read_short_varint(value)?))
+}
+
+/// Converts `headers`, which are a part of `buffer`.
+pub(crate) fn convert_headers(headers: &[u8], buffer: &Bytes) -> Vec<api::Header> {
+    let convert_header =
+        |(key, value)| api::Header { key: String::from_utf8_lossy(key).into_owned(), value: buffer.slice_ref(value) };
+    iterate_headers(headers).map(convert_header).collect()
+}
