@@ -35,8 +35,14 @@ pub async fn run_comparison<S: Submitter>(
     let _load_guard = context.cancellation.clone().drop_guard();
     let mut streams = run_clients(&context, connect).await?;
     streams.extend(fleet.collect_streams().await?);
-    let history =
-        History { workload, settings: ClusterSettings::default(), faults: Vec::new(), streams, groups: Vec::new() };
+    let history = History {
+        workload,
+        settings: ClusterSettings::default(),
+        faults: Vec::new(),
+        streams,
+        groups: Vec::new(),
+        snapshots: Vec::new(),
+    };
     let report = Report::build_report(&history, &Measurements::default(), CheckResult::default());
     Ok(ComparisonReport {
         system: system.to_owned(),

@@ -18,6 +18,7 @@ pub mod payment;
 pub mod random_schedule;
 pub mod records;
 pub mod report;
+pub mod transfer;
 pub mod wait;
 pub mod workload;
 

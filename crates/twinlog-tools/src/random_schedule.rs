@@ -74,7 +74,9 @@ impl RandomSchedule {
             repeat_share: 0.0,
             preload_payments: 0,
             cold_cache: false,
-            mix: Mix { append: 0.5, transfer: 0.2, get: 0.25, read: 0.05, payment: 0.0 },
+            mix: Mix { append: 0.5, transfer: 0.2, get: 0.25, read: 0.05, ..Mix::default() },
+            hot_payee_share: 0.0,
+            snapshot_interval_s: 0.0,
             steps: Vec::new(),
         };
         let mut setup = ClusterSetup { tls: rng.random_bool(0.1), ..ClusterSetup::default() };

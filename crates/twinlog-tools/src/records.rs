@@ -12,17 +12,19 @@ pub const MIN_VALUE_BYTES: usize = 8;
 pub const KEY_BYTES: usize = 16;
 /// The key index of a record whose key the load did not generate.
 pub const FOREIGN_KEY: u32 = u32::MAX;
-/// The key index of the second record of a payment, whose key is unique.
+/// The key index of the receipt of a payment or a transfer, whose key is unique.
 pub const RECEIPT_KEY: u32 = u32::MAX - 1;
 /// Set in the key index of an account, so that no other append overwrites a balance.
 const ACCOUNT_FLAG: u32 = 1 << 31;
 const RECEIPT_KEY_PREFIX: &[u8; 4] = b"pay-";
 const RECEIPT_KEY_BYTES: usize = 20;
 const KEY_PREFIX: &[u8; 6] = b"acct-0";
+/// The start of the keys of the accounts of transfers.
+pub const LEDGER_KEY_PREFIX: &[u8; 6] = b"xfer-0";
 const ARENA_BYTES: usize = 64 << 10;
 
 /// Identifies one record of one operation: the stream, the index in the stream and the index in the append.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RecordId(u64);
 
 impl RecordId {
@@ -32,6 +34,11 @@ impl RecordId {
     /// `operation_index` must be below 2^31, and `record_index` below 2.
     pub fn new(stream_id: u32, operation_index: usize, record_index: usize) -> Self {
         Self(u64::from(stream_id) << 32 | (operation_index as u64) << 1 | record_index as u64)
+    }
+
+    /// The inverse of [`RecordFactory::build_hold_id`].
+    pub fn from_hold_id(hold_id: &[u8]) -> Self {
+        hold_id.try_into().map_or(Self::FOREIGN, |bytes| Self(u64::from_le_bytes(bytes)))
     }
 
     pub fn get_bits(self) -> u64 {
@@ -116,18 +123,27 @@ pub fn mix_bits(value: u64) -> u64 {
 }
 
 /// Returns the key with index `key`.
-pub fn format_key(mut key: u32) -> [u8; KEY_BYTES] {
+pub fn format_key(key: u32) -> [u8; KEY_BYTES] {
+    format_prefixed_key(KEY_PREFIX, key)
+}
+
+fn format_prefixed_key(prefix: &[u8], mut key: u32) -> [u8; KEY_BYTES] {
     let mut bytes = [0; KEY_BYTES];
-    bytes[..KEY_PREFIX.len()].copy_from_slice(KEY_PREFIX);
-    for digit in bytes[KEY_PREFIX.len()..].iter_mut().rev() {
+    bytes[..prefix.len()].copy_from_slice(prefix);
+    for digit in bytes[prefix.len()..].iter_mut().rev() {
         *digit = b'0' + (key % 10) as u8;
         key /= 10;
     }
     bytes
 }
 
-fn parse_key(bytes: &[u8]) -> Option<u32> {
-    let digits = bytes.strip_prefix(KEY_PREFIX).filter(|_| bytes.len() == KEY_BYTES)?;
+/// Returns the index of an account of transfers.
+pub fn parse_ledger_key(bytes: &[u8]) -> Option<u32> {
+    parse_key(LEDGER_KEY_PREFIX, bytes)
+}
+
+fn parse_key(prefix: &[u8], bytes: &[u8]) -> Option<u32> {
+    let digits = bytes.strip_prefix(prefix).filter(|_| bytes.len() == KEY_BYTES)?;
     digits.iter().try_fold(0u32, |key, digit| key.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)?))
 }
 
@@ -139,13 +155,14 @@ fn generate_words(seed: u64, id: RecordId, key: u32, value_bytes: usize) -> impl
 
 /// Identifies a record that a node returned, and verifies its bytes.
 pub fn summarize_record(seed: u64, key_bytes: &[u8], value: &[u8]) -> RecordSummary {
-    let key = parse_key(key_bytes).unwrap_or(FOREIGN_KEY);
+    let key = parse_key(KEY_PREFIX, key_bytes).unwrap_or(FOREIGN_KEY);
     if is_account_key(key) {
         let balance = str::from_utf8(value).ok().and_then(|text| text.parse().ok());
         let damaged = RecordSummary { id: RecordId::FOREIGN, key, is_intact: false };
         return balance.map_or(damaged, |balance| RecordSummary::from_balance(key, balance));
     }
-    let Some((id_bytes, payload)) = value.split_first_chunk() else {
+    let Some((id_bytes, payload)) = value.split_first_chunk().filter(|_| !key_bytes.starts_with(LEDGER_KEY_PREFIX))
+    else {
         return RecordSummary { id: RecordId::FOREIGN, key, is_intact: false };
     };
     let id = RecordId(u64::from_le_bytes(*id_bytes));
@@ -170,9 +187,17 @@ impl RecordFactory {
 
     /// Returns the key with index `key`.
     pub fn build_key(&mut self, key: u32) -> Bytes {
-        self.reserve_space(KEY_BYTES);
-        self.arena.put_slice(&format_key(key));
-        self.arena.split().freeze()
+        self.copy_bytes(&format_key(key))
+    }
+
+    /// Returns the key of an account of transfers.
+    pub fn build_ledger_key(&mut self, account: u32) -> Bytes {
+        self.copy_bytes(&format_prefixed_key(LEDGER_KEY_PREFIX, account))
+    }
+
+    /// Returns the ID of the hold that the call `id` creates.
+    pub fn build_hold_id(&mut self, id: RecordId) -> Bytes {
+        self.copy_bytes(&id.0.to_le_bytes())
     }
 
     pub fn get_seed(&self) -> u64 {
@@ -181,8 +206,12 @@ impl RecordFactory {
 
     /// Returns the key of the receipt `id`.
     pub fn build_receipt_key(&mut self, id: RecordId) -> Bytes {
-        self.reserve_space(RECEIPT_KEY_BYTES);
-        self.arena.put_slice(&format_receipt_key(id));
+        self.copy_bytes(&format_receipt_key(id))
+    }
+
+    fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
+        self.reserve_space(bytes.len());
+        self.arena.put_slice(bytes);
         self.arena.split().freeze()
     }
 

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
+use prost::Message;
 use tonic::transport::Channel;
 use twinlog_client::Client;
 use twinlog_net::{Network, ServerIdentity};
@@ -21,7 +22,7 @@ use twinlog_proto::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    history::{CopySummary, GroupLog},
+    history::{CopySummary, GroupLog, extend_ledger},
     load::GroupCursor,
     lock_mutex,
     records::{format_key, summarize_record},
@@ -84,6 +85,7 @@ pub fn create_copy_summary(node_id: u32) -> CopySummary {
 
 fn extend_digest(digest: u64, record: &Record) -> u64 {
     let seed = digest ^ (record.offset << 1 | u64::from(record.tombstone));
+    let seed = record.system.as_ref().map_or(seed, |system| xxh3_64_with_seed(&system.encode_to_vec(), seed));
     xxh3_64_with_seed(&record.value, xxh3_64_with_seed(&record.key, seed))
 }
 
@@ -190,8 +192,11 @@ impl Collector {
             let records = &reply.records[..common_count];
             (copy.end_offset, copy.digest) = (reply.end_offset, records.iter().fold(copy.digest, extend_digest));
             if index == 0 {
-                log.records
-                    .extend(records.iter().map(|record| summarize_record(self.seed, &record.key, &record.value)));
+                for record in records {
+                    let summary = summarize_record(self.seed, &record.key, &record.value);
+                    log.records.push(summary);
+                    extend_ledger(&mut log.ledger, record, summary);
+                }
             }
         }
         common_count

@@ -6,6 +6,7 @@ mod progress;
 mod recovery;
 mod run;
 mod schedule;
+mod snapshots;
 
 use std::{path::Path, sync::Arc};
 

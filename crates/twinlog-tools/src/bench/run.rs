@@ -3,7 +3,7 @@
 use std::{
     path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -20,12 +20,16 @@ use super::{
     progress::ProgressDisplay,
     recovery::{Snapshot, wait_for_recovery, watch_recovery},
     schedule::plan_faults,
+    snapshots::{read_periodic_snapshots, read_snapshot, wait_for_settlement},
 };
 use crate::{
     checker::{ViolationKind, check_history},
     fleet::Fleet,
-    history::{ClusterSettings, FaultRecord, GroupLog, History, Stream, UnpairedGroup},
-    load::{GroupCursor, LoadContext, LoadPlan, preload_accounts, run_followers, run_load, run_on_own_thread},
+    history::{ClusterSettings, FaultRecord, GroupLog, History, SnapshotRecord, Stream, UnpairedGroup},
+    load::{
+        GroupCursor, LoadContext, LoadPlan, preload_accounts, preload_ledger, run_followers, run_load,
+        run_on_own_thread,
+    },
     local::LocalCluster,
     monitor::{Monitor, Samples},
     report::{Measurements, Report},
@@ -54,6 +58,7 @@ pub(super) struct Run<'a> {
     monitor: JoinHandle<Samples>,
     monitor_guard: DropGuard,
     followers: LocalBoxFuture<'static, Result<Vec<Stream>>>,
+    snapshots: LocalBoxFuture<'static, Result<Vec<Result<SnapshotRecord, String>>>>,
     /// Tells the subscribers where to stop.
     end_offsets: watch::Sender<Option<Vec<u64>>>,
     _load_guard: DropGuard,
@@ -75,12 +80,18 @@ impl<'a> Run<'a> {
         })?;
         let display = ProgressDisplay::new(options.shows_progress);
         let evicted_directories = list_evicted_directories(workload, target)?;
+        let create_preload_context = || {
+            LoadContext::new(LoadPlan::new(workload.clone(), metadata.clone()), target.control_network.clone())
+                .map(Arc::new)
+        };
         let mut initial_balances = Vec::new();
         if workload.load.has_accounts() {
             display.show_message("funding the accounts, and writing the preload".into());
-            let context =
-                LoadContext::new(LoadPlan::new(workload.clone(), metadata.clone()), target.control_network.clone())?;
-            initial_balances = preload_accounts(&Arc::new(context)).await?;
+            initial_balances = preload_accounts(&create_preload_context()?).await?;
+        }
+        if workload.load.has_transfers() {
+            display.show_message("opening the accounts of transfers".into());
+            preload_ledger(&create_preload_context()?).await?;
         }
         let cursors = read_cursors(&collector.client, 0..metadata.groups.len() as u32).await;
         let cursors: Vec<_> =
@@ -111,6 +122,8 @@ impl<'a> Run<'a> {
         let (end_offsets, end_offset_receiver) = watch::channel(None);
         let follower_context = context.clone();
         let follow_groups = async move || run_followers(&follower_context, end_offset_receiver).await;
+        let snapshot_context = context.clone();
+        let read_snapshots = async move || Ok(read_periodic_snapshots(&snapshot_context).await);
         Ok(Self {
             planned_faults,
             target,
@@ -124,6 +137,7 @@ impl<'a> Run<'a> {
             monitor_guard: monitor.stop.clone().drop_guard(),
             monitor: tokio::spawn(monitor.collect_samples()),
             followers: run_on_own_thread("load-follow".into(), follow_groups).boxed_local(),
+            snapshots: run_on_own_thread("load-snapshot".into(), read_snapshots).boxed_local(),
             end_offsets,
             _load_guard: context.cancellation.clone().drop_guard(),
             context,
@@ -158,6 +172,14 @@ impl<'a> Run<'a> {
         streams.extend(self.fleet.collect_streams().await?);
         let worker_count = std::thread::available_parallelism()?.get().max(MIN_COLLECTION_WORKER_COUNT);
         let mut groups = self.logs;
+        let mut snapshots = self.snapshots.await?;
+        if workload.load.has_transfers() {
+            self.display
+                .show_message("waiting for the last credits and expiries, and reading the trial balance".into());
+            wait_for_recovery(target, &self.driver, &mut groups).await?;
+            wait_for_settlement(target).await;
+            snapshots.push(read_snapshot(&self.context).await);
+        }
         let snapshot = loop {
             self.display.show_message("waiting for every group to be paired".into());
             let snapshot = wait_for_recovery(target, &self.driver, &mut groups).await?;
@@ -182,9 +204,16 @@ impl<'a> Run<'a> {
             contact_grace_us: target.witness_config.contact_grace.as_micros() as u64,
             relay_count: target.witness_config.relays.len() as u32,
             has_retention: has_retention(&snapshot.metadata),
+            start_unix_ms: (UNIX_EPOCH.elapsed()?.as_micros() as u64 - self.context.clock.get_time_us()) / 1000,
         };
-        let history =
-            History { workload: workload.clone(), settings, faults: self.driver.get_records(), streams, groups };
+        let history = History {
+            workload: workload.clone(),
+            settings,
+            faults: self.driver.get_records(),
+            streams,
+            groups,
+            snapshots,
+        };
         let (mut verdict, history) = tokio::task::spawn_blocking(move || (check_history(&history), history)).await?;
         for description in target.cluster.map(LocalCluster::take_unexpected_exits).unwrap_or_default() {
             verdict.add_violation(ViolationKind::ProcessExited, None, description);

@@ -120,10 +120,6 @@ impl<'a> FaultRules<'a> {
         Self { history, log, loss_windows }
     }
 
-    pub fn has_undetectable_rollback(&self) -> bool {
-        !self.loss_windows.is_empty()
-    }
-
     /// Returns true if the operation is a single-copy write, or a read of one, that a rollback can have undone.
     pub fn accepts_loss(&self, reference: OperationRef<'_>) -> bool {
         let operation = reference.operation;

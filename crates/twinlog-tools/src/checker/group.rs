@@ -6,12 +6,14 @@ use foldhash::{HashMap, HashMapExt};
 
 use super::{
     CheckResult, HistoryIndex, MAX_LISTED_VIOLATIONS_PER_GROUP, OperationRef, ViolationKind,
-    fault_rules::{FaultRules, accepts_unavailability},
+    fault_rules::{FaultRules, accepts_unavailability, is_rollback_undetectable},
     payments::Ledger,
     real_time::{Effect, find_order_violations},
+    snapshots::find_group_error,
+    transfers::check_transfers,
 };
 use crate::{
-    history::{GroupLog, KeyState, OperationKind, Outcome, RecordRange},
+    history::{GroupLog, History, KeyState, OperationKind, Outcome, RecordRange},
     records::{RecordId, compute_digest, is_account_key},
 };
 
@@ -32,11 +34,12 @@ pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> CheckR
     let log = &index.history.groups[group as usize];
     let operations: Vec<_> = index.get_group_operations(group).collect();
     let rules = FaultRules::select_faults(index.history, log, &operations);
+    let is_complete = is_history_complete(index.history, log);
     let mut checker = GroupChecker {
         index,
         group,
         log,
-        ledger: Ledger::new(index, log, &operations, is_history_complete(log, &rules)),
+        ledger: Ledger::new(index, log, &operations, is_complete),
         rules,
         key_offsets: OnceCell::new(),
         effects: Vec::with_capacity(operations.len()),
@@ -47,14 +50,22 @@ pub(super) fn check_group<'a>(index: &'a HistoryIndex<'a>, group: u32) -> CheckR
     for (kind, message) in checker.ledger.check_payments(&operations) {
         checker.report_violation(kind, format_args!("{message}"));
     }
+    if index.history.workload.load.has_transfers() && index.are_logs_complete {
+        let snapshot_errors = index.history.snapshots.iter().flatten().filter_map(|snapshot| {
+            Some((ViolationKind::WrongSnapshot, find_group_error(index, snapshot, group, &operations)?))
+        });
+        for (kind, message) in check_transfers(index, group, &operations).into_iter().chain(snapshot_errors) {
+            checker.report_violation(kind, format_args!("{message}"));
+        }
+    }
     for reference in operations {
         let operation = reference.operation;
-        if operation.kind == OperationKind::PaymentRepeat && !operation.outcome.is_miss() {
-            checker.verdict.verified_repeats += u64::from(is_history_complete(log, &checker.rules));
+        if operation.get_repeated_id().is_some() && !operation.outcome.is_miss() {
+            checker.verdict.verified_repeats += u64::from(is_complete);
         }
         match operation.outcome {
             Outcome::Unknown | Outcome::NotApplied => {}
-            Outcome::Conflict if operation.kind.is_payment() => {}
+            Outcome::Conflict if operation.kind.has_idempotency_key() => {}
             Outcome::Conflict => checker.check_conflict(reference),
             _ if reference.operation.kind.is_write() => checker.check_acknowledged_write(reference),
             _ => checker.check_read(reference),
@@ -78,8 +89,8 @@ fn is_log_incomplete(log: &GroupLog) -> bool {
 }
 
 /// Returns whether `log` has every record that a refusal can have been based on.
-fn is_history_complete(log: &GroupLog, rules: &FaultRules<'_>) -> bool {
-    log.first_offset == log.initial_offset && !is_log_incomplete(log) && !rules.has_undetectable_rollback()
+pub(super) fn is_history_complete(history: &History, log: &GroupLog) -> bool {
+    log.first_offset == log.initial_offset && !is_log_incomplete(log) && !is_rollback_undetectable(history, log)
 }
 
 impl<'a> GroupChecker<'a> {
@@ -193,12 +204,12 @@ impl<'a> GroupChecker<'a> {
             self.report_violation(ViolationKind::TooFewCopies, format_args!("{writer} needed two copies"));
         }
         // Another attempt can have made the payment durable before this one started.
-        let is_logged_result = operation.kind.is_payment() && operation.is_deduplicated;
+        let is_logged_result = operation.kind.has_idempotency_key() && operation.is_deduplicated;
         if !is_logged_result && let Some((kind, reason)) = self.rules.find_impossible_acknowledgement(writer) {
             self.report_violation(kind, format_args!("{writer}: {reason}"));
         }
         let is_in_log = self.holds_append(writer, operation.offset);
-        if is_in_log && operation.kind == OperationKind::PaymentRepeat {
+        if is_in_log && operation.get_repeated_id().is_some() {
             let offset_after = operation.offset + record_count;
             self.effects.push(Effect { reference: writer, offset_before: u64::MAX, offset_after, has_ended: true });
         } else if is_in_log {
@@ -231,7 +242,7 @@ impl<'a> GroupChecker<'a> {
         };
         let first_change = reference.operation.get_key_states().iter().filter_map(find_first_change).min();
         match first_change {
-            _ if !is_history_complete(self.log, &self.rules) => {}
+            _ if !is_history_complete(self.index.history, self.log) => {}
             Some(offset) => self.effects.push(Effect {
                 reference,
                 offset_before: u64::MAX,

@@ -9,8 +9,10 @@ mod group;
 mod payment_tests;
 mod payments;
 mod real_time;
+mod snapshots;
 #[cfg(test)]
 mod tests;
+mod transfers;
 
 use std::fmt;
 
@@ -21,8 +23,9 @@ use twinlog_proto::v1::ErrorCode;
 
 pub use self::fault_rules::accepts_unavailability;
 use crate::{
-    history::{History, Operation, Outcome, Stream, StreamRole},
+    history::{CreditMatches, History, Operation, Outcome, Stream, StreamRole},
     records::RecordId,
+    transfer::TransferCall,
 };
 
 const MAX_LISTED_VIOLATIONS: usize = 100;
@@ -50,6 +53,12 @@ pub enum ViolationKind {
     WrongBalance,
     /// The attempts of one payment have different results.
     WrongRepeat,
+    /// A credit to another group was lost, repeated, changed or never debited.
+    WrongCredit,
+    /// A hold was resolved twice, never, or on the wrong side of its deadline.
+    WrongHold,
+    /// A snapshot does not sum to 0, differs from the logs at its logical time, or lacks an earlier write.
+    WrongSnapshot,
     /// A subscription skipped or repeated records, or did not reach the end of the log.
     BrokenSubscription,
     /// A write was acknowledged with fewer copies than `min_copies`.
@@ -89,6 +98,8 @@ pub struct CheckResult {
     pub verified_reads: u64,
     /// Repeats of a payment whose answer was compared with that of its other attempts.
     pub verified_repeats: u64,
+    /// Snapshots that were compared with the logs.
+    pub verified_snapshots: u64,
     /// Acknowledged records that retention dropped unread, or that are in an accepted unavailable group.
     pub unverified_records: u64,
     /// Single-copy writes that were lost with a disk that the schedule rolled back.
@@ -111,6 +122,9 @@ struct HistoryIndex<'a> {
     streams_by_id: HashMap<u32, &'a Stream>,
     /// For each stream, the indexes of its operations in the order of their groups.
     sorted_indexes: Vec<Vec<u32>>,
+    credits: CreditMatches<'a>,
+    /// False if a log may lack records. A credit cannot be checked without the logs of both its groups.
+    are_logs_complete: bool,
 }
 
 /// Checks every operation of `history`.
@@ -132,6 +146,21 @@ pub fn check_history(history: &History) -> CheckResult {
     }
     for stream in history.streams.iter().filter(|stream| stream.role == StreamRole::Subscriber) {
         check_subscription(history, stream, &mut verdict);
+    }
+    for snapshot in history.snapshots.iter().flatten() {
+        verdict.verified_snapshots += u64::from(index.are_logs_complete);
+        if let Some(message) = snapshots::find_total_error(history, snapshot) {
+            verdict.add_violation(ViolationKind::WrongSnapshot, None, message);
+        }
+    }
+    if let Some(Err(error)) = history.snapshots.last()
+        && history.groups.iter().all(|log| log.unpaired.is_none())
+    {
+        verdict.add_violation(
+            ViolationKind::WrongSnapshot,
+            None,
+            format!("the snapshot after the load failed: {error}"),
+        );
     }
     verdict
 }
@@ -181,6 +210,7 @@ impl CheckResult {
         self.verified_records += other.verified_records;
         self.verified_reads += other.verified_reads;
         self.verified_repeats += other.verified_repeats;
+        self.verified_snapshots += other.verified_snapshots;
         self.unverified_records += other.unverified_records;
         self.accepted_lost_records += other.accepted_lost_records;
         self.accepted_unavailable_groups += other.accepted_unavailable_groups;
@@ -197,6 +227,7 @@ impl fmt::Display for CheckResult {
         )?;
         let optional_counts = [
             (self.verified_repeats, "repeats of a payment were verified"),
+            (self.verified_snapshots, "snapshots, and every credit and hold, were compared with the logs"),
             (self.unverified_records, "records could not be read again"),
             (self.accepted_lost_records, "single-copy records were lost with a rolled-back disk"),
             (self.accepted_unavailable_groups, "groups are unavailable because their storage was destroyed"),
@@ -222,6 +253,8 @@ impl<'a> HistoryIndex<'a> {
         Self {
             history,
             streams_by_id: history.streams.iter().map(|stream| (stream.id, stream)).collect(),
+            credits: CreditMatches::new(&history.groups),
+            are_logs_complete: history.groups.iter().all(|log| group::is_history_complete(history, log)),
             sorted_indexes: history.streams.par_iter().map(sort_by_group).collect(),
         }
     }
@@ -240,6 +273,10 @@ impl<'a> HistoryIndex<'a> {
     /// Returns true if a stream of this history, and not another client of the cluster, wrote `id`.
     fn is_own_record(&self, id: RecordId) -> bool {
         self.streams_by_id.contains_key(&id.get_stream_id())
+    }
+
+    fn find_transfer_call(&self, id: RecordId) -> Option<TransferCall> {
+        self.find_writer(id)?.operation.get_transfer_call(id)
     }
 
     fn find_writer(&self, id: RecordId) -> Option<OperationRef<'a>> {

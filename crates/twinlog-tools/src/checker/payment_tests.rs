@@ -49,7 +49,14 @@ fn create_history() -> History {
         });
         streams[0].operations.push(payment);
     }
-    History { workload, settings: ClusterSettings::default(), faults: Vec::new(), streams, groups: vec![log] }
+    History {
+        workload,
+        settings: ClusterSettings::default(),
+        faults: Vec::new(),
+        streams,
+        groups: vec![log],
+        snapshots: Vec::new(),
+    }
 }
 
 /// Returns the index of the last payment that has `outcome`.

@@ -42,11 +42,11 @@ impl<'a> Ledger<'a> {
         is_complete: bool,
     ) -> Self {
         let (mut repeats, mut declining_accounts) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
-        for reference in operations.iter().filter(|reference| reference.operation.kind.is_payment()) {
+        for reference in operations.iter().filter(|reference| reference.operation.kind.has_idempotency_key()) {
             if let Some(id) = reference.operation.get_repeated_id() {
                 repeats.entry(id).or_default().push(*reference);
             }
-            if reference.operation.outcome == Outcome::Conflict {
+            if reference.operation.kind.is_payment() && reference.operation.outcome == Outcome::Conflict {
                 declining_accounts.insert(reference.operation.key, Vec::new());
             }
         }

@@ -22,6 +22,7 @@ impl TestHistory {
     fn new() -> Self {
         let copies = [0, 1].map(|node_id| CopySummary { node_id, end_offset: 0, digest: 0, error: None }).to_vec();
         let history = History {
+            snapshots: Vec::new(),
             workload: Workload::parse_toml(include_str!("../../../../workloads/demo.toml")).unwrap(),
             settings: ClusterSettings::default(),
             faults: Vec::new(),

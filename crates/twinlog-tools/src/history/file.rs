@@ -1,5 +1,5 @@
-//! The history file: a magic line with the format version, then one frame for the header, for each stream
-//! and for each group. A frame is its length, its XXH3-64 hash and a postcard value.
+//! The history file: a magic line with the format version, then one frame for the header, for each stream,
+//! for each group and for the snapshots. A frame is its length, its XXH3-64 hash and a postcard value.
 
 use std::{
     fs::File,
@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{ClusterSettings, FaultRecord, History};
 use crate::workload::Workload;
 
-const MAGIC: &[u8] = b"twinlog history 3\n";
+const MAGIC: &[u8] = b"twinlog history 4\n";
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -41,6 +41,7 @@ impl History {
             write_frame(&mut writer, &header)?;
             self.streams.iter().try_for_each(|stream| write_frame(&mut writer, stream))?;
             self.groups.iter().try_for_each(|group| write_frame(&mut writer, group))?;
+            write_frame(&mut writer, &self.snapshots)?;
             anyhow::Ok(writer.flush()?)
         };
         write_frames().with_context(|| format!("cannot write the history file {}", path.display()))
@@ -56,7 +57,7 @@ impl History {
             let Header { workload, settings, faults, stream_count, group_count } = read_frame(&mut reader)?;
             let streams = (0..stream_count).map(|_| read_frame(&mut reader)).collect::<Result<_>>()?;
             let groups = (0..group_count).map(|_| read_frame(&mut reader)).collect::<Result<_>>()?;
-            Ok(Self { workload, settings, faults, streams, groups })
+            Ok(Self { workload, settings, faults, streams, groups, snapshots: read_frame(&mut reader)? })
         };
         read_frames().with_context(|| format!("cannot read the history file {}", path.display()))
     }

@@ -2,15 +2,24 @@
 //!
 //! All times are microseconds since the start of the load.
 
+mod credits;
 mod file;
+mod ledger;
 
 use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::{
+    credits::CreditMatches,
+    ledger::{
+        CreditSummary, HoldSummary, LedgerEvent, LedgerRecord, SnapshotRecord, compute_change_digest, extend_ledger,
+    },
+};
 use crate::{
     records::{RECEIPT_KEY, RecordId, RecordSummary},
+    transfer::{Accounts, TransferAction, TransferCall},
     workload::{Fault, Workload},
 };
 
@@ -23,6 +32,8 @@ pub struct History {
     pub streams: Vec<Stream>,
     /// Indexed by group ID.
     pub groups: Vec<GroupLog>,
+    /// Each snapshot of the accounts of transfers, or why it failed. The last one follows the load.
+    pub snapshots: Vec<Result<SnapshotRecord, String>>,
 }
 
 /// The settings of the cluster that change what it promises.
@@ -36,6 +47,8 @@ pub struct ClusterSettings {
     pub has_retention: bool,
     /// The time between two writes of a node's record (R17). `None` if the cluster's format version has no records.
     pub record_period_us: Option<u64>,
+    /// The Unix time of the start of the load, which relates the timestamps of records to the run.
+    pub start_unix_ms: u64,
 }
 
 /// The operations of one client, in the order in which it sent them.
@@ -77,9 +90,10 @@ pub struct Operation {
     pub kind: OperationKind,
     pub outcome: Outcome,
     pub group: u32,
-    /// The key of an `Append`, or the account of a payment.
+    /// The key of an `Append`, the account of a payment, or a payer.
     pub key: u32,
-    /// The balance that a payment's reply states.
+    pub payee: u32,
+    /// The balance that a payment's reply states, or the low bits of that of a payer.
     pub balance: i32,
     pub is_deduplicated: bool,
     /// A time before the first attempt was sent.
@@ -117,6 +131,13 @@ pub enum OperationKind {
     Payment,
     /// Another attempt of a payment, usually by another client.
     PaymentRepeat,
+    /// The first attempts of the kinds of [`TransferCall`].
+    RemoteTransfer,
+    Hold,
+    Capture,
+    Void,
+    /// Another attempt of a `RemoteTransfer` or a `Hold`.
+    TransferRepeat,
 }
 
 /// What the client learned about a call.
@@ -125,7 +146,7 @@ pub enum Outcome {
     #[default]
     Unknown,
     NotApplied,
-    /// A condition did not hold, or a payment was declined.
+    /// A condition did not hold, a payment was declined, or a hold was not open.
     Conflict,
     /// A read that succeeded, or a write that was acknowledged with two copies.
     Succeeded,
@@ -140,8 +161,10 @@ pub enum Detail {
     Keys(KeyStates),
     /// The records of a read or a delivery.
     Range(RecordRange),
-    /// The ID of the payment that is repeated.
+    /// The ID of the call that is repeated.
     Repeat(RecordId),
+    /// The ID of the call whose hold is captured or voided.
+    Hold(RecordId),
 }
 
 /// The state of each key of one call.
@@ -190,6 +213,8 @@ pub struct GroupLog {
     /// The offset of the first element of `records`. Above `initial_offset` if records were trimmed unread.
     pub first_offset: u64,
     pub records: Vec<RecordSummary>,
+    /// Those of `records` that concern the accounts of transfers.
+    pub ledger: Vec<LedgerRecord>,
     /// The lowest offset that had not been trimmed at the end.
     pub start_offset: u64,
     /// What each replica returned for the same range of offsets.
@@ -220,9 +245,23 @@ pub struct UnpairedGroup {
     pub has_electable_replica: bool,
 }
 
+impl History {
+    pub fn get_accounts(&self) -> Accounts {
+        Accounts { customer_count: self.workload.load.key_count, group_count: self.groups.len() as u32 }
+    }
+}
+
 impl OperationKind {
     pub fn is_write(self) -> bool {
-        matches!(self, Self::Append | Self::TransferAppend) || self.is_payment()
+        matches!(self, Self::Append | Self::TransferAppend) || self.has_idempotency_key()
+    }
+
+    pub fn has_idempotency_key(self) -> bool {
+        self.is_payment() || self.is_transfer_call()
+    }
+
+    pub fn is_transfer_call(self) -> bool {
+        matches!(self, Self::RemoteTransfer | Self::Hold | Self::Capture | Self::Void | Self::TransferRepeat)
     }
 
     pub fn is_payment(self) -> bool {
@@ -266,12 +305,24 @@ impl Operation {
         }
     }
 
-    /// Returns the ID of the payment that a `PaymentRepeat` repeats.
+    /// Returns the ID of the call that a `PaymentRepeat` or a `TransferRepeat` repeats.
     pub fn get_repeated_id(&self) -> Option<RecordId> {
         match self.detail.as_deref() {
             Some(Detail::Repeat(id)) => Some(*id),
             _ => None,
         }
+    }
+
+    /// Returns the arguments, if this is the first attempt of the transfer call `id`.
+    pub fn get_transfer_call(&self, id: RecordId) -> Option<TransferCall> {
+        let action = match (self.kind, self.detail.as_deref()) {
+            (OperationKind::RemoteTransfer, _) => TransferAction::Pay,
+            (OperationKind::Hold, _) => TransferAction::Hold,
+            (OperationKind::Capture, Some(Detail::Hold(hold_id))) => TransferAction::Capture(*hold_id),
+            (OperationKind::Void, Some(Detail::Hold(hold_id))) => TransferAction::Void(*hold_id),
+            _ => return None,
+        };
+        Some(TransferCall { id, action, group: self.group, payer: self.key, payee: self.payee })
     }
 
     /// Returns the key of each record that the operation appends.
@@ -280,6 +331,7 @@ impl Operation {
             OperationKind::Append => SmallVec::from_slice(&[self.key]),
             OperationKind::TransferAppend => self.get_key_states().iter().map(|state| state.key).collect(),
             OperationKind::Payment | OperationKind::PaymentRepeat => SmallVec::from_buf([self.key, RECEIPT_KEY]),
+            kind if kind.is_transfer_call() => SmallVec::from_slice(&[RECEIPT_KEY]),
             _ => SmallVec::new(),
         }
     }

@@ -16,6 +16,8 @@ use crate::{
     clock::RunClock,
     history::{Operation, Stream, StreamRole},
     lock_mutex,
+    payment::Payment,
+    transfer::TransferCall,
 };
 
 /// A record ID has 31 bits for the index of its call.
@@ -28,7 +30,9 @@ pub struct LoadContext {
     pub key_space: KeySpace,
     pub clock: RunClock,
     pub progress: Progress,
-    pub(super) repeat_pool: RepeatPool,
+    pub(super) repeat_pool: RepeatPool<Payment>,
+    /// Each call with the size of its receipt.
+    pub(super) transfer_repeat_pool: RepeatPool<(TransferCall, u32)>,
     history_buffers: Mutex<Vec<Vec<Operation>>>,
     /// Ends the load early.
     pub cancellation: CancellationToken,
@@ -54,7 +58,8 @@ impl LoadContext {
             key_space,
             clock,
             progress: Progress::default(),
-            repeat_pool: RepeatPool::default(),
+            repeat_pool: RepeatPool::new(),
+            transfer_repeat_pool: RepeatPool::new(),
             history_buffers: Mutex::default(),
             cancellation,
         })
@@ -64,7 +69,7 @@ impl LoadContext {
     pub fn reserve_history_buffers(&self) -> Result<()> {
         let workload = &self.plan.workload;
         let arrival_count = ArrivalTimes::new(workload, 0, workload.load.clients).get_expected_count();
-        let call_count = (arrival_count * (1.02 + workload.load.mix.transfer)) as usize + 1000;
+        let call_count = (arrival_count * (1.02 + workload.load.mix.transfer + workload.load.mix.hold)) as usize + 1000;
         ensure!(
             call_count < MAX_STREAM_CALLS,
             "one client would make {call_count} calls, but the limit is {MAX_STREAM_CALLS}"

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 
 use super::KeySpace;
-use crate::{records::mix_bits, workload::Workload};
+use crate::{records::mix_bits, transfer::TransferAction, workload::Workload};
 
 /// The arguments of one operation of the mix.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +35,18 @@ pub enum PlannedOperation {
         key: u32,
         position: f64,
     },
+    RemoteTransfer(PlannedTransfer),
+}
+
+/// A transfer between any two accounts, or a hold. `is_offered` and `is_repeat` are as for a payment.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlannedTransfer {
+    pub action: TransferAction,
+    pub payer: u32,
+    pub payee: u32,
+    pub value_bytes: u32,
+    pub is_offered: bool,
+    pub is_repeat: bool,
 }
 
 /// The times of a Poisson process whose rate changes in steps.
@@ -61,6 +73,7 @@ impl PlannedOperation {
             | Self::Transfer { keys: [key, _], .. }
             | Self::Get { key, .. }
             | Self::Payment { key, .. }
+            | Self::RemoteTransfer(PlannedTransfer { payer: key, .. })
             | Self::Read { key, .. } => key,
         }
     }
@@ -133,12 +146,27 @@ impl<'a> OperationGenerator<'a> {
                 }
             }
             3 => PlannedOperation::Read { key, position: self.rng.random() },
-            _ => {
-                let (repeat_share, draw): (_, f64) = (self.workload.load.repeat_share, self.rng.random());
-                let (is_repeat, is_offered) = (draw < repeat_share, draw < 2.0 * repeat_share);
+            4 => {
+                let (is_repeat, is_offered) = self.draw_repeat_flags();
                 PlannedOperation::Payment { key, value_bytes: self.draw_value_bytes(), is_offered, is_repeat }
             }
+            5 => self.draw_transfer(TransferAction::Pay, key, time_us),
+            _ => self.draw_transfer(TransferAction::Hold, key, time_us),
         }
+    }
+
+    /// Draws whether a call is replaced by a repeat, and otherwise whether others may repeat it.
+    fn draw_repeat_flags(&mut self) -> (bool, bool) {
+        let (repeat_share, draw): (_, f64) = (self.workload.load.repeat_share, self.rng.random());
+        (draw < repeat_share, draw < 2.0 * repeat_share)
+    }
+
+    fn draw_transfer(&mut self, action: TransferAction, payer: u32, time_us: u64) -> PlannedOperation {
+        let (load, (is_repeat, is_offered)) = (&self.workload.load, self.draw_repeat_flags());
+        let payee =
+            if self.rng.random_bool(load.hot_payee_share) { load.key_count - 1 } else { self.draw_key(time_us) };
+        let value_bytes = self.draw_value_bytes();
+        PlannedOperation::RemoteTransfer(PlannedTransfer { action, payer, payee, value_bytes, is_offered, is_repeat })
     }
 
     /// Draws a key by its popularity at `time_us`.

@@ -10,9 +10,11 @@ mod repeats;
 mod side_streams;
 mod steal_time;
 mod thread_share;
+mod transfers;
 mod unary;
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, AtomicUsize, Ordering},
@@ -32,7 +34,7 @@ pub use self::{
     generator::ArrivalTimes,
     key_space::KeySpace,
     plan::{GroupCursor, LoadPlan},
-    preload::preload_accounts,
+    preload::{preload_accounts, preload_ledger},
     side_streams::run_followers,
 };
 use self::{
@@ -173,7 +175,7 @@ async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl S
     let timer = PreciseTimer::new()?;
     let mut first_cpu_time = None;
     let submit_arrivals = async {
-        let mut wake_us = 0;
+        let (mut wake_us, mut resolutions) = (0, VecDeque::new());
         while let Some(next_us) = arrivals.peek().filter(|_| !context.cancellation.is_cancelled()) {
             timer.sleep_until(context.clock.get_instant(wake_us.max(*next_us))).await?;
             let start_us = context.clock.get_time_us();
@@ -187,7 +189,15 @@ async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl S
                 let group = context.key_space.find_group(operation.get_key());
                 if share.includes_group(&context.plan.metadata, group) {
                     let time = CallTime { scheduled_us, start_us };
-                    client.submit_planned(context, client_index, group, operation, time, &transfer_sender);
+                    resolutions.extend(client.submit_planned(
+                        context,
+                        client_index,
+                        group,
+                        operation,
+                        time,
+                        &transfer_sender,
+                    ));
+                    client.submit_due_resolutions(context, &mut resolutions, time);
                 }
             }
         }
@@ -232,7 +242,7 @@ impl<S: Submitter> RecordingClient<S> {
         operation: PlannedOperation,
         time: CallTime,
         transfers: &mpsc::UnboundedSender<(usize, u32)>,
-    ) {
+    ) -> Option<transfers::Resolution> {
         let mut recorder = self.lock_recorder();
         let call = match operation {
             PlannedOperation::Append { key, value_bytes } => recorder.start_append(time, group, key, value_bytes),
@@ -242,12 +252,12 @@ impl<S: Submitter> RecordingClient<S> {
             }
             PlannedOperation::Payment { key, value_bytes, is_offered, is_repeat } => {
                 let pool = &context.repeat_pool;
-                if is_repeat && let Some(payment) = pool.draw_payment(time.start_us, client_index, &mut rand::rng()) {
+                if is_repeat && let Some(payment) = pool.draw_call(time.start_us, client_index, &mut rand::rng()) {
                     recorder.start_repeat(time, payment)
                 } else {
                     let (payment, call) = recorder.start_payment(time, group, get_account_key(key), value_bytes);
                     if is_offered {
-                        pool.add_payment(time.start_us, client_index, payment);
+                        pool.add_call(time.start_us, client_index, payment);
                     }
                     call
                 }
@@ -262,11 +272,17 @@ impl<S: Submitter> RecordingClient<S> {
                 let call = recorder.start_get(time, OperationKind::TransferGet, group, distinct_keys);
                 drop(recorder);
                 let transfers = transfers.clone();
-                return self.submit_call(call, move |index| _ = transfers.send((index, value_bytes)));
+                self.submit_call(call, move |index| _ = transfers.send((index, value_bytes)));
+                return None;
+            }
+            PlannedOperation::RemoteTransfer(transfer) => {
+                drop(recorder);
+                return self.submit_transfer(context, client_index, group, transfer, time);
             }
         };
         drop(recorder);
         self.submit_call(call, |_| {});
+        None
     }
 
     /// Sends a started call. Its timeout counts from the scheduled time.

@@ -6,7 +6,7 @@ use prost::Message;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use twinlog_proto::v1::ClusterMetadata;
 
-use crate::workload::Workload;
+use crate::{transfer::Accounts, workload::Workload};
 
 pub const MAX_THREADS_PER_CLIENT: u32 = 8;
 
@@ -45,6 +45,10 @@ fn deserialize_metadata<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<
 }
 
 impl LoadPlan {
+    pub fn get_accounts(&self) -> Accounts {
+        Accounts { customer_count: self.workload.load.key_count, group_count: self.metadata.groups.len() as u32 }
+    }
+
     /// Returns the plan of a load on one machine, with no direct calls.
     pub fn new(workload: Workload, metadata: Arc<ClusterMetadata>) -> Self {
         Self {

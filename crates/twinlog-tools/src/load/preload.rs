@@ -40,7 +40,13 @@ struct Preloader {
 /// Runs the preload, and returns for each group the accounts whose balance is no longer the opening balance.
 pub async fn preload_accounts(context: &Arc<LoadContext>) -> Result<Vec<Vec<(u32, i64)>>> {
     let key_count = context.plan.workload.load.key_count;
-    run_preloaders(context, async |preloader| preloader.fund_accounts().await).await?;
+    let fund_accounts = async move |preloader: Preloader| {
+        let create_record = |factory: &mut RecordFactory, key| {
+            NewRecord::put(factory.build_key(get_account_key(key)), OPENING_BALANCE.to_string())
+        };
+        preloader.fund_accounts(key_count, |key| preloader.context.key_space.find_group(key), create_record).await
+    };
+    run_preloaders(context, fund_accounts).await?;
     let changes: Arc<[AtomicI64]> = (0..key_count).map(|_| AtomicI64::new(0)).collect();
     let shared_changes = changes.clone();
     run_preloaders(context, async move |preloader| preloader.write_payments(&shared_changes).await).await?;
@@ -52,6 +58,21 @@ pub async fn preload_accounts(context: &Arc<LoadContext>) -> Result<Vec<Vec<(u32
         }
     }
     Ok(balances)
+}
+
+/// Gives every account of transfers its opening balance.
+pub async fn preload_ledger(context: &Arc<LoadContext>) -> Result<()> {
+    let accounts = context.plan.get_accounts();
+    let fund_accounts = async move |preloader: Preloader| {
+        let find_group = |account| {
+            accounts.find_fixed_group(account).unwrap_or_else(|| preloader.context.key_space.find_group(account))
+        };
+        let create_record = |factory: &mut RecordFactory, account| {
+            NewRecord::put(factory.build_ledger_key(account), accounts.get_opening_balance(account).to_string())
+        };
+        preloader.fund_accounts(accounts.get_count(), find_group, create_record).await
+    };
+    run_preloaders(context, fund_accounts).await
 }
 
 async fn run_preloaders(
@@ -69,20 +90,22 @@ async fn run_preloaders(
 }
 
 impl Preloader {
-    async fn fund_accounts(&self) -> Result<()> {
-        let key_count = self.context.plan.workload.load.key_count;
+    async fn fund_accounts(
+        &self,
+        key_count: u32,
+        find_group: impl Fn(u32) -> u32,
+        create_record: impl Fn(&mut RecordFactory, u32) -> NewRecord,
+    ) -> Result<()> {
         let mut factory = RecordFactory::new(0);
-        let opening_value = bytes::Bytes::from(OPENING_BALANCE.to_string());
         let round_starts = (0..key_count).step_by(ACCOUNTS_PER_ROUND as usize);
         for first_key in round_starts.skip(self.thread_index as usize).step_by(self.thread_count as usize) {
             let keys = first_key..key_count.min(first_key + ACCOUNTS_PER_ROUND);
-            let mut keys: Vec<_> = keys.map(|key| (self.context.key_space.find_group(key), key)).collect();
+            let mut keys: Vec<_> = keys.map(|key| (find_group(key), key)).collect();
             keys.sort_unstable();
             let batches = keys.chunk_by(|a, b| a.0 == b.0).flat_map(|keys| keys.chunks(ACCOUNTS_PER_APPEND));
             let requests = batches.map(|batch| {
-                let create_record =
-                    |&(_, key)| NewRecord::put(factory.build_key(get_account_key(key)), opening_value.clone());
-                AppendRequest { group: Some(batch[0].0), ..AppendRequest::new(batch.iter().map(create_record)) }
+                let records = batch.iter().map(|&(_, key)| create_record(&mut factory, key));
+                AppendRequest { group: Some(batch[0].0), ..AppendRequest::new(records) }
             });
             let fund_batch = async |request| self.append_until_decided(request).await.map(drop);
             stream::iter(requests).map(Ok).try_for_each_concurrent(FUNDING_CALLS_IN_FLIGHT, fund_batch).await?;

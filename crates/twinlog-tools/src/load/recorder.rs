@@ -11,6 +11,7 @@ use crate::{
     history::{Detail, KeyState, KeyStates, Operation, OperationKind, Outcome, RecordRange, Stream, StreamRole},
     payment::Payment,
     records::{RecordFactory, RecordId, compute_digest, summarize_record},
+    transfer::{Accounts, TransferAction, TransferCall},
 };
 
 /// The most records that a `read` of the mix asks for.
@@ -32,6 +33,7 @@ pub struct Recorder {
     pub in_flight_count: usize,
     seed: u64,
     min_copies: u32,
+    accounts: Accounts,
     clock: RunClock,
     factory: RecordFactory,
     cursors: Vec<GroupCursor>,
@@ -56,6 +58,7 @@ impl Recorder {
             in_flight_count: 0,
             seed,
             min_copies: context.plan.workload.load.min_copies,
+            accounts: context.plan.get_accounts(),
             clock: context.clock,
             factory: RecordFactory::new(seed),
             cursors,
@@ -98,6 +101,33 @@ impl Recorder {
     fn build_payment(&mut self, index: usize, payment: Payment) -> (usize, Request) {
         self.stream.operations[index].key = payment.account;
         (index, AppendRequest { min_copies: self.min_copies, ..payment.build_request(&mut self.factory) }.into())
+    }
+
+    /// Returns the ID of the first record of the next operation.
+    pub fn get_next_record_id(&self) -> RecordId {
+        RecordId::new(self.stream.id, self.stream.operations.len(), 0)
+    }
+
+    /// Starts an attempt of `call`. It is the first one if `call` has the next record ID.
+    pub fn start_transfer_call(
+        &mut self,
+        time: CallTime,
+        call: TransferCall,
+        payee_group: u32,
+        value_bytes: u32,
+    ) -> (usize, Request) {
+        let (kind, detail) = match call.action {
+            _ if call.id != self.get_next_record_id() => (OperationKind::TransferRepeat, Some(Detail::Repeat(call.id))),
+            TransferAction::Pay => (OperationKind::RemoteTransfer, None),
+            TransferAction::Hold => (OperationKind::Hold, None),
+            TransferAction::Capture(hold_id) => (OperationKind::Capture, Some(Detail::Hold(hold_id))),
+            TransferAction::Void(hold_id) => (OperationKind::Void, Some(Detail::Hold(hold_id))),
+        };
+        let index = self.start_operation(time, kind, call.group, detail.map(Box::new));
+        let operation = &mut self.stream.operations[index];
+        (operation.key, operation.payee) = (call.payer, call.payee);
+        let request = call.build_request(&mut self.factory, self.accounts, payee_group, value_bytes);
+        (index, AppendRequest { min_copies: self.min_copies, ..request }.into())
     }
 
     /// Starts the append of the transfer whose get has the index `get_index` and succeeded.
@@ -184,6 +214,7 @@ impl Recorder {
                 // No account reaches this balance, so the checker reports a reply without a valid one.
                 operation.balance =
                     reply.balances.first().and_then(|balance| (*balance).try_into().ok()).unwrap_or(i32::MIN);
+                operation.balance = reply.payer_balance.map_or(operation.balance, |balance| balance as i32);
                 if reply.copies < 2 {
                     operation.outcome = Outcome::SucceededSingleCopy;
                 }
@@ -250,7 +281,7 @@ impl Recorder {
 fn classify_error(error: &Error) -> Outcome {
     match (error.is_not_applied(), error.code()) {
         (false, _) => Outcome::Unknown,
-        (true, ErrorCode::ConditionFailed | ErrorCode::Overdraft) => Outcome::Conflict,
+        (true, ErrorCode::ConditionFailed | ErrorCode::Overdraft | ErrorCode::HoldNotOpen) => Outcome::Conflict,
         (true, _) => Outcome::NotApplied,
     }
 }

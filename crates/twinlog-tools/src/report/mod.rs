@@ -7,6 +7,7 @@ mod latency;
 mod tests;
 mod text;
 mod totals;
+mod transfers;
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -14,7 +15,8 @@ use serde::Serialize;
 
 pub use self::comparison::ComparisonReport;
 pub use self::latency::{LatencyRecorder, LatencySummary};
-use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, SecondTotals, Totals, find_longest_stall};
+use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, Phases, SecondTotals, Totals, find_longest_stall};
+pub use self::transfers::{TransferReport, TrialBalanceReport};
 use crate::{
     checker::CheckResult,
     history::{FaultRecord, History, StreamRole},
@@ -63,6 +65,8 @@ pub struct Report {
     pub node_counters: BTreeMap<String, u64>,
     pub timeline: Vec<TimelineEntry>,
     pub faults: Vec<FaultReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transfers: Option<TransferReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub floor: Option<ComparisonReport>,
 }
@@ -140,7 +144,9 @@ impl Report {
     pub fn build_report(history: &History, measurements: &Measurements, verdict: CheckResult) -> Self {
         let workload = &history.workload;
         let stalls: Vec<_> = history.faults.iter().map(|record| find_longest_stall(history, record)).collect();
-        let totals = Totals::sum_streams(history, &stalls);
+        let phases = Phases::new(history, &stalls);
+        let totals = Totals::sum_streams(history, &phases);
+        let transfers = workload.load.has_transfers().then(|| TransferReport::build_report(history, &phases));
         let mix = &workload.load.mix;
         let operations: BTreeMap<_, _> = (KIND_NAMES.into_iter().zip(&totals.kinds))
             .zip(mix.list_shares())
@@ -223,6 +229,7 @@ impl Report {
             node_counters,
             timeline: totals.seconds.iter().enumerate().map(describe_second).collect(),
             errors: totals.error_counts,
+            transfers,
             floor: None,
             faults: history
                 .faults

@@ -20,6 +20,7 @@ fn build_report_of_streams(streams: Vec<Stream>) -> Report {
     let fault = workload.faults[0].resolve_targets(4, 0).unwrap();
     let (span_us, restored_us) = (3_000_000..7_000_000, Some(7_500_000));
     let history = History {
+        snapshots: Vec::new(),
         workload,
         settings: ClusterSettings::default(),
         faults: vec![FaultRecord { fault, span_us, effective_us: Vec::new(), copy_us: None, restored_us }],

@@ -35,7 +35,10 @@ impl fmt::Display for Report {
             writeln!(formatter, "append, {name:12}{summary}")?;
         }
         if let Some(floor) = &self.floor {
-            let name = if self.operations.contains_key("append") { "append" } else { "payment" };
+            let name = ["append", "payment"]
+                .into_iter()
+                .find(|name| self.operations.contains_key(name))
+                .unwrap_or("remote_transfer");
             let ratio = self.operations[name].p99_ms / floor.append.p99_ms;
             writeln!(formatter, "{:20}{}\n{name} p99 is {ratio:.2} times the floor", "floor", floor.append)?;
         }
@@ -81,6 +84,7 @@ impl fmt::Display for Report {
             let steal = format_figure(*steal_percent, "%");
             writeln!(formatter, "load machine {index}: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, CPU steal {steal}")?;
         }
-        self.verdict.fmt(formatter)
+        self.verdict.fmt(formatter)?;
+        self.transfers.iter().try_for_each(|transfers| write!(formatter, "\n\n{transfers}"))
     }
 }

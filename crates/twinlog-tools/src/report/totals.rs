@@ -8,7 +8,7 @@ use super::latency::LatencyRecorder;
 use crate::history::{FaultRecord, History, Operation, OperationKind, Outcome, Stream, StreamRole};
 
 /// The kinds of the mix, in the order of [`Totals::kinds`].
-pub(super) const KIND_NAMES: [&str; 5] = ["append", "transfer", "get", "read", "payment"];
+pub(super) const KIND_NAMES: [&str; 7] = ["append", "transfer", "get", "read", "payment", "remote_transfer", "hold"];
 /// The phases, in the order of [`Totals::phases`]. Where faults overlap, the last one applies.
 pub(super) const PHASE_NAMES: [&str; 4] = ["healthy", "catching_up", "solo", "failover"];
 
@@ -40,7 +40,7 @@ pub(super) struct SecondTotals {
 
 #[derive(Clone, Default)]
 pub(super) struct Totals {
-    pub kinds: [LatencyRecorder; 5],
+    pub kinds: [LatencyRecorder; KIND_NAMES.len()],
     /// The latency of appends.
     pub phases: [LatencyRecorder; 4],
     /// The latency of appends to the busiest group, and to all others.
@@ -60,7 +60,7 @@ fn get_load_streams(history: &History) -> impl ParallelIterator<Item = &Stream> 
 }
 
 fn counts_as_append(operation: &Operation) -> bool {
-    operation.kind == OperationKind::Append || operation.kind.is_payment()
+    operation.kind == OperationKind::Append || operation.kind.has_idempotency_key()
 }
 
 fn create_sample(history: &History, operation: &Operation) -> Option<Sample> {
@@ -71,6 +71,8 @@ fn create_sample(history: &History, operation: &Operation) -> Option<Sample> {
         OperationKind::Get => 2,
         OperationKind::Read => 3,
         OperationKind::Payment | OperationKind::PaymentRepeat => 4,
+        OperationKind::RemoteTransfer | OperationKind::TransferRepeat => 5,
+        OperationKind::Hold | OperationKind::Capture | OperationKind::Void => 6,
         OperationKind::TransferGet | OperationKind::Delivery => return None,
     };
     let (outcome, scheduled_us, end_us) = (operation.outcome, operation.get_scheduled_us(), operation.get_end_us());
@@ -105,14 +107,23 @@ pub(super) fn find_longest_stall(history: &History, record: &FaultRecord) -> Sta
         .unwrap_or_default()
 }
 
-/// Returns the intervals of the phases other than `healthy`, each with its index in [`PHASE_NAMES`].
-fn list_phase_intervals(history: &History, stalls: &[Stall]) -> Vec<(usize, Range<u64>)> {
-    let list_intervals = |(record, stall): (&FaultRecord, &Stall)| {
-        let Range { start, end } = record.span_us;
-        let failover_end = stall.end_us.max(start).min(end);
-        [(1, end..record.restored_us.unwrap_or(u64::MAX)), (2, failover_end..end), (3, start..failover_end)]
-    };
-    history.faults.iter().zip(stalls).flat_map(list_intervals).collect()
+/// The intervals of the phases other than `healthy`, each with its index in [`PHASE_NAMES`].
+pub(super) struct Phases(Vec<(usize, Range<u64>)>);
+
+impl Phases {
+    /// `stalls` has the result of [`find_longest_stall`] for each fault.
+    pub fn new(history: &History, stalls: &[Stall]) -> Self {
+        let list_intervals = |(record, stall): (&FaultRecord, &Stall)| {
+            let Range { start, end } = record.span_us;
+            let failover_end = stall.end_us.max(start).min(end);
+            [(1, end..record.restored_us.unwrap_or(u64::MAX)), (2, failover_end..end), (3, start..failover_end)]
+        };
+        Self(history.faults.iter().zip(stalls).flat_map(list_intervals).collect())
+    }
+
+    pub fn find_index(&self, time_us: u64) -> usize {
+        self.0.iter().filter(|(_, interval)| interval.contains(&time_us)).map(|(index, _)| *index).max().unwrap_or(0)
+    }
 }
 
 /// Returns the group with the most appends.
@@ -127,21 +138,14 @@ fn find_busiest_group(history: &History) -> Option<u32> {
 }
 
 impl Totals {
-    /// `stalls` has the result of [`find_longest_stall`] for each fault.
-    pub fn sum_streams(history: &History, stalls: &[Stall]) -> Self {
-        let phase_intervals = list_phase_intervals(history, stalls);
+    pub fn sum_streams(history: &History, phases: &Phases) -> Self {
         let busiest_group = find_busiest_group(history);
         get_load_streams(history)
-            .map(|stream| Self::sum_stream(history, stream, &phase_intervals, busiest_group))
+            .map(|stream| Self::sum_stream(history, stream, phases, busiest_group))
             .reduce(Self::default, Self::merge_with)
     }
 
-    fn sum_stream(
-        history: &History,
-        stream: &Stream,
-        phase_intervals: &[(usize, Range<u64>)],
-        busiest_group: Option<u32>,
-    ) -> Self {
+    fn sum_stream(history: &History, stream: &Stream, phases: &Phases, busiest_group: Option<u32>) -> Self {
         let workload = &history.workload;
         let measured_us = workload.get_time_us(0.0)..workload.get_time_us(workload.duration_s);
         let find_second =
@@ -168,8 +172,7 @@ impl Totals {
             }
             if counts_as_append(operation) {
                 totals.seconds[second].append_latency.record_latency(sample.outcome, sample.latency_us);
-                let phases = phase_intervals.iter().filter(|(_, interval)| interval.contains(&sample.scheduled_us));
-                let phase_index = phases.map(|(index, _)| *index).max().unwrap_or(0);
+                let phase_index = phases.find_index(sample.scheduled_us);
                 totals.phases[phase_index].record_latency(sample.outcome, sample.latency_us);
                 totals.phases[phase_index].record_leader_time(operation.leader_time_us);
                 machine_latency.record_latency(sample.outcome, sample.latency_us);

@@ -92,9 +92,15 @@ pub struct Load {
     /// The number of tasks that read whole logs from their start, beside the load.
     #[serde(default)]
     pub scanners: u32,
-    /// The share of the payments that repeat an earlier one of another client.
+    /// The share of the payments, transfers and holds that repeat an earlier one of another client.
     #[serde(default)]
     pub repeat_share: f64,
+    /// The share of the credits of transfers and captures that go to one account.
+    #[serde(default)]
+    pub hot_payee_share: f64,
+    /// With transfers or holds, the time between the starts of two snapshots. 0 takes none before the end of the load.
+    #[serde(default = "get_default_snapshot_interval_s")]
+    pub snapshot_interval_s: f64,
     /// The number of payments that are written before the warm-up.
     #[serde(default)]
     pub preload_payments: u32,
@@ -126,6 +132,8 @@ pub struct Mix {
     pub get: f64,
     pub read: f64,
     pub payment: f64,
+    pub remote_transfer: f64,
+    pub hold: f64,
 }
 
 /// A change of the rate.
@@ -173,6 +181,10 @@ impl WorkloadArguments {
 
 fn get_default_timeout_ms() -> u32 {
     5000
+}
+
+fn get_default_snapshot_interval_s() -> f64 {
+    60.0
 }
 
 fn get_default_min_copies() -> u32 {
@@ -252,12 +264,18 @@ impl ClusterShape {
 impl Mix {
     /// Returns the kind of operation whose latency is the main figure. A report has it even if its share is 0.
     pub fn get_main_write_name(&self) -> &'static str {
-        if self.payment > self.append { "payment" } else { "append" }
+        if self.remote_transfer > self.payment.max(self.append) {
+            "remote_transfer"
+        } else if self.payment > self.append {
+            "payment"
+        } else {
+            "append"
+        }
     }
 
     /// Returns the shares in the order of the fields.
-    pub fn list_shares(&self) -> [f64; 5] {
-        [self.append, self.transfer, self.get, self.read, self.payment]
+    pub fn list_shares(&self) -> [f64; 7] {
+        [self.append, self.transfer, self.get, self.read, self.payment, self.remote_transfer, self.hold]
     }
 }
 
@@ -265,6 +283,11 @@ impl Load {
     /// Returns whether the accounts are funded before the load.
     pub fn has_accounts(&self) -> bool {
         self.mix.payment > 0.0 || self.preload_payments > 0
+    }
+
+    /// Returns whether the mix has transfers between groups, or holds.
+    pub fn has_transfers(&self) -> bool {
+        self.mix.remote_transfer + self.mix.hold > 0.0
     }
 
     fn validate_values(&self, duration_s: f64) -> Result<()> {
@@ -277,6 +300,8 @@ impl Load {
         check_range("load.min_copies", self.min_copies, 1..=2)?;
         check_range("load.subscribers", self.subscribers, 0..=MAX_GROUP_COUNT)?;
         check_range("load.hot_group_share", self.hot_group_share, 0.0..=1.0)?;
+        check_range("load.hot_payee_share", self.hot_payee_share, 0.0..=1.0)?;
+        check_range("load.snapshot_interval_s", self.snapshot_interval_s, 0.0..=MAX_SECONDS)?;
         check_range("load.scanners", self.scanners, 0..=MAX_CLIENT_COUNT)?;
         for &(size, _) in &self.record_bytes {
             check_range("a size in load.record_bytes", size as usize, MIN_VALUE_BYTES..=MAX_VALUE_BYTES)?;
