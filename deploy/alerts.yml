@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "The tails on {{ $labels.instance }} are near their budget, at which they stop protecting writes."
 
+      - alert: TwinlogRackRedundancyMissing
+        expr: sum by (job, cluster) (twinlog_groups_without_rack_redundancy) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have current copies in only one rack. Losing that rack loses acknowledged writes."
+
       - alert: TwinlogWitnessFilling
         expr: max by (job, cluster) (twinlog_store_capacity_problem) == 1
         for: 5m

@@ -33,6 +33,16 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="TwinlogSlowAppends"}', eval_time: 20m, exp_samples: []}
 
+  - name: groups have both copies in one rack
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_groups_without_rack_redundancy{instance="a"}', values: 4x20}
+      - {series: 'twinlog_groups_without_rack_redundancy{instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="TwinlogRackRedundancyMissing"})
+        eval_time: 20m
+        exp_samples: [{labels: "{}", value: 1}]
+
   - name: one controller finds a slow node
     interval: 1m
     input_series:

@@ -143,12 +143,12 @@ pub fn plan_moves(
     let replicas_by_group = index_replicas(metadata, reports);
     let mut space = SpaceLedger::new(metadata, reports, &replicas_by_group);
     space.refused_moves.clone_from(&goal.refused_moves);
-    let mut planner = Planner::new(metadata, &racks, conditions, &replicas_by_group, space, limits);
+    let mut planner = Planner::new(metadata, goal, &racks, conditions, &replicas_by_group, space, limits);
     let had_running_moves = planner.plan.running_count > 0;
     planner.finish_moves(metadata);
     planner.record_unplaced_members(metadata);
     planner.separate_colocated_groups();
-    racks.0.iter().for_each(|rack| planner.plan_rack(metadata, goal, rack));
+    racks.0.iter().for_each(|rack| planner.plan_rack(metadata, rack));
     // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
     if (goal.rebalance || had_running_moves) && planner.plan.running_count + planner.plan.waiting_count == 0 {
         planner.balance_preferred_leaders(&racks.0[0].node_ids);
@@ -181,6 +181,7 @@ enum MoveStart {
 struct Planner<'a> {
     plan: MovePlan,
     limits: MoveLimits,
+    goal: &'a MoveGoal,
     racks: &'a Racks,
     conditions: NodeConditions,
     space: SpaceLedger<'a>,
@@ -198,6 +199,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(
         metadata: &ClusterMetadata,
+        goal: &'a MoveGoal,
         racks: &'a Racks,
         conditions: NodeConditions,
         replicas_by_group: &'a [GroupReplicas<'a>],
@@ -207,6 +209,7 @@ impl<'a> Planner<'a> {
         let mut planner = Self {
             plan: MovePlan { groups: metadata.groups.clone(), ..MovePlan::default() },
             limits,
+            goal,
             racks,
             conditions,
             space,
@@ -220,7 +223,8 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    fn plan_rack(&mut self, metadata: &ClusterMetadata, goal: &MoveGoal, rack: &Rack) {
+    fn plan_rack(&mut self, metadata: &ClusterMetadata, rack: &Rack) {
+        let goal = self.goal;
         let (mut destinations, rack) = (rack.destinations.clone(), &rack.node_ids);
         for &node_id in rack {
             let action = choose_action(node_id, &self.conditions[&node_id], goal);
@@ -228,11 +232,11 @@ impl<'a> Planner<'a> {
                 self.redirect_moves(node_id, &destinations);
             }
             match action {
-                NodeAction::Rebuild => self.evacuate_node(node_id, goal),
+                NodeAction::Rebuild => self.evacuate_node(node_id),
                 NodeAction::Drain => {
                     let limits = self.limits;
                     self.limits = limits.restrict_to_drain(metadata.find_node(node_id));
-                    self.evacuate_node(node_id, goal);
+                    self.evacuate_node(node_id);
                     self.limits = limits;
                 }
                 NodeAction::FreeSpace => self.plan_moves_from_node(node_id, &destinations),
@@ -278,7 +282,8 @@ impl<'a> Planner<'a> {
                 groups.remove(&group);
             }
             update(self.shared_counts.entry((node_id, peer_id)).or_default());
-            if placement.leaving_node_id.is_some() {
+            // A move with a dead node copies nothing, and must not use up the capacity that its redirection needs.
+            if placement.leaving_node_id.is_some() && !self.goal.is_dead(peer_id) {
                 update(self.move_counts.entry(node_id).or_default());
             }
         }
@@ -346,7 +351,7 @@ impl<'a> Planner<'a> {
         self.plan.groups.iter().enumerate().filter_map(measure_group).sum()
     }
 
-    fn evacuate_node(&mut self, node_id: u32, goal: &MoveGoal) {
+    fn evacuate_node(&mut self, node_id: u32) {
         let is_draining = self.conditions[&node_id].is_draining;
         // The destination of a reversed move can be a member of a group whose leader has failed since.
         let is_unplaced_member = |(placement, replicas): &(&GroupPlacement, &GroupReplicas)| {
@@ -361,7 +366,7 @@ impl<'a> Planner<'a> {
                 // The only complete copy stays where it is.
                 _ => self.has_copy_without(group, node_id),
             });
-            let is_lost = goal.lost_node_ids.contains(&node_id);
+            let is_lost = self.goal.lost_node_ids.contains(&node_id);
             if !can_move || self.move_to_best_rack(group, node_id, is_lost) != MoveStart::Started {
                 self.plan.waiting_count += 1;
             }

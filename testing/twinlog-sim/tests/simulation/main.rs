@@ -6,6 +6,7 @@ mod clocks;
 mod damage;
 mod failover;
 mod generations;
+mod lost_rack;
 mod moves;
 mod operator;
 mod producers;

@@ -1,0 +1,122 @@
+//! Groups that have both copies in rack 0, because rack 1 is lost.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use twinlog_cluster::MoveGoal;
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
+
+use crate::support::*;
+
+fn lose_rack(simulation: &mut Simulation) {
+    let node_ids = (1..simulation.get_metadata().nodes.len() as u32).step_by(2);
+    for node_id in node_ids.clone() {
+        simulation.start_fault(Fault::PowerLoss { node_id });
+    }
+    simulation.change_cluster(None, MoveGoal { lost_node_ids: node_ids.collect(), ..MoveGoal::default() });
+}
+
+fn wait_for_colocated_groups(simulation: &mut Simulation, group_count: usize) -> TestResult {
+    simulation.run_until(&format!("{group_count} groups are colocated"), 2 * SETTLE_TIMEOUT, |simulation| {
+        let status = simulation.get_cluster_status()?;
+        Ok(status.is_fully_paired() && (status.moving_group_count, status.colocated_group_count) == (0, group_count))
+    })
+}
+
+fn start_colocated_cluster(node_count: u32) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(SimulationConfig::new(0, node_count, 1))?;
+    lose_rack(&mut simulation);
+    wait_for_colocated_groups(&mut simulation, 1)?;
+    simulation.run_for(SECOND)?;
+    Ok(simulation)
+}
+
+fn restore_rack(simulation: &mut Simulation) {
+    simulation.end_all_faults();
+    simulation.change_cluster(None, MoveGoal::default());
+}
+
+/// Returns the rack, and makes the final checks, which read every group in both racks.
+fn finish_with_both_racks(simulation: &mut Simulation) -> TestResult {
+    restore_rack(simulation);
+    wait_for_colocated_groups(simulation, 0)?;
+    simulation.finish()?;
+    assert_eq!(simulation.take_statistics().get_count("forced_recoveries"), 0);
+    Ok(())
+}
+
+/// The rack fails and returns several times, and other faults strike during the moves.
+fn run_random_schedule(seed: u64) -> TestResult {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (node_count, group_count) = (random.random_range(3..=6), random.random_range(1..=3));
+    let mut simulation = start_cluster(SimulationConfig::new(seed, node_count, group_count))?;
+    for is_rack_lost in [true, false, true] {
+        // A group whose only current copy is in the lost rack would have to wait for it.
+        if is_rack_lost {
+            simulation.end_all_faults();
+            simulation.run_for(SECOND / 2)?;
+            wait_until_paired(&mut simulation)?;
+            lose_rack(&mut simulation);
+        } else {
+            restore_rack(&mut simulation);
+        }
+        for _ in 0..random.random_range(1..5) {
+            let node_id = random.random_range(0..node_count);
+            let (from, to) = (Target::Node(node_id), *[Target::AllNodes, Target::Witness].choose(&mut random).unwrap());
+            let faults = [
+                Fault::Kill { node_id },
+                // A pair that reboots together waits for both replicas (R10).
+                if is_rack_lost { Fault::Stop { node_id } } else { Fault::PowerLoss { node_id } },
+                Fault::Pause { node_id },
+                Fault::Cut { from, to },
+                Fault::OneWayCut { from, to },
+            ];
+            simulation.run_for(SECOND.mul_f64(random.random()))?;
+            simulation.inject_fault(*faults.choose(&mut random).unwrap(), SECOND.mul_f64(random.random()) * 2);
+        }
+    }
+    wait_for_colocated_groups(&mut simulation, group_count as usize)?;
+    finish_with_both_racks(&mut simulation)
+}
+
+#[test]
+fn groups_are_colocated_and_separated_again_under_random_faults() {
+    for seed in 0..60 {
+        assert_eq!(run_random_schedule(seed), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn colocated_group_survives_the_loss_of_either_disk() -> TestResult {
+    for (node_id, survivor_id) in [(0, 2), (2, 0)] {
+        let mut simulation = start_colocated_cluster(4)?;
+        simulation.start_fault(Fault::Wipe { node_id });
+        wait_until_solo(&mut simulation, survivor_id)?;
+        finish_with_both_racks(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "the shard does not know its colocated peers yet"]
+fn nodes_of_a_colocated_group_stay_ready_without_the_witness() -> TestResult {
+    let mut simulation = start_colocated_cluster(6)?;
+    let pair = simulation.find_pair(0).expect("the group is paired");
+    // Only a node that suspects a peer checks its contact with the witness.
+    let node_id = [0, 2, 4].into_iter().find(|node_id| !pair.contains(node_id)).expect("a pair has two nodes");
+    simulation.start_fault(Fault::Kill { node_id });
+    simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Witness });
+    simulation.run_for(SECOND * 20)?;
+    assert_eq!(pair.map(|node_id| simulation.get_unready_reason(node_id)), [None, None]);
+    finish_with_both_racks(&mut simulation)
+}
+
+#[test]
+#[ignore = "the shard does not know its colocated peers yet"]
+fn colocated_leader_that_receives_nothing_does_not_fence_its_peer() -> TestResult {
+    let mut simulation = start_colocated_cluster(4)?;
+    let [leader_id, follower_id] = simulation.find_pair(0).expect("the group is paired");
+    for from in [Target::Node(follower_id), Target::Witness] {
+        simulation.start_fault(Fault::OneWayCut { from, to: Target::Node(leader_id) });
+    }
+    wait_until_solo(&mut simulation, follower_id)?;
+    finish_with_both_racks(&mut simulation)
+}
