@@ -13,8 +13,6 @@ use crate::config::ShardConfig;
 use crate::policy::failure::{FailureCause, PeerFailure, UnansweredPing};
 use crate::policy::timeouts::{FailureTimeouts, PingTimeouts, get_max_jitter, get_ping_delay, get_rack_timeout};
 
-/// An unanswered ping is checked this many times per ping delay, which also measures this node's own jitter.
-const CHECKS_PER_PING_DELAY: u32 = 4;
 /// Repeated faults of this node excuse a peer's flush for this many times `disk_stall_timeout` beyond their own duration.
 const MAX_EXCUSED_STALL_FACTOR: u32 = 10;
 
@@ -45,6 +43,8 @@ pub(crate) struct FailureDetector {
     failure: Option<PeerFailure>,
     /// The arrival of the last frame, moved forward by the startup grace and by pauses of this process.
     last_frame_at: MonotonicTime,
+    /// The start of the current silence that is no sign of a failure, because the peer has announced it. A ping ends it.
+    expected_silence: Duration,
     report: LinkReport,
     has_connected: bool,
     has_process_exited: bool,
@@ -69,6 +69,7 @@ impl FailureDetector {
         Self {
             failure: None,
             last_frame_at: grace_end,
+            expected_silence: Duration::ZERO,
             report: LinkReport::default(),
             has_connected: false,
             has_process_exited: false,
@@ -99,6 +100,20 @@ impl FailureDetector {
 
     pub fn get_silence(&self, now: MonotonicTime) -> Duration {
         now.duration_since(self.last_frame_at)
+    }
+
+    /// Returns the part of the silence that counts toward the timeouts.
+    pub fn get_unexpected_silence(&self, now: MonotonicTime) -> Duration {
+        self.get_silence(now).saturating_sub(self.expected_silence)
+    }
+
+    /// Returns true once per wait, when a ping must be sent.
+    pub fn poll_ping(&mut self, now: MonotonicTime, config: &ShardConfig) -> bool {
+        let is_due = self.ping_timer.poll_ping(now, config);
+        if is_due {
+            self.expected_silence = self.expected_silence.min(self.get_silence(now));
+        }
+        is_due
     }
 
     pub fn get_ping_timer(&self) -> &PingTimer {
@@ -185,6 +200,9 @@ impl FailureDetector {
         }
         self.ping_timeout = None;
         self.last_frame_at = now;
+        // The timeouts allow for two heartbeat intervals between frames.
+        self.expected_silence =
+            Duration::from_millis(report.extension.next_frame_ms.into()).saturating_sub(config.heartbeat_interval * 2);
         self.report = report;
     }
 
@@ -278,7 +296,7 @@ impl FailureDetector {
 
     /// Returns when the detector must be updated next.
     pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
-        let check_time = self.is_timing_ping(now, config).then(|| now + get_ping_delay(config) / CHECKS_PER_PING_DELAY);
+        let check_time = self.ping_timer.get_check_time(now, config).filter(|_| self.is_timing_ping(now, config));
         check_time.into_iter().chain(self.silence_deadline).min()
     }
 
@@ -326,7 +344,9 @@ impl FailureDetector {
         }
 
         // The peer's own silence reveals a link that works in one direction only.
-        let remote_silence = self.report.silence.min(now.duration_since(own_health.resumed_at));
+        let expected_remote_silence = Duration::from_millis(self.report.extension.expected_silence_ms.into());
+        let remote_silence =
+            self.report.silence.saturating_sub(expected_remote_silence).min(now.duration_since(own_health.resumed_at));
         // A pause of the whole host is part of any flush that was in progress.
         let own_fault_time = own_health.flush_slow_at.max(own_health.resumed_at);
         let max_excused_duration = own_health.pause_duration
@@ -335,7 +355,7 @@ impl FailureDetector {
         let min_flush_duration = self.report.flush_duration.saturating_sub(max_excused_duration);
         let flush_duration = now.duration_since(own_fault_time).clamp(min_flush_duration, self.report.flush_duration);
         let disk_silence = (flush_duration + config.fence_timeout).saturating_sub(config.disk_stall_timeout);
-        let failure = (self.get_silence(now), FailureCause::Silence)
+        let failure = (self.get_unexpected_silence(now), FailureCause::Silence)
             .max((remote_silence, FailureCause::OneWayLink))
             .max((disk_silence, FailureCause::StalledFlush));
         match self.short_connections.get_failure_duration(now, config) {
@@ -377,6 +397,24 @@ mod tests {
         }
         use FailureChange::*;
         assert_eq!(changes, [(200, Started), (400, TimeoutsChanged), (600, TimeoutsChanged), (800, TimeoutsChanged)]);
+    }
+
+    #[test]
+    fn announced_silence_counts_only_from_its_end_or_from_a_ping() {
+        for (ping_time_ms, expected_ms) in [(None, 650), (Some(30), 120)] {
+            let (config, mut detector) = (ShardConfig::default(), create_connected_detector());
+            let mut report = LinkReport { silence: Duration::from_millis(500), ..LinkReport::default() };
+            (report.extension.next_frame_ms, report.extension.expected_silence_ms) = (550, 450);
+            detector.record_frame(create_time(0), &config, report);
+            let suspicion_time_ms = (0..1000).find(|&time_ms| {
+                if Some(time_ms) == ping_time_ms {
+                    detector.request_ping();
+                    assert!(detector.poll_ping(create_time(time_ms), &config));
+                }
+                measure_failure_at(&mut detector, time_ms, OwnHealth::default()).is_some()
+            });
+            assert_eq!(suspicion_time_ms, Some(expected_ms));
+        }
     }
 
     #[test]

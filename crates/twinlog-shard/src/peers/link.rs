@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::{MonotonicTime, ProcessId};
@@ -39,8 +41,10 @@ pub(crate) struct Link {
     unflushed_frames: VecDeque<(WriteSequence, u64)>,
     pub is_report_due: bool,
     unsent_notice: Option<RackNotice>,
-    /// Set if a frame was output since the last tick, which then needs no heartbeat.
-    pub has_sent_frame: bool,
+    /// When the last frame was output.
+    pub sent_at: MonotonicTime,
+    /// The first tick from this time on sends a heartbeat.
+    pub heartbeat_due_at: MonotonicTime,
 }
 
 impl Link {
@@ -60,7 +64,8 @@ impl Link {
             unflushed_frames: VecDeque::new(),
             is_report_due: true,
             unsent_notice: None,
-            has_sent_frame: false,
+            sent_at: now,
+            heartbeat_due_at: now,
         }
     }
 
@@ -77,6 +82,22 @@ impl Link {
     /// Adds `notice` to the report of the next frame.
     pub fn send_notice(&mut self, notice: RackNotice) {
         (self.unsent_notice, self.is_report_due) = (Some(notice), true);
+    }
+
+    /// Records that a frame is output, and returns the time until the next heartbeat, which is within `intervals`.
+    ///
+    /// The first frames of a link confirm the clocks. Later ones get a phase from the random boot ID, because nodes that
+    /// have started together would otherwise notice a cut only once per interval.
+    pub fn schedule_heartbeat(&mut self, now: MonotonicTime, intervals: RangeInclusive<Duration>) -> Duration {
+        let (min_interval, max_interval) = intervals.into_inner();
+        let phase_ns = now.0.wrapping_add(self.remote.boot_id.0) % max_interval.as_nanos() as u64;
+        let interval = if now < self.established_at + min_interval {
+            min_interval
+        } else {
+            min_interval.max(max_interval - Duration::from_nanos(phase_ns))
+        };
+        (self.sent_at, self.heartbeat_due_at) = (now, now + interval);
+        interval
     }
 
     pub fn get_sent_bytes(&self) -> u64 {
@@ -136,6 +157,5 @@ impl Link {
             self.buffer.clear();
         }
         self.reported_bytes = self.flushed_bytes;
-        self.has_sent_frame = true;
     }
 }

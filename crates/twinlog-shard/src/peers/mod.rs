@@ -24,10 +24,11 @@ use self::detector::{FailureDetector, OwnHealth};
 use self::frame::Item;
 pub(crate) use self::link::Link;
 use self::rack_cut::RackCutMonitor;
-pub(crate) use self::rack_cut::{RackFailure, RackNotice};
+pub(crate) use self::rack_cut::RackNotice;
 use crate::config::ShardConfig;
 use crate::interface::{ConnectionKind, LinkId};
 use crate::policy::failure::{FailureCause, PeerFailure};
+use crate::policy::rack::TakeoverStage;
 
 /// Another node.
 pub(crate) struct Peer {
@@ -158,6 +159,13 @@ impl PeerTable {
             return Some(PeerFailure::new_certain(FailureCause::ReplacedDisk));
         }
         peer.detector.get_failure()
+    }
+
+    /// Returns the stage that applies to a group with the peer `replica_id`. No cut separates a pair within one rack.
+    pub fn get_takeover_stage(&self, replica_id: Option<ReplicaId>) -> TakeoverStage {
+        let is_in_other_rack = |id: ReplicaId| self.nodes.get(&id.node_id).is_some_and(|peer| peer.is_in_other_rack);
+        let is_cut_off = self.rack_cut.is_cut() && replica_id.is_some_and(is_in_other_rack);
+        if is_cut_off { self.rack_cut.get_stage() } else { TakeoverStage::PerGroup }
     }
 
     pub fn is_suspected(&self, replica_id: ReplicaId) -> bool {

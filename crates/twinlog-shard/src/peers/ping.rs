@@ -43,12 +43,20 @@ impl PingTimer {
     }
 
     /// Returns true once per wait, when the ping must be sent.
-    pub fn poll_ping(&mut self, now: MonotonicTime, config: &ShardConfig) -> bool {
+    pub(super) fn poll_ping(&mut self, now: MonotonicTime, config: &ShardConfig) -> bool {
         let is_due = self.get_ping_time(config).is_some_and(|time| time <= now);
         if is_due {
             self.ping_sent_at = Some(now);
         }
         is_due
+    }
+
+    /// Returns when the age of the unanswered ping reaches the next multiple of the ping delay, as each timeout without
+    /// jitter does. These checks also measure this node's own jitter.
+    pub fn get_check_time(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
+        let delay = get_ping_delay(config);
+        let check_count = self.get_ping_age(now)?.as_nanos() / delay.as_nanos() + 1;
+        Some(self.ping_sent_at? + delay * u32::try_from(check_count).ok()?)
     }
 
     /// Returns the age of the unanswered ping.

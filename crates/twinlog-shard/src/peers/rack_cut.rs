@@ -3,8 +3,6 @@
 //! Most nodes of a large cluster have no call during the detection. Notices, which flood the links to the holders of
 //! tails, make them act together with the nodes that have one.
 
-use std::time::Duration;
-
 use twinlog_consensus::MonotonicTime;
 use twinlog_witness_scheduler::ProbeSequence;
 
@@ -21,15 +19,8 @@ pub(crate) struct RackNotice {
     pub hop_limit: u32,
 }
 
-/// The state of the peers in the other rack, of which none is healthy.
-#[derive(Clone, Copy)]
-pub(crate) struct RackFailure {
-    pub silence: Duration,
-    pub is_own_rack_preferred: bool,
-}
-
 struct Takeover {
-    failure: RackFailure,
+    is_preferred: bool,
     detected_at: MonotonicTime,
     stage: TakeoverStage,
     stage_started_at: MonotonicTime,
@@ -79,12 +70,14 @@ impl RackCutMonitor {
         self.notice_times[usize::from(true)].is_some_and(|notice_time| notice_time + config.fence_timeout >= time)
     }
 
-    /// Starts, continues or ends the cut.
-    pub fn set_failure(&mut self, now: MonotonicTime, failure: Option<RackFailure>) {
-        self.takeover = failure.map(|failure| match self.takeover.take() {
-            Some(takeover) => Takeover { failure, ..takeover },
-            None => Takeover { failure, detected_at: now, stage: TakeoverStage::Waiting, stage_started_at: now },
-        });
+    /// `is_preferred` is about this node's rack.
+    pub fn start_cut(&mut self, now: MonotonicTime, is_preferred: bool) {
+        self.takeover =
+            Some(Takeover { is_preferred, detected_at: now, stage: TakeoverStage::Waiting, stage_started_at: now });
+    }
+
+    pub fn end_cut(&mut self) {
+        self.takeover = None;
     }
 
     /// Enters the stage that is due. Returns true if a call to this node has started the takeover.
@@ -94,7 +87,7 @@ impl RackCutMonitor {
         config: &ShardConfig,
         has_unfinished_fence: impl FnOnce() -> bool,
     ) -> bool {
-        let Some(Takeover { failure, detected_at, stage, stage_started_at }) = self.takeover else { return false };
+        let Some(Takeover { is_preferred, detected_at, stage, stage_started_at }) = self.takeover else { return false };
         // The cut began at least a rack timeout before its detection.
         let has_call = self.last_call_at.is_some_and(|time| time + get_rack_timeout(config) / 2 >= detected_at);
         let has_notice = self.has_takeover_notice(detected_at, config);
@@ -102,15 +95,14 @@ impl RackCutMonitor {
             stage,
             stage_duration: now.duration_since(stage_started_at),
             cut_duration: now.duration_since(detected_at),
-            silence: failure.silence,
-            is_preferred: failure.is_own_rack_preferred,
+            is_preferred,
             has_client_contact: has_call || has_notice,
         };
         let next_stage = choose_takeover_stage(config, input, has_unfinished_fence);
         if next_stage == stage {
             return false;
         }
-        self.takeover = Some(Takeover { failure, detected_at, stage: next_stage, stage_started_at: now });
+        self.takeover = Some(Takeover { is_preferred, detected_at, stage: next_stage, stage_started_at: now });
         next_stage == TakeoverStage::Fencing && has_call && !has_notice
     }
 

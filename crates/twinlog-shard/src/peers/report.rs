@@ -74,6 +74,9 @@ pub(crate) struct ReportExtension {
     /// The sender's next frame on this link follows within this time. Version 5.
     #[prost(uint32, tag = "15")]
     pub next_frame_ms: u32,
+    /// The part of `LinkReport::silence` that the recipient's `next_frame_ms` explains. Version 5.
+    #[prost(uint32, tag = "14")]
+    pub expected_silence_ms: u32,
 }
 
 impl LinkReport {

@@ -5,6 +5,7 @@
 
 pub(crate) mod failover;
 pub(crate) mod failure;
+pub(crate) mod heartbeats;
 pub(crate) mod leadership;
 pub(crate) mod pairing;
 pub(crate) mod rack;

@@ -29,8 +29,6 @@ pub(crate) struct TakeoverInput {
     pub stage_duration: Duration,
     /// The time since the detection of the cut.
     pub cut_duration: Duration,
-    /// The time since the last frame from the other rack.
-    pub silence: Duration,
     pub is_preferred: bool,
     /// A client has reached this rack since the cut began.
     pub has_client_contact: bool,
@@ -54,7 +52,7 @@ pub(crate) fn choose_takeover_stage(
     let step = get_rack_timeout(config);
     let delay = if input.is_preferred { Duration::ZERO } else { step };
     // This precedes the first fence of an idle group.
-    let is_idle_takeover_due = input.is_preferred && input.silence >= config.campaign_timeout;
+    let is_idle_takeover_due = input.is_preferred && input.cut_duration + step * 2 >= config.campaign_timeout;
     match input.stage {
         _ if !config.fail_over_to_one_rack => TakeoverStage::PerGroup,
         TakeoverStage::Waiting | TakeoverStage::PerGroup
@@ -88,7 +86,6 @@ mod tests {
                 stage,
                 stage_duration: Duration::from_millis(time_ms - start_ms),
                 cut_duration: Duration::from_millis(time_ms - 50),
-                silence: Duration::from_millis(time_ms),
                 is_preferred,
                 has_client_contact: time_ms >= contact_ms,
             };
@@ -105,7 +102,7 @@ mod tests {
             (false, 0, 5, vec![(100, Fencing), (105, Campaigning)]),
             (true, 80, 50, vec![(80, Fencing), (130, Campaigning)]),
             (true, 0, 51, vec![(50, Fencing)]),
-            (true, u64::MAX, 5, vec![(150, PerGroup), (400, Fencing), (405, Campaigning)]),
+            (true, u64::MAX, 5, vec![(150, PerGroup), (350, Fencing), (355, Campaigning)]),
             (false, u64::MAX, 5, vec![(200, PerGroup)]),
             (false, 300, 5, vec![(200, PerGroup), (300, Fencing), (305, Campaigning)]),
         ] {

@@ -11,6 +11,7 @@ use crate::interface::{ConnectionKind, LinkId, Output};
 use crate::lifecycle::Lifecycle;
 use crate::peers::report::LinkReport;
 use crate::peers::{FailureChange, Link};
+use crate::policy::heartbeats::get_idle_heartbeat_interval;
 use crate::policy::timeouts::get_max_jitter;
 
 /// Withholding the replication window for this many times `disk_stall_timeout` counts as a stalled flush.
@@ -224,6 +225,7 @@ impl Shard {
 
     /// Requests heartbeats on idle links, and replaces silent connections without waiting for TCP.
     pub(crate) fn check_links(&mut self) {
+        let has_slow_flush = self.get_flush_duration() >= self.context.config.disk_stall_timeout / 4;
         let context = &mut self.context;
         let mut silent_link_ids = BTreeSet::new();
         for peer in context.peers.nodes.values_mut() {
@@ -232,10 +234,13 @@ impl Shard {
                 silent_link_ids.extend(peer.bulk_link_id);
             }
             let Some(link) = &mut peer.link else { continue };
-            link.is_report_due |= !link.has_sent_frame;
+            // The peer's timeouts for a stalled flush and for a one-way link count on these reports.
+            let has_failure = has_slow_flush || peer.detector.is_suspected();
+            link.is_report_due |= now >= link.heartbeat_due_at
+                || (has_failure && now >= link.sent_at + context.config.heartbeat_interval);
             peer.detector.check_heartbeat(now, &context.config);
             // A large frame would start again from its first byte on a new connection.
-            if peer.detector.get_silence(now).min(now.duration_since(link.partial_frame_at))
+            if peer.detector.get_unexpected_silence(now).min(now.duration_since(link.partial_frame_at))
                 >= context.config.link_timeout
             {
                 silent_link_ids.extend([Some(link.id), peer.bulk_link_id].into_iter().flatten());
@@ -246,7 +251,7 @@ impl Shard {
         }
     }
 
-    /// Outputs the frames of this loop iteration. At a tick, every link then needs another frame before the next.
+    /// Outputs the frames of this loop iteration.
     pub(crate) fn output_frames(&mut self, is_tick: bool) {
         let flush_duration = self.get_flush_duration();
         let context = &mut self.context;
@@ -270,26 +275,36 @@ impl Shard {
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
         if format_version >= twinlog_core::ClusterVersion::V5 {
             report.extension.is_disk_space_low = self.maintenance.is_disk_space_low;
-            let skipped_tick = if is_tick { Duration::ZERO } else { context.config.heartbeat_interval };
-            report.extension.next_frame_ms =
-                (self.next_tick_at.duration_since(context.now.monotonic) + skipped_tick).as_millis() as u32;
             report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
         }
         report.extension.has_fragmented_key_index = context.storage.has_fragmented_key_index();
+        let (now, tick_interval) = (context.now.monotonic, context.config.heartbeat_interval);
+        let idle_interval = get_idle_heartbeat_interval(&context.config, format_version, context.metadata.nodes.len());
         context.peers.for_each_active_peer(|node_id, peer| {
             let Some(link) = &mut peer.link else { return };
             if !is_window_withheld {
                 link.record_flush(context.storage.get_durable_sequence());
             }
-            let is_ping = peer.detector.get_ping_timer_mut().poll_ping(context.now.monotonic, &context.config);
+            let is_ping = peer.detector.poll_ping(now, &context.config);
             link.is_report_due |= is_ping;
             if link.has_frames() {
                 let mut report = LinkReport { silence: peer.detector.get_silence(context.now.monotonic), ..report };
                 report.extension.is_ping = is_ping;
+                let interval = link.schedule_heartbeat(now, tick_interval..=idle_interval);
+                if format_version >= twinlog_core::ClusterVersion::V5 {
+                    // Each tick is a little late, so after several the next can be a whole interval away.
+                    let tick_delay = match (interval > tick_interval, is_tick) {
+                        (true, _) => tick_interval,
+                        (false, true) => Duration::ZERO,
+                        (false, false) => self.next_tick_at.duration_since(now),
+                    };
+                    report.extension.next_frame_ms = (interval + tick_delay).as_millis() as u32;
+                    report.extension.expected_silence_ms =
+                        (report.silence - peer.detector.get_unexpected_silence(now)).as_millis() as u32;
+                }
                 context.clock.fill_report(context.now, node_id, &mut report);
                 link.output_frames(format_version, report, &mut context.outputs);
             }
-            link.has_sent_frame &= !is_tick;
         });
     }
 

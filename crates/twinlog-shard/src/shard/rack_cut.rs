@@ -7,7 +7,7 @@ use twinlog_core::ClusterVersion;
 
 use super::Shard;
 use crate::context::ShardContext;
-use crate::peers::{Peer, RackFailure, RackNotice};
+use crate::peers::{Peer, RackNotice};
 use crate::policy::rack::{TakeoverStage, is_rack_preferred};
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
@@ -77,17 +77,18 @@ impl ShardContext {
     }
 
     /// Nodes of an older format fence without waiting for the preferred rack, so they get no takeover.
-    fn find_rack_failure(&self) -> Option<RackFailure> {
+    fn update_cut(&mut self) {
         let mut remote_peers = self.peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack);
         if self.get_format_version() < ClusterVersion::V5
             || remote_peers.clone().any(|(_, peer)| peer.get_healthy_link().is_some())
             || remote_peers.clone().filter(|(_, peer)| peer.detector.is_suspected()).count() < MIN_SILENT_PEER_COUNT
         {
-            return None;
+            self.peers.rack_cut.end_cut();
+        } else if let Some((node_id, _)) = remote_peers.next().filter(|_| !self.peers.rack_cut.is_cut()) {
+            let is_preferred =
+                is_rack_preferred(&self.config, self.get_rack(self.get_node_id()), self.get_rack(*node_id));
+            self.peers.rack_cut.start_cut(self.now.monotonic, is_preferred);
         }
-        let silence = remote_peers.clone().map(|(_, peer)| peer.detector.get_silence(self.now.monotonic)).min()?;
-        let (own_rack, other_rack) = (self.get_rack(self.get_node_id()), self.get_rack(*remote_peers.next()?.0));
-        Some(RackFailure { silence, is_own_rack_preferred: is_rack_preferred(&self.config, own_rack, other_rack) })
     }
 }
 
@@ -97,8 +98,7 @@ impl Shard {
         let (now, context) = (self.context.now.monotonic, &mut self.context);
         let previous_stage = context.peers.rack_cut.get_stage();
         if has_checked_peers {
-            let failure = context.find_rack_failure();
-            context.peers.rack_cut.set_failure(now, failure);
+            context.update_cut();
         }
         let has_unfinished_fence =
             || self.groups.list_groups().any(|group| group.replica.get_commit_mode() == Some(CommitMode::Fencing));

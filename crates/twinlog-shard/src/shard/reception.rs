@@ -15,10 +15,12 @@ impl Shard {
         let (now, config) = (context.now.monotonic, &context.config);
         let list_remote_peers = || context.peers.nodes.values().filter(|peer| peer.is_linked_across_racks());
         // The last frames of the peers are up to a heartbeat apart, and the first fence does not wait for the latest.
-        let has_failed_peer = list_remote_peers().any(|peer| peer.detector.get_silence(now) >= config.fence_timeout);
+        let has_failed_peer =
+            list_remote_peers().any(|peer| peer.detector.get_unexpected_silence(now) >= config.fence_timeout);
         let min_silence = if has_failed_peer { config.fence_timeout / 2 } else { config.fence_timeout };
         let is_late = |peer: &Peer| {
-            peer.detector.get_ping_timer().is_overdue(now, config) || peer.detector.get_silence(now) >= min_silence
+            peer.detector.get_ping_timer().is_overdue(now, config)
+                || peer.detector.get_unexpected_silence(now) >= min_silence
         };
         let current_check = context.peers.reception_check.filter(|check| {
             list_remote_peers().all(|peer| peer.detector.get_silence(now) >= now.duration_since(check.started_at))

@@ -71,6 +71,20 @@ fn nodes_without_a_call_take_over_together_with_their_rack() -> TestResult {
 }
 
 #[test]
+fn large_idle_cluster_sends_few_heartbeats_and_fails_over_to_one_rack() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 80, 0.0))?;
+    simulation.run_for(SECOND * 2)?;
+    // A node has at most 16 peers and 4 links within its rack.
+    let frame_count = simulation.take_statistics().get_count("frames");
+    assert!((1..=80 * 20 * 4).contains(&frame_count), "{frame_count} frames");
+    assert_eq!(simulation.sum_metric("peer_suspicions")?, 0);
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND / 2)?;
+    assert_eq!(measure_solo_percentages(&simulation), [100, 0]);
+    Ok(())
+}
+
+#[test]
 fn setting_selects_the_preferred_rack() -> TestResult {
     let rack = Simulation::start(create_config(0, 8, 0.0))?.get_metadata().nodes[1].rack.clone();
     let create_config = |seed| {
@@ -101,16 +115,19 @@ fn other_rack_takes_over_if_the_preferred_one_has_lost_power() -> TestResult {
 }
 
 #[test]
-fn each_leader_stays_without_the_setting_or_on_a_slow_witness() -> TestResult {
+fn leaders_stay_without_the_setting_or_on_a_slow_witness() -> TestResult {
     let mut config = create_config(0, 8, 1000.0);
     let slow_witness = Fault::WitnessDelay { delay: Duration::from_millis(60), reply_loss: 0.0 };
     let slow_simulation = run_cut(config.clone(), &[slow_witness])?;
     config.shard.fail_over_to_one_rack = false;
+    // A follower with a call still goes before an idle leader.
     for simulation in [slow_simulation, run_cut(config, &[])?] {
-        for (group, placement) in simulation.get_metadata().list_placements() {
-            let mode = simulation.get_replica(placement.primary_node_id, group).and_then(Replica::get_commit_mode);
-            assert_eq!(mode, Some(CommitMode::Solo), "group {group}");
-        }
+        let changed_placements = simulation.get_metadata().list_placements().filter(|(group, placement)| {
+            simulation.get_replica(placement.primary_node_id, *group).and_then(Replica::get_commit_mode)
+                != Some(CommitMode::Solo)
+        });
+        let change_count = changed_placements.count();
+        assert!(change_count <= 3, "{change_count} of 64 leaders changed");
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ impl Group {
         let input = FenceInput {
             lifecycle: context.lifecycle,
             calls: self.summarize_waiting_calls(),
-            takeover_stage: context.peers.rack_cut.get_stage(),
+            takeover_stage: context.peers.get_takeover_stage(self.replica.get_peer()),
             peer,
         };
         if let Some(cause) = find_fence_cause(&context.config, input) {
@@ -92,7 +92,7 @@ impl Group {
             },
             has_only_full_disk: context.storage.get_pressure().is_disk_full && !context.peers.is_disk_full(peer),
             is_corrupt: context.damage.has_lasting_corruption(now, self.id),
-            takeover_stage: context.peers.rack_cut.get_stage(),
+            takeover_stage: context.peers.get_takeover_stage(Some(peer)),
         };
         is_witness_campaign_due(&context.config, input)
     }
