@@ -77,8 +77,5 @@ pub(crate) fn get_node(reports: &mut NodeReports, node_id: u32) -> &mut NodeStat
 
 /// Returns an editor with an empty store.
 pub(crate) fn create_editor() -> ClusterEditor {
-    ClusterEditor {
-        admin: AdminClient::new(Network::default()),
-        witness: Witness::new(Arc::new(MemoryStore::default())),
-    }
+    ClusterEditor::new(AdminClient::new(Network::default()), Witness::new(Arc::new(MemoryStore::default())))
 }

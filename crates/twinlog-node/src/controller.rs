@@ -27,7 +27,7 @@ pub(crate) fn start_controller(
         // A client of its own, so that its connections run on this thread too.
         match witness_config.connect(&network) {
             Ok(witness) => {
-                let editor = ClusterEditor { admin: AdminClient::new(network), witness };
+                let editor = ClusterEditor::new(AdminClient::new(network), witness);
                 let report_slow_nodes = |node_count| metrics.set_slow_node_count(node_count);
                 let take_remote_poll = || metrics.take_remote_poll();
                 run_controller(controller_config, node_id, editor, metadata, report_slow_nodes, take_remote_poll).await;

@@ -6,6 +6,7 @@ pub mod format;
 mod grpc_status;
 pub mod limits;
 mod metadata;
+mod metadata_delta;
 mod requests;
 mod routing;
 mod transfers;

@@ -27,8 +27,9 @@ fn record_placement_edits(history: &mut EditHistory, metadata: &ClusterMetadata,
     for (group, placement) in metadata.list_placements() {
         if Some(placement) != predecessor.find_placement(group)
             || metadata.displaced_leaders.get(&group) != predecessor.displaced_leaders.get(&group)
+            || metadata.get_generation(group) != predecessor.get_generation(group)
         {
-            set_group_version(history, group, metadata.version);
+            history.set_group_version(group, metadata.version);
         }
     }
 }
@@ -43,10 +44,4 @@ pub(super) fn get_node_version(history: &EditHistory, node_id: u32) -> u64 {
 
 pub(super) fn get_group_version(history: &EditHistory, group: u32) -> u64 {
     history.group_versions.get(group as usize).copied().unwrap_or(0)
-}
-
-pub(super) fn set_group_version(history: &mut EditHistory, group: u32, version: u64) {
-    let versions = &mut history.group_versions;
-    versions.resize(versions.len().max(group as usize + 1), 0);
-    versions[group as usize] = version;
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, GroupPlacement, NodeDescriptor, NodeState};
 
-use super::history::{get_group_version, get_node_version, index_nodes, set_group_version};
+use super::history::{get_group_version, get_node_version, index_nodes};
 use super::limits::merge_limits;
 use super::rebuild::{copy_placement, is_later_rebuild_source};
 
@@ -131,7 +131,7 @@ impl<'a> ItemMerge<'a> {
             *placement = GroupPlacement { moved: placement.moved || cached.moved, ..cached };
             merged.displaced_leaders.remove(&group);
             merged.displaced_leaders.extend(self.cached.displaced_leaders.get_key_value(&group));
-            set_group_version(&mut history, group, get_group_version(self.cached_history, group));
+            history.set_group_version(group, get_group_version(self.cached_history, group));
         }
         merged.edit_history = Some(history);
         // The mounts of the nodes are now as recent as the cache, which a node's check of its mount relies on.

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use twinlog_proto::v1::{ClusterMetadata, RebuildSource};
-use twinlog_witness::Witness;
 
 /// An unreachable node may have a newer copy than any reachable one. A rebuilt store starts at the
 /// next multiple of this step, so that such a node adopts it too.
@@ -33,7 +32,7 @@ pub(super) fn copy_placement(rebuilt: &mut ClusterMetadata, source: &ClusterMeta
 
 fn compute_placement_checksum(metadata: &ClusterMetadata) -> u64 {
     let (nodes, groups) = (metadata.nodes.clone(), metadata.groups.clone());
-    Witness::compute_metadata_checksum(&ClusterMetadata { nodes, groups, ..ClusterMetadata::default() })
+    ClusterMetadata { nodes, groups, ..ClusterMetadata::default() }.compute_checksum()
 }
 
 /// Returns whether the rebuild of `stored` would have used `cached`, had its node answered, and neither an edit of the
@@ -53,6 +52,9 @@ pub(crate) fn get_rebuild_version(metadata: &ClusterMetadata) -> u64 {
 
 /// Returns whether a node that adopts `metadata` may store it as `cached`.
 pub fn is_cached_form(cached: &ClusterMetadata, metadata: &ClusterMetadata) -> bool {
+    if cached.version != metadata.version {
+        return false;
+    }
     let mut metadata = ClusterMetadata { format_version: cached.format_version, ..metadata.clone() };
     // A node of 0.4 caches a generation that the store has lost before it writes that.
     metadata.raise_generations(&cached.generations);

@@ -23,14 +23,15 @@ pub struct MetadataUpdate<T> {
 /// Replaces the stored metadata with the result of `edit`, in one compare-and-swap. `edit` leaves the versions as they
 /// are, and is called again after a concurrent write.
 ///
-/// A node passes its `cache`, which is merged into the stored metadata before `edit`.
+/// Only the changes since the `known` metadata are read. A node passes its `cache`, which is merged into the stored metadata before `edit`.
 pub async fn update_metadata<T, F: Future<Output = Result<(ClusterMetadata, T), ClusterError>>>(
     witness: &Witness,
+    known: Option<&ClusterMetadata>,
     cache: Option<CachedMetadata<'_>>,
     edit: impl Fn(ClusterMetadata) -> F,
 ) -> Result<MetadataUpdate<T>, ClusterError> {
     for _ in 0..MAX_EDIT_ATTEMPTS {
-        let stored = witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?;
+        let stored = witness.get_metadata_since(known).await?.ok_or(ClusterError::StoreEmpty)?;
         check_editable(&stored.metadata)?;
         let merged = cache.and_then(|cache| merge_metadata(cache, &stored.metadata));
         // The merged items keep their versions, so that a cache with a later lost edit still replaces them.

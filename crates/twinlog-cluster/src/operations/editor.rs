@@ -1,8 +1,9 @@
 //! Edits the metadata in the store with a compare-and-swap, and tells the nodes.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
+use tokio::sync::watch;
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
 use twinlog_witness::{Outcome, StoredMetadata, Witness, WitnessError};
@@ -28,12 +29,26 @@ const COMMAND_WRITER_ID: u32 = u32::MAX;
 pub struct ClusterEditor {
     pub admin: AdminClient,
     pub witness: Witness,
+    /// The latest stored metadata that this editor has seen, so that it reads only the changes since.
+    known_metadata: watch::Sender<Option<Arc<ClusterMetadata>>>,
 }
 
 impl ClusterEditor {
+    pub fn new(admin: AdminClient, witness: Witness) -> Self {
+        Self { admin, witness, known_metadata: watch::Sender::default() }
+    }
+
+    /// Returns the stored metadata.
+    pub async fn load_metadata(&self) -> Result<StoredMetadata, ClusterError> {
+        let known = self.known_metadata.borrow().clone();
+        let stored = self.witness.get_metadata_since(known.as_deref()).await?.ok_or(ClusterError::StoreEmpty)?;
+        self.known_metadata.send_replace(Some(Arc::new(stored.metadata.clone())));
+        Ok(stored)
+    }
+
     /// Returns the stored metadata and the reports of its nodes, unless the store has lost data.
     pub async fn load_cluster(&self) -> Result<(StoredMetadata, NodeReports), ClusterError> {
-        let stored = self.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?;
+        let stored = self.load_metadata().await?;
         let reports = self.collect_current_reports(&stored.metadata).await?;
         Ok((stored, reports))
     }
@@ -56,7 +71,7 @@ impl ClusterEditor {
     /// Fails unless the store, the nodes that it lists and `endpoints` belong to one installation. A copy of a store
     /// lists the nodes of the original.
     pub async fn check_installation(&self, endpoints: &[String]) -> Result<(), ClusterError> {
-        let metadata = self.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?.metadata;
+        let metadata = self.load_metadata().await?.metadata;
         let reports = self.admin.collect_health_reports(metadata.cluster_id, &Vec::from_iter(&metadata.nodes)).await;
         let has_member = self.admin.check_endpoints(endpoints, metadata.cluster_id, &reports).await?
             || metadata.nodes.iter().any(|node| endpoints.contains(&node.client_address));
@@ -181,8 +196,8 @@ impl ClusterEditor {
         &self,
         edit: impl Fn(&mut ClusterMetadata, &NodeReports) -> Result<T, ClusterError>,
     ) -> Result<(ClusterMetadata, T), ClusterError> {
-        let edit = &edit;
-        let update = update_metadata(&self.witness, None, |stored| async move {
+        let (edit, known) = (&edit, self.known_metadata.borrow().clone());
+        let update = update_metadata(&self.witness, known.as_deref(), None, |stored| async move {
             let reports = self.collect_current_reports(&stored).await?;
             let mut metadata = stored.clone();
             let output = edit(&mut metadata, &reports)?;
@@ -192,6 +207,7 @@ impl ClusterEditor {
             Ok((metadata, (output, reports)))
         });
         let MetadataUpdate { metadata, predecessor, output: (output, reports) } = update.await?;
+        self.known_metadata.send_replace(Some(Arc::new(metadata.clone())));
         if let Some(predecessor) = predecessor {
             self.notify_nodes(&predecessor, &metadata, &reports).await;
         }

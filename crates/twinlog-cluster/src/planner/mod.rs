@@ -22,6 +22,11 @@ use crate::reports::{
     node_condition::{NodeCondition, NodeConditions, assess_nodes},
 };
 
+/// Under the default limits, a group counts as one move from this many times [`BYTES_PER_UNIT`] on, and a smaller one as a
+/// fraction. Its move takes less time than the edit that starts it.
+const UNITS_PER_MOVE: usize = 16;
+const BYTES_PER_UNIT: u64 = 256 << 10;
+
 /// Bounds the number of replicas that are copied at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -178,6 +183,12 @@ enum MoveStart {
     NoSpace,
 }
 
+#[derive(Clone, Copy, Default)]
+struct MoveLoad {
+    move_count: usize,
+    units: usize,
+}
+
 struct Planner<'a> {
     plan: MovePlan,
     limits: MoveLimits,
@@ -190,8 +201,10 @@ struct Planner<'a> {
     leaders: Vec<Option<(u32, &'a ReplicaStatus)>>,
     /// The groups that the placement assigns to each node.
     groups_by_node: BTreeMap<u32, BTreeSet<usize>>,
-    /// The number of running moves for which each node sends or receives the data.
-    move_counts: BTreeMap<u32, usize>,
+    /// The running moves for which each node sends or receives the data.
+    node_loads: BTreeMap<u32, MoveLoad>,
+    /// The size of all running moves.
+    running_units: usize,
     /// The number of groups that each ordered pair of nodes shares.
     shared_counts: BTreeMap<(u32, u32), usize>,
 }
@@ -216,7 +229,8 @@ impl<'a> Planner<'a> {
             replicas_by_group,
             leaders: replicas_by_group.iter().map(find_leader).collect(),
             groups_by_node: metadata.nodes.iter().map(|node| (node.node_id, BTreeSet::new())).collect(),
-            move_counts: BTreeMap::new(),
+            node_loads: BTreeMap::new(),
+            running_units: 0,
             shared_counts: BTreeMap::new(),
         };
         (0..metadata.get_group_count()).for_each(|group| planner.update_counts(group, true));
@@ -272,7 +286,8 @@ impl<'a> Planner<'a> {
     /// Adds the group's current placement to the counts, or removes it from them.
     fn update_counts(&mut self, group: usize, is_added: bool) {
         let placement = self.plan.groups[group];
-        let update = |count: &mut usize| *count = if is_added { *count + 1 } else { *count - 1 };
+        let update = |sum: &mut usize, value| *sum = if is_added { *sum + value } else { *sum - value };
+        let units = self.get_move_units(group);
         let (primary, secondary) = (placement.primary_node_id, placement.secondary_node_id);
         for (node_id, peer_id) in [(primary, secondary), (secondary, primary)] {
             let groups = self.groups_by_node.entry(node_id).or_default();
@@ -281,14 +296,17 @@ impl<'a> Planner<'a> {
             } else {
                 groups.remove(&group);
             }
-            update(self.shared_counts.entry((node_id, peer_id)).or_default());
+            update(self.shared_counts.entry((node_id, peer_id)).or_default(), 1);
             // A move with a dead node copies nothing, and must not use up the capacity that its redirection needs.
             if placement.leaving_node_id.is_some() && !self.goal.is_dead(peer_id) {
-                update(self.move_counts.entry(node_id).or_default());
+                let load = self.node_loads.entry(node_id).or_default();
+                update(&mut load.move_count, 1);
+                update(&mut load.units, units);
             }
         }
         if placement.leaving_node_id.is_some() {
-            update(&mut self.plan.running_count);
+            update(&mut self.plan.running_count, 1);
+            update(&mut self.running_units, units);
         }
     }
 
@@ -446,8 +464,22 @@ impl<'a> Planner<'a> {
         self.groups_by_node[&node_id].len()
     }
 
-    fn has_capacity(&self, node_id: u32) -> bool {
-        self.move_counts.get(&node_id).copied().unwrap_or(0) < self.limits.max_moves_per_node
+    fn get_move_units(&self, group: usize) -> usize {
+        let stored_bytes = self.leaders[group].map_or(u64::MAX, |(_, leader)| leader.stored_bytes);
+        stored_bytes.div_ceil(BYTES_PER_UNIT).clamp(1, UNITS_PER_MOVE as u64) as usize
+    }
+
+    /// Returns whether a move of `group` beside `load` stays within `max_moves`.
+    fn is_within_limit(&self, group: usize, load: MoveLoad, max_moves: usize) -> bool {
+        if self.limits != MoveLimits::default() {
+            return load.move_count < max_moves;
+        }
+        load.units + self.get_move_units(group) <= max_moves * UNITS_PER_MOVE
+    }
+
+    fn has_capacity(&self, node_id: u32, group: usize) -> bool {
+        let load = self.node_loads.get(&node_id).copied().unwrap_or_default();
+        self.is_within_limit(group, load, self.limits.max_moves_per_node)
     }
 
     /// Replaces `from_node_id` in the group's placement.
@@ -487,7 +519,11 @@ impl<'a> Planner<'a> {
             self.plan.groups_without_space.insert(leader.group);
             return MoveStart::NoSpace;
         }
-        if !is_running && (self.plan.running_count >= self.limits.max_moves || !self.has_capacity(staying_node_id)) {
+        let cluster_load = MoveLoad { move_count: self.plan.running_count, units: self.running_units };
+        if !(is_running
+            || (self.is_within_limit(group, cluster_load, self.limits.max_moves)
+                && self.has_capacity(staying_node_id, group)))
+        {
             return MoveStart::Delayed;
         }
         let destinations: Vec<u32> = destinations.collect();
@@ -496,7 +532,7 @@ impl<'a> Planner<'a> {
         let min_replica_count = destinations.iter().map(|node_id| self.get_replica_count(*node_id)).min();
         let destination = (destinations.iter().copied())
             .filter(|node_id| {
-                Some(self.get_replica_count(*node_id)) == min_replica_count && self.has_capacity(*node_id)
+                Some(self.get_replica_count(*node_id)) == min_replica_count && self.has_capacity(*node_id, group)
             })
             .max_by_key(|node_id| self.shared_counts.get(&(staying_node_id, *node_id)).copied().unwrap_or(0));
         let Some(to_node_id) = destination else { return MoveStart::Delayed };
@@ -555,6 +591,24 @@ mod tests {
         assert_eq!(moves.len(), 30);
         metadata.nodes.remove(1);
         assert_balanced(&metadata.nodes, &metadata.groups);
+    }
+
+    #[test]
+    fn small_groups_count_as_a_fraction_of_a_move_only_under_the_default_limits() {
+        let defaults = MoveLimits::default();
+        for (limits, stored_bytes, expected_count) in
+            [(defaults, 0, 128), (defaults, 1 << 20, 32), (defaults, 1 << 30, 8), (LIMITS, 0, 2)]
+        {
+            let mut metadata = create_metadata(2, 400);
+            metadata.nodes[0].set_state(NodeState::Draining);
+            let mut reports = create_healthy_reports(&metadata);
+            let replicas = reports.values_mut().flatten().flat_map(|status| &mut status.replicas);
+            replicas.for_each(|replica| replica.stored_bytes = stored_bytes);
+            assert_eq!(
+                plan_moves(&metadata, &reports, &MoveGoal::default(), limits).unwrap().running_count,
+                expected_count
+            );
+        }
     }
 
     #[test]

@@ -1,14 +1,17 @@
 //! The node's durable copy of the cluster metadata.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{
+    Arc, Mutex, PoisonError,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
-use prost::Message;
 use tokio::sync::watch;
 use twinlog_cluster::CachedMetadata;
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MetadataDelta, NodeInfo};
 use twinlog_storage::NodeFile;
 
+use super::files::{MetadataFiles, is_unrelated_edit};
 use super::validation::{check_successor, validate_metadata};
 use crate::NodeError;
 
@@ -19,16 +22,19 @@ pub(crate) struct MetadataCache {
     /// Unset if the directory had no metadata at the start, because it is then no copy of a running node's.
     client_address: Option<String>,
     node_file: NodeFile,
-    /// Serializes updates.
-    update_lock: Mutex<()>,
+    /// Its lock serializes updates.
+    files: Mutex<MetadataFiles>,
+    /// The version of the latest metadata whose checksum was needed, and that checksum.
+    checksum: Mutex<(u64, u64)>,
+    is_last_edit_unrelated: AtomicBool,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
 }
 
 impl MetadataCache {
     /// Loads the metadata that `node_file` holds, if any.
     pub(super) fn load(node_file: NodeFile, info: &NodeInfo) -> Result<Self, NodeError> {
-        let metadata = node_file.get_metadata().map(|bytes| {
-            let mut metadata = ClusterMetadata::decode(bytes).map_err(|error| error.to_string())?;
+        let (files, metadata) = MetadataFiles::load(node_file.clone()).map_err(NodeError::InvalidCachedMetadata)?;
+        let metadata = metadata.map(|mut metadata| {
             raise_to_directory_version(&mut metadata, &node_file);
             validate_metadata(&metadata).map(|_| Arc::new(metadata))
         });
@@ -47,7 +53,9 @@ impl MetadataCache {
             peer_address: info.peer_address.clone(),
             client_address: metadata.is_some().then(|| info.client_address.clone()),
             node_file,
-            update_lock: Mutex::default(),
+            files: Mutex::new(files),
+            checksum: Mutex::default(),
+            is_last_edit_unrelated: AtomicBool::new(false),
             current: watch::Sender::new(metadata),
         })
     }
@@ -70,6 +78,25 @@ impl MetadataCache {
         })?;
         self.check_address(&metadata).map_err(|cause| Error::not_applied(ErrorCode::Unavailable, cause))?;
         Ok(metadata)
+    }
+
+    /// Returns the changes of the usable metadata after `base_version`.
+    pub fn create_delta(&self, base_version: u64) -> Result<MetadataDelta, Error> {
+        self.get_usable().map(|metadata| metadata.create_delta(base_version, self.get_checksum(&metadata)))
+    }
+
+    /// Returns the checksum of `metadata`, which this cache has published.
+    pub(super) fn get_checksum(&self, metadata: &ClusterMetadata) -> u64 {
+        let mut latest = self.checksum.lock().unwrap_or_else(PoisonError::into_inner);
+        if latest.0 != metadata.version {
+            *latest = (metadata.version, metadata.compute_checksum());
+        }
+        latest.1
+    }
+
+    /// Returns whether the latest update has changed only other nodes and their groups.
+    pub(super) fn is_last_edit_unrelated(&self) -> bool {
+        self.is_last_edit_unrelated.load(Relaxed)
     }
 
     pub fn get_node_id(&self) -> u32 {
@@ -121,7 +148,7 @@ impl MetadataCache {
         mut metadata: ClusterMetadata,
         report_unsaved: impl FnOnce(&ClusterMetadata),
     ) -> Result<(), Error> {
-        let _guard = self.update_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
         let format_version = self.prepare_metadata(&mut metadata)?;
         match self.get_current() {
             None => self.check_membership(&metadata).map_err(Error::invalid_argument)?,
@@ -132,13 +159,17 @@ impl MetadataCache {
         }
         let predecessor = self.get_current().unwrap_or_default();
         self.node_file.raise_format_version(format_version);
-        self.node_file.save_metadata(metadata.cluster_id, metadata.encode_to_vec().into()).map_err(|error| {
+        let (checksum, is_unrelated) =
+            (metadata.compute_checksum(), is_unrelated_edit(&predecessor, &metadata, self.node_id));
+        files.save(&metadata, checksum, is_unrelated.then_some(&predecessor)).map_err(|error| {
             report_unsaved(&metadata);
             Error::outcome_unknown(ErrorCode::Unavailable, format!("cannot save the metadata: {error}"))
         })?;
         let cluster_id = format_args!("{:016x}", metadata.cluster_id);
         tracing::info!(cluster_id, version = metadata.version, "adopted cluster metadata");
         log_retention_change(&predecessor, &metadata);
+        *self.checksum.lock().unwrap_or_else(PoisonError::into_inner) = (metadata.version, checksum);
+        self.is_last_edit_unrelated.store(is_unrelated, Relaxed);
         self.current.send_replace(Some(Arc::new(metadata)));
         Ok(())
     }

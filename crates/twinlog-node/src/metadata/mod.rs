@@ -1,6 +1,7 @@
 //! The cluster metadata on this node. Everything reads [`MetadataCache`], and only [`MetadataSync`] changes it.
 
 mod cache;
+mod files;
 mod former_identity;
 mod generations;
 mod record_counters;

@@ -20,7 +20,7 @@ use twinlog_consensus::StoreId;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MountDigest, NodeInfo, RetentionPolicy};
 use twinlog_shard::MetadataPollStatus;
 use twinlog_storage::NodeFile;
-use twinlog_witness::{StoredMetadata, Witness};
+use twinlog_witness::Witness;
 
 use super::{
     cache::MetadataCache,
@@ -41,6 +41,8 @@ const MAX_STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
 /// The shortest time between two polls, however often the shard asks for one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The same after an edit that does not concern this node. Peers report every edit, and a drain makes several a second.
+const UNRELATED_EDIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The driver's form of [`MetadataPollStatus`].
 #[derive(Default)]
@@ -141,7 +143,7 @@ impl MetadataSync {
             if let Ok(Ok(Some((summary, checksum)))) =
                 timeout(STORE_CHECK_TIMEOUT, self.witness.get_metadata_checksum()).await
                 && summary.cluster_id == current.cluster_id
-                && checksum != Witness::compute_metadata_checksum(&metadata)
+                && checksum != metadata.compute_checksum()
             {
                 return self.adopt_stored_successor(metadata).await;
             }
@@ -221,7 +223,9 @@ impl MetadataSync {
             Ok((metadata, ()))
         };
         let update =
-            update_metadata(&self.witness, Some(self.cache.describe_cache(&cached)), |metadata| ready(edit(metadata)));
+            update_metadata(&self.witness, Some(&cached), Some(self.cache.describe_cache(&cached)), |metadata| {
+                ready(edit(metadata))
+            });
         Ok(update.await.map_err(|error| error.to_string())?.metadata)
     }
 
@@ -250,7 +254,7 @@ impl MetadataSync {
 
     /// Adopts newer metadata from the store, for ever. Operator commands push changes, so this only repairs misses.
     pub async fn poll_store(self: Arc<Self>, poll_interval: Duration) {
-        let mut last_error = None;
+        let (mut last_error, mut last_version) = (None, self.cache.get_current().map(|metadata| metadata.version));
         loop {
             let error = tokio::select! {
                 result = self.use_store(MAX_WRITE_AGE) => result.err(),
@@ -274,8 +278,13 @@ impl MetadataSync {
                 None => poll_interval.min(UNINITIALIZED_POLL_INTERVAL),
             };
             let interval = interval.mul_f64(rand::random_range(0.5..1.5));
-            sleep(MIN_POLL_INTERVAL).await;
-            let _elapsed = timeout(interval.saturating_sub(MIN_POLL_INTERVAL), self.refresh_request.notified()).await;
+            let version = self.cache.get_current().map(|metadata| metadata.version);
+            let is_unrelated_edit =
+                std::mem::replace(&mut last_version, version) != version && self.cache.is_last_edit_unrelated();
+            let min_interval = if is_unrelated_edit { UNRELATED_EDIT_POLL_INTERVAL } else { MIN_POLL_INTERVAL };
+            let min_interval = min_interval.min(interval).max(MIN_POLL_INTERVAL);
+            sleep(min_interval).await;
+            let _elapsed = timeout(interval.saturating_sub(min_interval), self.refresh_request.notified()).await;
         }
     }
 
@@ -320,22 +329,19 @@ impl MetadataSync {
     async fn refresh_from_store(&self) -> Result<(), String> {
         // Before the read, so that a push during it does not make the store seem to be behind.
         let (current, start_time) = (self.cache.get_current(), Instant::now());
-        let summary = self.witness.get_metadata_checksum().await.map_err(|error| error.to_string())?;
-        match (&current, summary) {
-            (None, None) => return Ok(()),
-            (Some(_), None) => return Err("the store holds no cluster metadata".into()),
-            (Some(current), Some((summary, checksum))) => {
-                check_cluster_id(current.cluster_id, summary.cluster_id)?;
-                if summary.version <= current.version {
-                    if self.confirm_stored_metadata(current, summary.version, checksum).await? {
-                        self.publish_stored_policy(start_time, current);
-                    }
-                    return Ok(());
-                }
+        let poll = self.witness.poll_metadata(current.as_deref()).await.map_err(|error| error.to_string())?;
+        let Some((summary, checksum, newer)) = poll else {
+            return if current.is_none() { Ok(()) } else { Err("the store holds no cluster metadata".into()) };
+        };
+        if let Some(current) = &current {
+            check_cluster_id(current.cluster_id, summary.cluster_id)?;
+            if summary.version <= current.version
+                && self.confirm_stored_metadata(current, summary.version, checksum).await?
+            {
+                self.publish_stored_policy(start_time, current);
             }
-            (None, Some(_)) => {}
         }
-        let Some(stored) = self.witness.get_metadata().await.map_err(|error| error.to_string())? else { return Ok(()) };
+        let Some(stored) = newer else { return Ok(()) };
         // Before the adoption, which fails on a full disk until retention has freed space.
         self.publish_stored_policy(start_time, &stored.metadata);
         self.adopt_metadata(stored.metadata).await.map_err(|error| error.message)
@@ -360,10 +366,10 @@ impl MetadataSync {
         checksum: u64,
     ) -> Result<bool, String> {
         let is_known = version == current.version
-            && (checksum == self.confirmed_checksum.load(SeqCst)
-                || checksum == Witness::compute_metadata_checksum(current));
+            && (checksum == self.confirmed_checksum.load(SeqCst) || checksum == self.cache.get_checksum(current));
         if !is_known {
-            let stored = read_stored_metadata(&self.witness).await?.metadata;
+            let stored = self.witness.get_metadata_since(Some(current)).await.map_err(|error| error.to_string())?;
+            let stored = stored.ok_or("the store has no metadata")?.metadata;
             if stored.version > current.version {
                 return Ok(false);
             }
@@ -387,8 +393,4 @@ impl MetadataSync {
         self.confirmed_checksum.store(checksum, SeqCst);
         Ok(true)
     }
-}
-
-async fn read_stored_metadata(witness: &Witness) -> Result<StoredMetadata, String> {
-    Ok(witness.get_metadata().await.map_err(|error| error.to_string())?.ok_or("the store has no metadata")?)
 }

@@ -97,7 +97,7 @@ fn connect_store(cluster: &TestCluster) -> Witness {
 }
 
 fn create_editor(witness: Witness) -> ClusterEditor {
-    ClusterEditor { admin: twinlog_cluster::AdminClient::new(Network::default()), witness }
+    ClusterEditor::new(twinlog_cluster::AdminClient::new(Network::default()), witness)
 }
 
 async fn store_metadata(witness: &Witness, metadata: &ClusterMetadata) {
@@ -130,10 +130,7 @@ async fn copy_of_the_store_is_refused_by_the_command_and_by_the_node() {
 #[tokio::test]
 async fn endpoint_of_another_cluster_is_refused() {
     let (cluster, other_cluster) = tokio::join!(TestCluster::start(2, false), TestCluster::start(2, false));
-    let editor = ClusterEditor {
-        admin: twinlog_cluster::AdminClient::new(Network::default()),
-        witness: connect_store(&cluster),
-    };
+    let editor = create_editor(connect_store(&cluster));
     let endpoints = [&cluster, &other_cluster].map(|cluster| cluster.nodes[0].info.client_address.clone());
     editor.check_installation(&endpoints[..1]).await.unwrap();
     let result = editor.check_installation(std::slice::from_ref(&other_cluster.nodes[0].metrics_address)).await;

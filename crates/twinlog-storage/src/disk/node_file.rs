@@ -24,6 +24,7 @@ use crate::file_system::is_disk_full_error;
 use crate::{ClusterVersion, DecodeError, OpenError, OpenOptions, SharedFileSystem, StoredVersion};
 
 pub(crate) const FILE_NAME: &str = "node";
+pub(crate) const DELTA_FILE_NAME: &str = "metadata-delta";
 /// A process skips this many write numbers, which its predecessor may have used for writes that failed.
 const SKIPPED_WRITE_COUNT: u64 = 1 << 32;
 pub(super) const FOREIGN_COPY: DecodeError = DecodeError("its storage ID is that of another data directory");
@@ -254,6 +255,16 @@ impl NodeFile {
         Ok(())
     }
 
+    /// Returns the bytes of the latest `save_metadata_delta`, if any. Blocks on I/O.
+    pub fn read_metadata_delta(&self) -> Result<Option<Bytes>, OpenError> {
+        read_atomic_file(&*self.0.file_system, DELTA_FILE_NAME, |_, payload| Ok(Bytes::copy_from_slice(payload)))
+    }
+
+    /// Replaces the file with the changes since `save_metadata`, atomically and durably. Blocks on I/O.
+    pub fn save_metadata_delta(&self, delta: &[u8]) -> io::Result<()> {
+        self.write_payload(DELTA_FILE_NAME, self.persist_format_version()?, delta)
+    }
+
     /// Returns the format version of the directory, which may not be durable yet. Does not block.
     pub fn get_format_version(&self) -> ClusterVersion {
         ClusterVersion::try_from(self.0.version.load(SeqCst)).expect("only supported versions are stored")
@@ -291,9 +302,15 @@ impl NodeFile {
     fn write_file(&self, cluster: Option<(u64, Bytes)>) -> io::Result<()> {
         let version = self.get_format_version();
         let payload = encode_value(&Contents { identity: self.0.identity, cluster });
+        self.write_payload(FILE_NAME, version, &payload)?;
+        self.0.durable_version.store(version.get_number(), SeqCst);
+        Ok(())
+    }
+
+    fn write_payload(&self, name: &str, version: ClusterVersion, payload: &[u8]) -> io::Result<()> {
         let (file_system, meter) = (&*self.0.file_system, StepMeter::default());
         let write_number = self.allocate_write_number();
-        let write = || run_unpaced(write_atomic_file(file_system, FILE_NAME, version, write_number, &payload, &meter));
+        let write = || run_unpaced(write_atomic_file(file_system, name, version, write_number, payload, &meter));
         match write() {
             Err(error) if is_disk_full_error(&error) => {
                 // The metadata may hold the retention that frees the disk. The file has two copies of the payload.
@@ -302,7 +319,6 @@ impl NodeFile {
             }
             result => result?,
         };
-        self.0.durable_version.store(version.get_number(), SeqCst);
         Ok(())
     }
 }

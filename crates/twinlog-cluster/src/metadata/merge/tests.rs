@@ -322,3 +322,39 @@ fn lost_colocation_is_restored_and_a_lost_rack_name_only_beside_one_other() {
     assert_eq!(merge_cache(&cached, &rebuilt).unwrap().nodes, cached.nodes);
     assert_eq!(merge_cache(&cached, &add_node(&rebuilt, 5, "rack-b")), None);
 }
+
+proptest! {
+    #[test]
+    fn delta_applies_to_every_version_since_its_base(steps in prop::collection::vec((0..6_u32, 4..7_u32, 0..3_u32), 10)) {
+        let mut versions = vec![create_cluster(5, 3)];
+        for (kind, node_id, group) in steps {
+            let last = versions.last().unwrap();
+            let secondary_node_id = last.groups[group as usize].secondary_node_id;
+            versions.push(match (kind, last.find_node(node_id)) {
+                (0, _) => apply_edit(last, |metadata| *metadata.generations.entry(group).or_insert(1) += 1),
+                (1, _) => {
+                    apply_change(last, MetadataChange::DisplaceLeader { group, node_id: secondary_node_id, controller_node_id: 0 })
+                }
+                (2, _) => set_limits(last, node_id.into(), 0),
+                (_, None) => add_node(last, node_id, "rack-b"),
+                (3, _) => move_group(last, node_id),
+                _ => apply_edit(last, |metadata| metadata.nodes.retain(|node| node.node_id != node_id)),
+            });
+        }
+        let newest = versions.last().unwrap();
+        for (base, known) in versions.iter().flat_map(|base| versions.iter().map(move |known| (base, known))) {
+            let result = known.apply_delta(&newest.create_delta(base.version, newest.compute_checksum()));
+            prop_assert_eq!(result.as_ref(), (base.version <= known.version).then_some(newest));
+        }
+    }
+}
+
+#[test]
+fn delta_of_one_move_is_small_and_that_of_a_merge_does_not_apply() {
+    let source = create_cluster(5, 40_000);
+    let moved = move_group(&source, 3);
+    assert!(moved.create_delta(source.version, u64::MAX).encoded_len() < 50);
+    let rebuilt = build_rebuilt_metadata(&source, 7);
+    let merged = merge_cache(&moved, &rebuilt).unwrap();
+    assert!(rebuilt.apply_delta(&merged.create_delta(rebuilt.version, merged.compute_checksum())).is_none());
+}

@@ -6,6 +6,7 @@
 //!
 //! An update decodes and encodes the metadata, so it is rejected if that would drop unknown fields.
 
+mod deltas;
 mod uploads;
 
 use bytes::{Bytes, BytesMut};
@@ -134,11 +135,6 @@ impl Witness {
         Ok(self.read_head().await?.map(|stored| (stored.head.summary, stored.head.checksum)))
     }
 
-    /// Returns the checksum that a store has for `metadata`.
-    pub fn compute_metadata_checksum(metadata: &ClusterMetadata) -> u64 {
-        xxh3_64(&metadata.encode_to_vec())
-    }
-
     /// Deletes the identities `store_ids`, so that no node acts on their registers any more (R17).
     pub async fn revoke_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), WitnessError> {
         for store_id in store_ids {
@@ -150,8 +146,41 @@ impl Witness {
 
     /// Returns the stored metadata, or `None` if the store has none.
     pub async fn get_metadata(&self) -> Result<Option<StoredMetadata>, WitnessError> {
-        let mut current_head = self.read_head().await?;
+        self.get_metadata_since(None).await
+    }
+
+    /// Like [`Self::get_metadata`], but reads only the changes since the `known` metadata if the store has those.
+    pub async fn get_metadata_since(
+        &self,
+        known: Option<&ClusterMetadata>,
+    ) -> Result<Option<StoredMetadata>, WitnessError> {
+        self.read_metadata(self.read_head().await?, known).await
+    }
+
+    /// Like [`Self::get_metadata_checksum`], and also returns the metadata if that is newer than the `known` one. It can
+    /// then be newer than the summary too.
+    pub async fn poll_metadata(
+        &self,
+        known: Option<&ClusterMetadata>,
+    ) -> Result<Option<(MetadataSummary, u64, Option<StoredMetadata>)>, WitnessError> {
+        let Some(head) = self.read_head().await? else { return Ok(None) };
+        let Head { summary, checksum, .. } = head.head;
+        let is_newer =
+            known.is_none_or(|known| known.cluster_id == summary.cluster_id && known.version < summary.version);
+        Ok(Some((summary, checksum, self.read_metadata(is_newer.then_some(head), known).await?)))
+    }
+
+    async fn read_metadata(
+        &self,
+        mut current_head: Option<StoredHead>,
+        known: Option<&ClusterMetadata>,
+    ) -> Result<Option<StoredMetadata>, WitnessError> {
         while let Some(head) = current_head {
+            if let Some(known) = known
+                && let Some(metadata) = self.read_changes(&head.head, known).await?
+            {
+                return Ok(Some(StoredMetadata { metadata, head, unknown_field_bytes: 0 }));
+            }
             if let Some(encoded) = self.read_chunks(&head.head).await?
                 && let Ok(metadata) = ClusterMetadata::decode(&*encoded)
             {
@@ -233,6 +262,7 @@ impl Witness {
             previous.iter().map(|previous| previous.head.upload).collect()
         };
         self.write_chunks(upload, &encoded).await?;
+        self.write_deltas(&head, &metadata, encoded.len()).await?;
         let previous_value = previous.as_ref().map(|previous| &previous.stored).or(leftover.as_ref());
         // After an error the head may still be written, so the chunks must stay.
         let result = self.write_head(previous_value, previous.is_some(), head.clone()).await?;

@@ -75,7 +75,7 @@ impl Witness {
 
     /// Deletes the chunks of `uploads`, and then their entries in the list.
     pub(super) async fn delete_uploads(&self, uploads: &Uploads) -> Result<(), StoreError> {
-        let keys = uploads.iter().flat_map(|upload| upload.list_chunk_keys());
+        let keys = uploads.iter().flat_map(|upload| upload.list_chunk_keys().chain(upload.list_delta_keys()));
         self.execute_with_retries(keys.map(|key| (key, Operation::Delete)).collect()).await?;
         self.update_uploads(|listed| listed.retain(|upload| !uploads.contains(upload))).await.map(drop)
     }

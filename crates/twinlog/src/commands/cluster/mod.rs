@@ -91,7 +91,8 @@ impl StoreArguments {
 
     fn create_editor(&self) -> anyhow::Result<ClusterEditor> {
         let (config, network) = (self.resolve_witness_config()?, self.cluster.create_network()?);
-        Ok(ClusterEditor { witness: config.connect(&network)?, admin: AdminClient::new(network) })
+        let witness = config.connect(&network)?;
+        Ok(ClusterEditor::new(AdminClient::new(network), witness))
     }
 
     fn resolve_witness_config(&self) -> anyhow::Result<WitnessConfig> {

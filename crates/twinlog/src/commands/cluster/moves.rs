@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{
-    ClusterEditor, ClusterError, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove,
-    summarize_reports,
+    ClusterEditor, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove, summarize_reports,
 };
 use twinlog_proto::v1::{GroupPlacement, NodeInfo, NodeState};
 
@@ -154,7 +153,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     if options.dry_run {
         return print_preview(&preview, output);
     }
-    let previous_groups = editor.witness.get_metadata().await?.ok_or(ClusterError::StoreEmpty)?.metadata.groups;
+    let previous_groups = editor.load_metadata().await?.metadata.groups;
     for change in &procedure.first_changes {
         let mut changes = vec![change.clone()];
         if let &MetadataChange::DrainNode { node_id } = change {
@@ -211,7 +210,7 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
                 info.node_id != *node_id,
                 "the node at {address} has node_id {node_id} too; use add-node to record its new address"
             );
-            if let Some(old_node) = editor.load_cluster().await?.0.metadata.find_node(*node_id) {
+            if let Some(old_node) = editor.load_metadata().await?.metadata.find_node(*node_id) {
                 let (old_rack, new_rack) = (&old_node.rack, &info.rack);
                 ensure!(old_rack == new_rack, "the node at {address} is in rack {new_rack:?}, expected {old_rack:?}");
             }
@@ -224,7 +223,7 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
             let new_nodes = editor.get_joining_nodes(addresses).await?;
             let new_rack = new_nodes[0].rack.clone();
             let change = MetadataChange::ReplaceRack { rack: rack.clone(), new_nodes };
-            let mut metadata = editor.load_cluster().await?.0.metadata;
+            let mut metadata = editor.load_metadata().await?.metadata;
             change.apply_to(&mut metadata)?;
             metadata.nodes.retain(|node| node.rack == new_rack && node.state() == NodeState::Draining);
             procedure.first_changes.push(change);

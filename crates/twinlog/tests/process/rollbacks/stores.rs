@@ -13,7 +13,7 @@ impl TestCluster {
     pub fn create_editor(&self) -> ClusterEditor {
         let get_address = |index| self.get_layout().find_process(Endpoint::Witness(index)).unwrap().address.clone();
         let config = WitnessConfig { endpoints: (0..3).map(get_address).collect(), ..WitnessConfig::default() };
-        ClusterEditor { admin: self.create_admin_client(), witness: config.connect(self.get_network()).unwrap() }
+        ClusterEditor::new(self.create_admin_client(), config.connect(self.get_network()).unwrap())
     }
 }
 
