@@ -104,7 +104,8 @@ async fn check_node_identity(
         Some(identity) => identity,
         // A release without the header reveals only its cluster to a client.
         None => {
-            let metadata = run_with_timeout("metadata", HANDSHAKE_TIMEOUT, request_metadata(channel.clone())).await?;
+            let metadata =
+                run_with_timeout("metadata", HANDSHAKE_TIMEOUT, request_metadata(channel.clone(), None)).await?;
             NodeIdentity { cluster_id: metadata.cluster_id, node_id }
         }
     };

@@ -6,9 +6,11 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::stream::{FuturesUnordered, StreamExt};
 use futures::{FutureExt, TryFutureExt};
+use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 use twinlog_net::Network;
+use twinlog_proto::{format::ClusterVersion, v1::GetMetadataDeltaRequest};
 
 use super::Driver;
 use super::channel::{Channel, create_transport_error};
@@ -44,7 +46,7 @@ pub async fn fetch_metadata(
         endpoints.iter().take(Network::MAX_CONCURRENT_LOOKUPS).map(|endpoint| network.resolve_address(endpoint));
     lookups.collect::<FuturesUnordered<_>>().next().await;
     let request_from_endpoint =
-        |endpoint| connect_and_request(network, endpoint).map_ok(move |metadata| (endpoint, metadata));
+        |endpoint| connect_and_request(network, endpoint, None).map_ok(move |metadata| (endpoint, metadata));
     let requests = endpoints.iter().map(String::as_str).map(request_from_endpoint).collect();
     let (source, metadata) = race_requests(requests, timeout).await?;
     if lists_majority(&metadata, endpoints) {
@@ -123,15 +125,31 @@ async fn race_requests<T>(
     Err(Error::not_applied(ErrorCode::Unavailable, message))
 }
 
-async fn connect_and_request(network: &Network, address: &str) -> Result<ClusterMetadata, Error> {
+async fn connect_and_request(
+    network: &Network,
+    address: &str,
+    known: Option<&ClusterMetadata>,
+) -> Result<ClusterMetadata, Error> {
     let add_address = |error: Error| Error { message: format!("{address}: {}", error.message), ..error };
     let (channel, transport) = Channel::connect(network, address, || ()).await.map_err(add_address)?;
     let mut transport_task = JoinSet::new();
     transport_task.spawn(transport);
-    request_metadata(channel).await.map_err(add_address)
+    request_metadata(channel, known).await.map_err(add_address)
 }
 
-pub async fn request_metadata(channel: Channel) -> Result<ClusterMetadata, Error> {
+/// Requests only the changes since the `known` metadata, if those suffice.
+pub async fn request_metadata(channel: Channel, known: Option<&ClusterMetadata>) -> Result<ClusterMetadata, Error> {
+    if let Some(known) = known.filter(|known| known.allows_format_version(ClusterVersion::V5)) {
+        let request = GetMetadataDeltaRequest { base_version: known.version }.encode_to_vec();
+        let (_request, mut response) = channel.start_call("GetMetadataDelta", Some(&request)).await?;
+        let delta = response.receive_message(|| ()).await?;
+        if known.supersedes_delta(&delta) {
+            return Ok(known.clone());
+        }
+        if let Some(metadata) = known.apply_delta(&delta) {
+            return Ok(metadata);
+        }
+    }
     let (_request, mut response) = channel.start_call("GetMetadata", Some(&[])).await?;
     response.receive_message(|| ()).await
 }
@@ -156,7 +174,7 @@ pub async fn refresh_metadata(driver: Arc<Driver>) {
     loop {
         driver.metadata_requested.notified().await;
         let current = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata());
-        let mut result = request_from_connected_nodes(&driver).await;
+        let mut result = request_from_connected_nodes(&driver, &current).await;
         let is_newer = result.as_ref().is_ok_and(|metadata| metadata.version > current.version);
         unchanged_count = if is_newer { 0 } else { unchanged_count + 1 };
         let has_stalled_group = driver.update_dispatcher(|dispatcher| dispatcher.take_stalled_group_flag());
@@ -177,7 +195,7 @@ pub async fn refresh_metadata(driver: Arc<Driver>) {
             };
             addresses.sort_by_key(|address| connected_addresses.contains(address));
             let create_request =
-                |address: &&String| request_from_member(&driver.config.network, (*address).clone(), current.cluster_id);
+                |address: &&String| request_from_member(&driver.config.network, (*address).clone(), &current);
             let requests = addresses.iter().take(MAX_SOURCE_COUNT).map(create_request).collect();
             result = race_requests(requests, REFRESH_TIMEOUT).await;
         }
@@ -190,8 +208,12 @@ pub async fn refresh_metadata(driver: Arc<Driver>) {
 }
 
 /// Fails if `address` does not belong to `cluster_id`, so that another source is tried.
-async fn request_from_member(network: &Network, address: String, cluster_id: u64) -> Result<ClusterMetadata, Error> {
-    let metadata = connect_and_request(network, &address).await?;
+async fn request_from_member(
+    network: &Network,
+    address: String,
+    known: &ClusterMetadata,
+) -> Result<ClusterMetadata, Error> {
+    let (metadata, cluster_id) = (connect_and_request(network, &address, Some(known)).await?, known.cluster_id);
     if metadata.cluster_id != cluster_id {
         let actual_id = metadata.cluster_id;
         return Err(create_transport_error(format!(
@@ -202,7 +224,7 @@ async fn request_from_member(network: &Network, address: String, cluster_id: u64
 }
 
 /// Asks the node that has reported newer metadata first, and then random ones that are not silent.
-async fn request_from_connected_nodes(driver: &Arc<Driver>) -> Result<ClusterMetadata, Error> {
+async fn request_from_connected_nodes(driver: &Arc<Driver>, known: &ClusterMetadata) -> Result<ClusterMetadata, Error> {
     let source_node_id = driver.update_dispatcher(|dispatcher| dispatcher.take_metadata_source());
     let silent_node_ids = driver.update_dispatcher(|dispatcher| dispatcher.list_silent_nodes());
     let requests = {
@@ -212,7 +234,7 @@ async fn request_from_connected_nodes(driver: &Arc<Driver>) -> Result<ClusterMet
             others.map(|(_, connection)| connection).choose_multiple(&mut rand::rng(), MAX_SOURCE_COUNT - 1);
         others.shuffle(&mut rand::rng());
         let sources = source_node_id.and_then(|node_id| connections.get(&node_id)).into_iter().chain(others);
-        sources.map(|connection| request_metadata(connection.channel.clone())).collect()
+        sources.map(|connection| request_metadata(connection.channel.clone(), Some(known))).collect()
     };
     race_requests(requests, REFRESH_TIMEOUT).await
 }

@@ -10,7 +10,10 @@ use tonic::transport::{Server, server::TcpIncoming};
 use tonic::{Response, Status, Streaming};
 use twinlog_client::*;
 use twinlog_proto::v1::log_server::{Log, LogServer};
-use twinlog_proto::v1::{BatchReply, BatchRequest, CallReply, GetMetadataRequest, GroupPlacement, NodeDescriptor};
+use twinlog_proto::v1::{
+    BatchReply, BatchRequest, CallReply, GetMetadataDeltaRequest, GetMetadataRequest, GroupPlacement, MetadataDelta,
+    NodeDescriptor,
+};
 
 #[derive(Default)]
 pub struct MockState {
@@ -97,6 +100,11 @@ impl Log for MockNode {
 
     async fn get_metadata(&self, _: tonic::Request<GetMetadataRequest>) -> CallOutcome<ClusterMetadata> {
         Ok(Response::new(self.state.lock().unwrap().metadata.clone()))
+    }
+
+    async fn get_metadata_delta(&self, request: tonic::Request<GetMetadataDeltaRequest>) -> CallOutcome<MetadataDelta> {
+        let metadata = &self.state.lock().unwrap().metadata;
+        Ok(Response::new(metadata.create_delta(request.get_ref().base_version, metadata.compute_checksum())))
     }
 
     async fn append(&self, _: tonic::Request<AppendRequest>) -> CallOutcome<AppendReply> {

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     budget::{Charge, Priority},
+    metadata::MetadataCache,
     metrics::CallKind,
 };
 
@@ -94,7 +95,14 @@ fn serve_unscheduled_method(method: &str, headers: &HeaderMap, mut stream: CallS
             let origin = Origin::from_request(headers, stream.caller.get_connection_info().role);
             spawner.spawn_task(serve_batch(stream, origin, headers.contains_key(twinlog_net::PROGRESS_HEADER)))
         }
-        "GetMetadata" => drop(tokio::spawn(serve_metadata(stream))),
+        "GetMetadata" => {
+            drop(tokio::spawn(serve_metadata(stream, |cache, _: api::GetMetadataRequest| cache.get_usable())))
+        }
+        "GetMetadataDelta" => {
+            drop(tokio::spawn(serve_metadata(stream, |cache, request: api::GetMetadataDeltaRequest| {
+                cache.create_delta(request.base_version).map(Arc::new)
+            })))
+        }
         method => {
             let status = Status::unimplemented(format!("not applied: Log has no method {method:?}"));
             refuse_request(&mut stream.response, status);
@@ -139,10 +147,12 @@ where
     stream.send_only_reply(reply).await
 }
 
-async fn serve_metadata(mut stream: CallStream) -> Result<(), StreamClosed> {
+async fn serve_metadata<T: HasSchema, R: Message>(
+    mut stream: CallStream,
+    create_reply: fn(&MetadataCache, T) -> Result<Arc<R>, Error>,
+) -> Result<(), StreamClosed> {
     let reply = stream.reader.read_only_message().await.and_then(|message| {
-        decode_request::<api::GetMetadataRequest>(message)?;
-        let metadata = stream.caller.get_backend().metadata.get_usable()?;
+        let metadata = create_reply(&stream.caller.get_backend().metadata, decode_request(message)?)?;
         // A client needs the metadata in order to write.
         stream.caller.check_budget(Priority::Call, metadata.encoded_len())?;
         Ok(encode_message(&*metadata, stream.caller.get_budget()))

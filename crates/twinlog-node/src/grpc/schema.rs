@@ -42,6 +42,7 @@ implement_has_schema!(
     ReconcileRequest,
     SubscribeRequest,
     GetMetadataRequest,
+    GetMetadataDeltaRequest,
     GetLeaderRequest
 );
 

@@ -39,7 +39,6 @@ impl ShardContext {
         let unanswered_call_count = self.witness.get_rollback_driver().count_unanswered_calls();
         self.update_contact_check(unanswered_call_count);
 
-        // A move leaves a link within the rack, which survives a cut and lets no group commit.
         let mut healthy_peers = self.peers.nodes.values().filter(|peer| peer.get_healthy_link().is_some());
         let unanswered_since = self.readiness.contact_check.and_then(|check| check.record_unanswered_since);
         let is_record_failing =
@@ -48,7 +47,7 @@ impl ShardContext {
         let store_reason = (self.is_store_silent() || is_record_failing)
             .then_some(UnreadyReason::CutOff)
             .or(is_store_lost.then_some(UnreadyReason::StoreLost))
-            .filter(|_| healthy_peers.all(|peer| !peer.is_in_other_rack));
+            .filter(|_| healthy_peers.all(|peer| !peer.may_hold_second_copy()));
         let inactive_reason = self.witness.get_rollback_guard().get_inactive_reason().map(UnreadyReason::Inactive);
         let reason = inactive_reason.or(store_reason).or(is_taken_over.then_some(UnreadyReason::TakenOver));
         if std::mem::replace(&mut self.readiness.unready_reason, reason) != reason {

@@ -33,6 +33,8 @@ use crate::policy::rack::TakeoverStage;
 /// Another node.
 pub(crate) struct Peer {
     pub is_in_other_rack: bool,
+    /// Whether a group is placed on this node and the peer, which are in one rack while the other is lost.
+    pub shares_placement: bool,
     pub link: Option<Link>,
     pub bulk_link_id: Option<LinkId>,
     /// When the first frame was sent on the bulk connection after the last bytes had arrived on it.
@@ -48,6 +50,11 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Returns false for a link within the rack that only a move or a tail needs. It survives a cut, and pairs no group.
+    pub fn may_hold_second_copy(&self) -> bool {
+        self.is_in_other_rack || self.shares_placement
+    }
+
     pub fn is_linked_across_racks(&self) -> bool {
         self.is_in_other_rack && self.link.is_some()
     }
@@ -92,6 +99,7 @@ impl PeerTable {
     pub fn get_or_insert(&mut self, node_id: NodeId, grace_end: MonotonicTime) -> &mut Peer {
         self.nodes.entry(node_id).or_insert_with(|| Peer {
             is_in_other_rack: true,
+            shares_placement: false,
             link: None,
             bulk_link_id: None,
             bulk_unanswered_since: None,

@@ -121,8 +121,11 @@ impl Shard {
                 || context.damage.orphans.is_querying()
                 || self.groups.get(twinlog_consensus::GroupId(*group)).is_some()
         });
+        let placements = Vec::from_iter(placements);
+        let pairs = placements.iter().map(|(placement, _)| [placement.primary_node_id, placement.secondary_node_id]);
+        let paired_node_ids: BTreeSet<u32> = pairs.filter(|pair| pair.contains(&own_node_id.0)).flatten().collect();
         let mut node_ids: BTreeSet<NodeId> =
-            placements.flat_map(|(placement, _)| placement.list_node_ids()).map(NodeId).collect();
+            placements.iter().flat_map(|(placement, _)| placement.list_node_ids()).map(NodeId).collect();
         node_ids.extend(self.groups.list_groups().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
         node_ids
             .extend(self.groups.list_groups().filter_map(|group| Some(group.replica.get_awaited_holder()?.node_id)));
@@ -135,6 +138,9 @@ impl Shard {
             .peers
             .nodes
             .retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
+        for (node_id, peer) in &mut context.peers.nodes {
+            peer.shares_placement = paired_node_ids.contains(&node_id.0);
+        }
         context.peers.full_node_ids.retain(|id| *id == own_node_id || context.peers.nodes.contains_key(id));
         context.peers.deadlines.clear();
         context.peers.activate_all_peers();

@@ -9,11 +9,12 @@ use super::Shard;
 use crate::peers::{Peer, ReceptionCheck};
 
 impl Shard {
-    /// Starts a check if every connected peer in the other rack is late, and ends it at a frame from there.
+    /// Starts a check if every connected peer with a second copy is late, and ends it at a frame from one.
     pub(super) fn update_reception_check(&mut self) {
         let context = &mut self.context;
         let (now, config) = (context.now.monotonic, &context.config);
-        let list_remote_peers = || context.peers.nodes.values().filter(|peer| peer.is_linked_across_racks());
+        let list_remote_peers =
+            || context.peers.nodes.values().filter(|peer| peer.link.is_some() && peer.may_hold_second_copy());
         // The last frames of the peers are up to a heartbeat apart, and the first fence does not wait for the latest.
         let has_failed_peer =
             list_remote_peers().any(|peer| peer.detector.get_unexpected_silence(now) >= config.fence_timeout);

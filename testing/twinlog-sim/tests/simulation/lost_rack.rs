@@ -96,7 +96,6 @@ fn colocated_group_survives_the_loss_of_either_disk() -> TestResult {
 }
 
 #[test]
-#[ignore = "the shard does not know its colocated peers yet"]
 fn nodes_of_a_colocated_group_stay_ready_without_the_witness() -> TestResult {
     let mut simulation = start_colocated_cluster(6)?;
     let pair = simulation.find_pair(0).expect("the group is paired");
@@ -110,7 +109,6 @@ fn nodes_of_a_colocated_group_stay_ready_without_the_witness() -> TestResult {
 }
 
 #[test]
-#[ignore = "the shard does not know its colocated peers yet"]
 fn colocated_leader_that_receives_nothing_does_not_fence_its_peer() -> TestResult {
     let mut simulation = start_colocated_cluster(4)?;
     let [leader_id, follower_id] = simulation.find_pair(0).expect("the group is paired");
