@@ -37,11 +37,11 @@ pub use replica::{PeerHealth, RecoveredState, Replica, ReplicaConfig, TailUse, T
 pub use rollback_guard::*;
 pub use status::{
     BlockedReason, CommitMode, FollowerProgress, GroupState, HolderProgress, ReadRound, ReadStatus, RegisterError,
-    RequestError, Role, Status,
+    RequestError, Role, Status, TailCheck, TailCheckResult,
 };
 pub use tail::{
-    Holder, HolderContext, HolderOutput, SealedTail, StoredTail, TailAcknowledgement, TailAppend, TailId, TailInfo,
-    TailKey, TailRead, TailReply, TailReplyBody, TailRequest, TailRequestBody, TailState, TailWrite,
+    Holder, HolderContext, HolderOutput, RecordPurpose, SealedTail, StoredTail, TailAcknowledgement, TailAppend,
+    TailId, TailInfo, TailKey, TailRead, TailReply, TailReplyBody, TailRequest, TailRequestBody, TailState, TailWrite,
 };
 pub use twinlog_core::identifiers::*;
 pub use twinlog_core::{MonotonicTime, prefetch_address, prefetch_front, prefetch_value};

@@ -96,6 +96,35 @@ pub struct HolderProgress {
     pub is_append_due: bool,
     /// Nothing more commits until the holder is replaced.
     pub is_rejected: bool,
+    /// The holder withholds an acknowledgement until the witness has answered it (T9).
+    pub is_delayed: bool,
+}
+
+/// What a candidate knows of the tail that its register names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TailCheck {
+    pub holder: ReplicaId,
+    /// `None` until the holder has sent all that the candidate needs.
+    pub result: Option<TailCheckResult>,
+}
+
+/// Whether a candidate's log and a sealed tail together have every committed entry. The text continues "the tail".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+pub enum TailCheckResult {
+    #[error("has every acknowledged write that this replica lacks")]
+    Complete,
+    #[error("shows no commit of its epoch, and this replica has rebooted, so it may lack writes of the pair")]
+    Uncommitted,
+    #[error("was released for a rejoin, so it may lack writes of the pair")]
+    Released,
+    #[error("may lack the last writes, because that node has rebooted")]
+    Unverified,
+    #[error("is missing, or ends before the survivor's epoch")]
+    Missing,
+    #[error("starts after the end of this replica's log")]
+    Gap,
+    #[error("is corrupt, or on a disk that was rolled back")]
+    RolledBack,
 }
 
 /// Why a replica cannot lead or serve. One replica cannot tell a lost peer from a cut link, so no ordinary wait advises
@@ -162,6 +191,8 @@ pub enum RequestError {
     FenceInProgress,
     #[error("the leader's epoch has no holder")]
     NoHolder,
+    #[error("the replica is no candidate, or its register names no tail")]
+    NoTail,
     #[error("the entries do not continue the follower's log from next_index {next_index}")]
     EntriesNotSendable { next_index: LogIndex },
     #[error("the replica cannot be recovered, because {0}")]

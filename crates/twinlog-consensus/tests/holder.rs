@@ -41,6 +41,7 @@ impl TestHolder {
             checksum: 0,
             read_round: 0,
             is_released: false,
+            is_delayed: false,
         };
         let mut holder = Self { holder, has_space: true, is_readable: true, is_leader_healthy: false, acknowledgement };
         assert!(holder.try_append(10, 1));

@@ -180,6 +180,7 @@ pub enum AdminRequest {
     VerifyReplica(api::VerifyReplicaRequest),
     RetireReplica(api::RetireReplicaRequest),
     RecoverReplica(api::RecoverReplicaRequest),
+    TakeOverFromTail(api::TakeOverFromTailRequest),
     DeleteArchives(api::DeleteArchivesRequest),
 }
 

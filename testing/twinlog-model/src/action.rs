@@ -44,6 +44,8 @@ pub enum Action {
     },
     /// Tells the replica that the holder which it awaits has failed.
     ReportHolderFailure(NodeIndex),
+    /// The operator allows the replica to take over from the tail that it checks.
+    AllowTakeover(NodeIndex),
     /// Sends the holder the entry at the base of its tail.
     Backfill(NodeIndex),
     Holder(NodeIndex, HolderAction),
@@ -120,6 +122,7 @@ pub enum Action {
 /// One step of a node that holds tails. The backup of its disk is empty at first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum HolderAction {
+    /// Makes the pending writes durable, and then performs the pending calls on the node's record.
     Flush,
     /// Replaces the link to this node.
     ResetLink(NodeIndex),
@@ -134,6 +137,10 @@ pub enum HolderAction {
         kept_write_count: usize,
     },
     BackUpDisk,
+    BackUpMemory,
+    /// Exchanges the process and its disk with the backup of the memory. Once is a revert. More often, the two run in
+    /// turn as clones. A `Crash` after it is a restore with the restart marker.
+    SwapMemory,
     InvalidateDisk,
     Wipe,
 }
@@ -211,6 +218,8 @@ pub enum Budget {
     DiskClone,
     HolderChange,
     HolderFailure,
+    HolderCopy,
+    TakeoverConsent,
     Backfill,
     Seal,
     TailDeletion,
@@ -270,6 +279,8 @@ impl Action {
             Self::Wipe(_) | Self::Holder(_, HolderAction::Wipe) => Budget::Wipe,
             Self::BackUpMemory(_) => Budget::MemoryBackup,
             Self::RevertMemory(_) => Budget::MemoryRevert,
+            Self::Holder(_, HolderAction::BackUpMemory | HolderAction::SwapMemory) => Budget::HolderCopy,
+            Self::AllowTakeover(_) => Budget::TakeoverConsent,
             Self::StartClone(_) => Budget::DiskClone,
             Self::Backfill(_) => Budget::Backfill,
             Self::SetHolder { .. } => Budget::HolderChange,

@@ -222,37 +222,37 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
 fn list_short_tail_scenarios() -> Vec<Scenario> {
     let new = Scenario::new_with_tail;
     vec![
-        new("tail-start", Detection, PAIRED, &[(Fence, 1), (Reboot, 1)]).with_delayed_flush().with_liveness(),
-        new("tail-old-survivor", Detection, SOLO_WITH_BACKUP, &[(Append, 2), (OldDisk, 1)]).with_liveness(),
-        new("tail-old-marker", Detection, SOLO_WITH_BACKUP, &[(Append, 3), (OldDiskWithMarker, 1)]).with_liveness(),
+        new("tail-start", Repair, PAIRED, &[(Fence, 1), (Reboot, 1)]).with_delayed_flush().with_liveness(),
+        new("tail-old-survivor", Repair, SOLO_WITH_BACKUP, &[(Append, 2), (OldDisk, 1)]).with_liveness(),
+        new("tail-old-marker", Repair, SOLO_WITH_BACKUP, &[(Append, 3), (OldDiskWithMarker, 1)]).with_liveness(),
         new(
             "tail-unreachable-holder",
-            Detection,
+            Repair,
             SOLO_WITH_BACKUP,
             &[(Append, 1), (OldDiskWithMarker, 1), (Campaign, 1), (HolderFailure, 1)],
         ),
         new("tail-memory-revert", Repair, SOLO, &[(MemoryBackup, 1), (Append, 2), (MemoryRevert, 1)]).with_liveness(),
-        new("tail-rejoin", Detection, CAUGHT_UP, &[(Pair, 1), (Append, 1), (OldDisk, 1)]).with_liveness(),
-        new("tail-holder-change", Detection, CAUGHT_UP, &[(HolderChange, 1), (Pair, 1), (Append, 1), (OldDisk, 1)])
+        new("tail-rejoin", Repair, CAUGHT_UP, &[(Pair, 1), (Append, 1), (OldDisk, 1)]).with_liveness(),
+        new("tail-holder-change", Repair, CAUGHT_UP, &[(HolderChange, 1), (Pair, 1), (Append, 1), (OldDisk, 1)])
             .with_liveness(),
-        new("tail-learner", Detection, SOLO_WITH_LEARNER, &[(Pair, 1), (OldDisk, 1)]).with_liveness(),
+        new("tail-learner", Repair, SOLO_WITH_LEARNER, &[(Pair, 1), (OldDisk, 1)]).with_liveness(),
         new("tail-takeover", Takeover, CAUGHT_UP, &[(Campaign, 1), (Append, 1), (Read, 1)]),
-        new("tail-rebuild", Detection, CAUGHT_UP, &[(NewStore, 1), (HolderChange, 1), (LogReport, 2)]).with_liveness(),
+        new("tail-rebuild", Repair, CAUGHT_UP, &[(NewStore, 1), (HolderChange, 1), (LogReport, 2)]).with_liveness(),
     ]
 }
 
 fn list_long_tail_scenarios() -> Vec<Scenario> {
     let new = Scenario::new_with_tail;
     vec![
-        new("tail-cut", Detection, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
-        new("tail-flushes", Detection, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])
+        new("tail-cut", Repair, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
+        new("tail-flushes", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])
             .with_delayed_flush()
             .with_liveness(),
-        new("tail-reboots", Detection, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 3)]).with_liveness(),
+        new("tail-reboots", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 3)]).with_liveness(),
         new("tail-late-fence", Repair, WITH_LEADER_BACKUP, &[(Fence, 1), (Pair, 1), (OldDisk, 1), (Campaign, 1)]),
         new(
             "tail-old-disk",
-            Detection,
+            Repair,
             CAUGHT_UP,
             &[(Pair, 1), (Append, 1), (OldDisk, 1), (Campaign, 1), (TailDeletion, 1)],
         ),
@@ -265,7 +265,7 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         ),
         new(
             "tail-reordered",
-            Detection,
+            Repair,
             CAUGHT_UP,
             &[(Append, 2), (Read, 1), (Reorder, 1), (Duplicate, 1), (Disconnect, 1)],
         )
@@ -295,7 +295,7 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
             &[(Append, 1), (Retire, 1), (ForcedRecovery, 1), (HolderFailure, 1)],
         )
         .with_liveness(),
-        new("tail-rebuild-rejoin", Detection, CAUGHT_UP, &[(NewStore, 1), (Crash, 1), (LogReport, 2), (Pair, 1)])
+        new("tail-rebuild-rejoin", Repair, CAUGHT_UP, &[(NewStore, 1), (Crash, 1), (LogReport, 2), (Pair, 1)])
             .with_liveness(),
     ]
 }

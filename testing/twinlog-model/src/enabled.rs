@@ -139,7 +139,9 @@ impl World {
             actions.extend(kinds.map(|kind| Action::Restart { node: index, kind, kept_write_count }));
         }
         // R10's limit: two disks that are old at once cannot be detected.
-        if self.nodes.iter().enumerate().any(|(other, node)| other != index && node.is_rolled_back) {
+        if self.nodes.iter().enumerate().any(|(other, node)| other != index && node.is_rolled_back)
+            || self.holders.iter().any(|holder| holder.was_swapped)
+        {
             return;
         }
         actions.push(Action::RemoveReplica(index));

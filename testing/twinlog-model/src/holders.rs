@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use twinlog_consensus::{
-    BootId, CommitMode, Entry, GroupId, Holder, HolderContext, HolderOutput, LogIndex, NodeId, ProcessId, Register,
-    Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey, TailRead, TailRequest, TailUse, TailWrite,
-    Verification, WriteId,
+    BootId, CommitMode, Entry, GroupId, Holder, HolderContext, HolderOutput, LogIndex, NodeId, ProcessId,
+    RecordPurpose, Register, Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey, TailRead, TailRequest,
+    TailUse, TailWrite, Verification, WriteId,
 };
 
 use crate::{Action, Disk, Envelope, HolderAction, NodeIndex, Payload, RestartKind, World, node::Unhashed};
@@ -36,6 +36,12 @@ pub struct HolderNode {
     /// The highest tail of which the node may have lost an acknowledged write.
     lost_tail_id: Option<TailId>,
     is_known_old: bool,
+    record_calls: Vec<(TailKey, RecordPurpose)>,
+    /// Set if the backup of the memory has written the node's record (R17). No periodic write shows a copy.
+    is_superseded: bool,
+    memory_backup: Option<Arc<HolderNode>>,
+    /// Set once a copy of the memory has run.
+    pub(crate) was_swapped: bool,
 }
 
 /// Runs `call` in a context whose leaders all seem to have failed.
@@ -63,6 +69,10 @@ impl HolderNode {
             backup: TailDisk::new(),
             lost_tail_id: None,
             is_known_old: false,
+            record_calls: Vec::new(),
+            is_superseded: false,
+            memory_backup: None,
+            was_swapped: false,
         }
     }
 
@@ -106,7 +116,9 @@ impl World {
     }
 
     pub(crate) fn list_holder_flushes(&self, actions: &mut Vec<Action>) {
-        let flushing = (FIRST_HOLDER..).zip(&self.holders).filter(|(_, node)| !node.pending_writes.is_empty());
+        let flushing = (FIRST_HOLDER..)
+            .zip(&self.holders)
+            .filter(|(_, node)| !node.pending_writes.is_empty() || !node.record_calls.is_empty());
         actions.extend(flushing.map(|(index, _)| Action::Holder(index, HolderAction::Flush)));
     }
 
@@ -120,10 +132,17 @@ impl World {
                 add_action(HolderAction::Restart { kind: RestartKind::Crash, kept_write_count });
                 add_action(HolderAction::Restart { kind: RestartKind::Reboot, kept_write_count });
             }
+            // T9's limit: the record shows no recent copy of a tail that has a command.
+            if node.memory_backup.is_some() && self.tail_use == TailUse::Repair && !is_replica_rolled_back {
+                add_action(HolderAction::SwapMemory);
+            }
             let Some(first_tail) = node.holder.iterate_tails().next() else { continue };
             [HolderAction::Seal, HolderAction::Trim, HolderAction::BackUpDisk, HolderAction::InvalidateDisk]
                 .into_iter()
                 .for_each(&mut add_action);
+            if node.memory_backup.is_none() {
+                add_action(HolderAction::BackUpMemory);
+            }
             if Some(first_tail.key.tail_id) < self.get_register().map(TailId::from_register) {
                 add_action(HolderAction::ReadRegister);
             }
@@ -141,6 +160,8 @@ impl World {
             return;
         }
         actions.extend(replica.get_awaited_holder().map(|_| Action::ReportHolderFailure(index)));
+        let may_consent = self.tail_use == TailUse::Repair && self.holders.iter().all(|holder| !holder.was_swapped);
+        actions.extend(replica.get_tail_check().filter(|_| may_consent).map(|_| Action::AllowTakeover(index)));
         let can_backfill = replica
             .get_holder_progress()
             .is_some_and(|progress| progress.base_index > replica.get_log().get_compacted_index());
@@ -212,6 +233,10 @@ impl World {
                 self.call_holder(index, |holder, context| holder.handle_register(context, GROUP_ID, &register));
             }
             HolderAction::BackUpDisk => self.get_holder_mut(index).backup = self.get_holder(index).disk.clone(),
+            HolderAction::BackUpMemory => {
+                self.get_holder_mut(index).memory_backup = Some(self.holders[index - FIRST_HOLDER].clone());
+            }
+            HolderAction::SwapMemory => self.swap_holder_memory(index)?,
             HolderAction::InvalidateDisk => {
                 self.get_history_mut().has_lost_storage = true;
                 self.get_holder_mut(index).is_known_old = true;
@@ -306,6 +331,9 @@ impl World {
                     node.last_write_id = Unhashed(write_id);
                     node.pending_writes.push(write);
                 }
+                HolderOutput::CallRecord { key, purpose } => {
+                    self.get_holder_mut(index).record_calls.push((key, purpose))
+                }
                 HolderOutput::ReadEntries(read) => {
                     let entries = [self.get_holder(index).read_entry(read)].into_iter().collect();
                     self.call_holder(index, |holder, context| holder.handle_entries_read(context, read, Some(entries)));
@@ -324,7 +352,31 @@ impl World {
         self.store_tail_writes(index, usize::MAX)?;
         let write_id = self.get_holder(index).last_write_id.0;
         self.call_holder(index, |holder, context| holder.handle_writes_durable(context, write_id));
+        for (key, purpose) in std::mem::take(&mut self.get_holder_mut(index).record_calls) {
+            let node = self.get_holder_mut(index);
+            // A superseded process finds its disk old, and then takes over the record.
+            let is_superseded = std::mem::take(&mut node.is_superseded);
+            let is_write = is_superseded || purpose != RecordPurpose::ReadRound;
+            if let Some(backup) = node.memory_backup.as_mut().filter(|_| is_write) {
+                Arc::make_mut(backup).is_superseded = true;
+            }
+            if is_superseded {
+                self.apply_holder_action(index, HolderAction::InvalidateDisk)?;
+            }
+            self.call_holder(index, |holder, context| holder.handle_record_confirmed(context, key, purpose));
+        }
         Ok(())
+    }
+
+    fn swap_holder_memory(&mut self, index: NodeIndex) -> Result<(), String> {
+        self.get_history_mut().has_lost_storage = true;
+        let node = self.get_holder_mut(index);
+        let backup = node.memory_backup.take().ok_or("the holder has no backup of its memory")?;
+        let other = std::mem::replace(node, Arc::unwrap_or_clone(backup));
+        let last_tail_id = other.disk.keys().next_back().map(|key| key.tail_id);
+        node.lost_tail_id = node.lost_tail_id.max(other.lost_tail_id).max(last_tail_id);
+        (node.memory_backup, node.was_swapped) = (Some(Arc::new(other)), true);
+        (0..self.nodes.len()).try_for_each(|node| self.reset_holder_link(node, index))
     }
 
     /// Makes the first `write_count` pending writes durable, and drops the others.
@@ -360,7 +412,9 @@ impl World {
             node.disk = node.backup.clone();
         }
         let node = self.get_holder_mut(index);
-        node.process_id.boot_id.0 += 1;
+        let other_boot_id = node.memory_backup.as_ref().map_or(0, |other| other.process_id.boot_id.0);
+        node.process_id.boot_id.0 = node.process_id.boot_id.0.max(other_boot_id) + 1;
+        node.record_calls.clear();
         node.is_known_old |= kind == RestartKind::DetectedOldDisk;
         let (boot_id, tails) = (node.process_id.boot_id, node.disk.clone());
         self.call_holder(index, |holder, context| {

@@ -52,6 +52,8 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
         draw(&[Budget::TailDeletion], 0.7, 20.0);
     }
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];
+    weights[Budget::HolderCopy as usize] = weights[Budget::HolderFailure as usize] / 10.0;
+    weights[Budget::TakeoverConsent as usize] = weights[Budget::HolderChange as usize];
     weights[Budget::LostGeneration as usize] = weights[Budget::Retire as usize];
     weights
 }
@@ -68,7 +70,7 @@ pub fn check_random_walk(seed: u64, uses_tails: bool) -> Result<(), Counterexamp
         initial_world.apply_setup(WITH_LEARNER).expect("a healthy group breaks no property");
     }
     if uses_tails {
-        let tail_use = [TailUse::Detection, TailUse::Repair, TailUse::Takeover][random.random_range(0..3)];
+        let tail_use = [TailUse::Repair, TailUse::Repair, TailUse::Takeover][random.random_range(0..3)];
         initial_world.add_holders(2, tail_use);
     }
     let weights = draw_weights(&mut random, uses_tails);

@@ -116,6 +116,11 @@ impl World {
                 self.call_replica(node, Replica::replace_holder)
             }
             Action::ReportHolderFailure(node) => self.call_replica(node, Replica::handle_holder_failure),
+            Action::AllowTakeover(node) => {
+                // This ends the actions that are safe only without a takeover.
+                self.tail_use = TailUse::Takeover;
+                self.call_replica(node, Replica::allow_takeover)
+            }
             Action::Holder(index, action) => self.apply_holder_action(index, action),
             Action::Backfill(node) => self.send_backfill(node),
             Action::RevertMemory(node) => self.revert_memory(node),

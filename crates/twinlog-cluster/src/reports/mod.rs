@@ -117,3 +117,11 @@ pub(crate) fn check_node_release(node_id: u32, reports: &NodeReports) -> Result<
     let info = get_node_info(node_id, reports).ok_or_else(|| format!("node {node_id} reports no release"))?;
     crate::metadata::check_format_support(info, ClusterVersion::NEWEST.get_number())
 }
+
+/// Returns why `replica` does not lead, and what it knows of a tail.
+pub(crate) fn describe_wait(replica: &ReplicaStatus) -> String {
+    match &replica.tail_check {
+        Some(check) => format!("{}; {}", replica.blocked_reason, check.description),
+        None => replica.blocked_reason.clone(),
+    }
+}

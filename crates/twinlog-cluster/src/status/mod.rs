@@ -242,7 +242,7 @@ impl ClusterStatus {
         let mut remarks = Vec::new();
         for (node_id, replica) in replicas {
             if replica.register_invalid || replica.role() == ReplicaRole::Stopped {
-                remarks.push(format!("node {node_id}: {}", replica.blocked_reason));
+                remarks.push(format!("node {node_id}: {}", crate::reports::describe_wait(replica)));
             }
             if replica.damaged {
                 remarks.push(format!("node {node_id}: damaged data"));
@@ -371,6 +371,9 @@ fn explain_unavailable_group(
     };
     let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
     let list_nodes = || node_ids.iter().filter_map(|node_id| nodes.get(node_id));
+    let has_complete_tail = |replica: &ReplicaStatus| {
+        replica.tail_check.as_ref().is_some_and(|check| check.state() == twinlog_proto::v1::TailCheckState::Complete)
+    };
     let recovery_advice = "run `twinlog cluster recover --group GROUP --keep-node NODE --dry-run`";
     let action = if replicas.values().any(|replica| replica.commit_stalled) {
         "check the disks of these nodes; the group continues by itself once they work, and needs no recovery".to_owned()
@@ -383,6 +386,11 @@ fn explain_unavailable_group(
         format!("run `twinlog cluster rebuild-store` once; if the group stays unavailable, {recovery_advice}")
     } else if let Some(node) = list_nodes().find(|node| !node.inactive_reason.is_empty()) {
         format!("node {} is inactive: {}", node.node_id, node.inactive_reason)
+    } else if let Some((node_id, _)) = replicas.iter().find(|(_, replica)| has_complete_tail(replica)) {
+        format!(
+            "unless the survivor returns, run `twinlog cluster recover --all-unavailable --keep-node {node_id}`, which \
+             loses no write"
+        )
     } else if !unreachable_node_ids.is_empty() {
         format!("start or reconnect the nodes {unreachable_node_ids:?}; if their storage is lost, {recovery_advice}")
     } else if replicas.values().all(|replica| replica.blocked_reason.is_empty()) && replicas.len() > 1 {

@@ -115,7 +115,7 @@ impl Replica {
         !self.is_leader()
             && !self.is_suspended()
             && (self.is_member() || self.is_in_move_epoch())
-            && (self.hard_state.verification != Verification::RolledBack || self.may_be_repaired_by_tail())
+            && (self.hard_state.verification != Verification::RolledBack || self.get_tail_register().is_some())
     }
 
     pub(super) fn is_campaigning_at_witness(&self) -> bool {

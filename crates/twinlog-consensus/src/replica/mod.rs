@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     Ballot, Context, Defect, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output,
-    ProcessId, ReplicaId, StopReason, StoreId, Term, Verification,
+    ProcessId, ReplicaId, StopReason, StoreId, TailId, Term, Verification,
 };
 pub use election::PeerHealth;
 pub use restart::RecoveredState;
@@ -68,6 +68,8 @@ pub struct Replica {
     campaign: Option<Campaign>,
     tail_recovery: Option<Box<TailRecovery>>,
     tail_use: TailUse,
+    /// The tail from which an operator has allowed a takeover.
+    takeover_tail_id: Option<Box<TailId>>,
     /// The minimum generation of a forced recovery in progress (R12).
     recovery_generation: Option<Generation>,
     /// The time after which that recovery is abandoned.
@@ -95,6 +97,7 @@ impl Replica {
             campaign: None,
             tail_recovery: None,
             tail_use: TailUse::default(),
+            takeover_tail_id: None,
             recovery_generation: None,
             recovery_deadline: MonotonicTime(u64::MAX),
             recorded_generation: Generation(0),

@@ -25,6 +25,7 @@ pub(super) struct TailWriter {
     pub confirmed_read_round: u64,
     release: Release,
     is_rejected: bool,
+    is_delayed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,6 +48,7 @@ impl TailWriter {
             confirmed_read_round: 0,
             release: Release::NotRequested,
             is_rejected: false,
+            is_delayed: false,
         }
     }
 
@@ -74,6 +76,7 @@ impl Replica {
             next_index: tail.next_index,
             is_append_due: is_append_due && !tail.is_rejected,
             is_rejected: tail.is_rejected,
+            is_delayed: tail.is_delayed,
         })
     }
 
@@ -203,7 +206,8 @@ impl Replica {
     }
 
     fn handle_tail_acknowledgement(&mut self, context: &mut Context, acknowledgement: TailAcknowledgement) {
-        let TailAcknowledgement { base_index, durable_index, checksum, read_round, is_released } = acknowledgement;
+        let TailAcknowledgement { base_index, durable_index, checksum, read_round, is_released, is_delayed } =
+            acknowledgement;
         let Some(leadership) = &mut self.leadership else { return };
         let Some(tail) = leadership.tail.as_mut().filter(|tail| tail.durable_index <= durable_index) else {
             return context.report_stale_message();
@@ -215,6 +219,7 @@ impl Replica {
         tail.checksums.drain(..(durable_index.0 - tail.durable_index.0) as usize);
         (tail.base_index, tail.durable_index) = (base_index, durable_index);
         tail.next_index = tail.next_index.max(durable_index.get_next());
+        tail.is_delayed = is_delayed;
         let is_round_new = read_round > tail.confirmed_read_round && leadership.reads.has_started_round(read_round);
         if is_round_new {
             tail.confirmed_read_round = read_round;

@@ -2,33 +2,44 @@
 
 use super::Replica;
 use crate::{
-    Context, Entry, LogIndex, LogPosition, Output, Register, ReplicaId, ReplicationSet, SealedTail, TailId,
-    TailRequest, TailRequestBody, TailState, Verification,
+    Context, Entries, Entry, LogIndex, LogPosition, Output, Register, ReplicaId, ReplicationSet, RequestError,
+    SealedTail, TailCheck, TailCheckResult, TailId, TailRequest, TailRequestBody, TailState, Verification,
 };
 
-/// What a replica may do with a tail. Each level includes the earlier ones. Above `Detection`, a holder that is reverted with
-/// its marker or memory can elect a peer that lacks writes, so no node uses those levels (journal/tail-replicas.md).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// What a replica does with a tail without an operator. With either, a rolled-back survivor restores its log from an
+/// intact tail, and its peer takes over if the tail has no command.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum TailUse {
-    /// The tail shows whether the survivor's disk was rolled back.
     #[default]
-    Detection,
-    /// A rolled-back survivor restores its log from an intact tail, and a peer that lacks no command takes over. Both
-    /// gain little until holders retain committed entries, so turn this on with that (journal/tail-replicas.md).
     Repair,
-    /// The peer also takes commands from the tail. This needs the operator's consent, because promise 5 says that a
-    /// replica catches up from the survivor.
+    /// The peer also takes over from a tail with commands.
     Takeover,
 }
 
 /// The recovery from the tail that the last register names. It lasts as long as the campaign or the forced recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct TailRecovery {
+    scope: RecoveryScope,
+    phase: RecoveryPhase,
+    /// The log equals the tail up to this index, which the holder knows to be committed.
+    commit_index: LogIndex,
+}
+
+/// What a phase refers to. The recovery starts again if any of it changes from outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct RecoveryScope {
     tail_id: TailId,
     holder: ReplicaId,
-    /// The end of the log when the phase was entered. The phase says nothing about a log that has changed otherwise.
     log_end: LogPosition,
-    phase: RecoveryPhase,
+    purpose: RecoveryPurpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum RecoveryPurpose {
+    /// The survivor and the kept replica of a forced recovery append whatever the tail has.
+    Repair,
+    /// The peer appends only a tail that elects it.
+    Takeover { may_take_commands: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,10 +48,10 @@ enum RecoveryPhase {
     Fetching { after_index: LogIndex },
     /// The holder has failed.
     Skipped,
-    /// The tail does not continue the log, or has commands that this replica may not take from it.
-    Failed,
+    /// The replica cannot or may not append the tail.
+    Stopped(TailCheckResult),
     /// The log ends at or after the end of the sealed tail.
-    Complete(TailState),
+    Appended(TailState, TailCheckResult),
 }
 
 impl Replica {
@@ -49,10 +60,27 @@ impl Replica {
         self.tail_use = tail_use;
     }
 
+    /// Gives an operator's consent to a takeover from the tail that the replica checks now.
+    pub fn allow_takeover(&mut self, context: &mut Context) -> Result<(), RequestError> {
+        let tail_id = self.tail_recovery.as_ref().ok_or(RequestError::NoTail)?.scope.tail_id;
+        self.process_input(context, |replica, _| replica.takeover_tail_id = Some(Box::new(tail_id)));
+        Ok(())
+    }
+
+    /// Returns what a candidate knows of the tail that its register names.
+    pub fn get_tail_check(&self) -> Option<TailCheck> {
+        let recovery = self.tail_recovery.as_ref()?;
+        let result = match recovery.phase {
+            RecoveryPhase::Fetching { .. } | RecoveryPhase::Skipped => None,
+            RecoveryPhase::Stopped(result) | RecoveryPhase::Appended(_, result) => Some(result),
+        };
+        Some(TailCheck { holder: recovery.scope.holder, result })
+    }
+
     /// Returns the holder whose reply to a seal the replica awaits. Each change outputs `StatusChanged`.
     pub fn get_awaited_holder(&self) -> Option<ReplicaId> {
         let recovery = self.tail_recovery.as_ref()?;
-        matches!(recovery.phase, RecoveryPhase::Fetching { .. }).then_some(recovery.holder)
+        matches!(recovery.phase, RecoveryPhase::Fetching { .. }).then_some(recovery.scope.holder)
     }
 
     /// Reports that the awaited holder has failed. Only a forced recovery goes on without its tail: a candidate may be a
@@ -67,30 +95,31 @@ impl Replica {
 
     /// Starts, restarts or ends the recovery, as the register, the log and the replica's role require.
     pub(super) fn advance_tail_recovery(&mut self, context: &mut Context) {
-        let register = self.get_tail_register().filter(|register| self.can_use_tail(register));
-        let log_end = self.log.get_last_position();
-        let expected = register.and_then(|register| Some((TailId::from_register(register), register.holder?, log_end)));
-        if expected == self.tail_recovery.as_ref().map(|recovery| (recovery.tail_id, recovery.holder, recovery.log_end))
-        {
-            return;
+        let scope = self.find_recovery_scope();
+        if scope != self.tail_recovery.as_ref().map(|recovery| recovery.scope) {
+            let phase = RecoveryPhase::Fetching { after_index: self.commit_index };
+            self.tail_recovery = scope.map(|scope| Box::new(TailRecovery { scope, phase, commit_index: LogIndex(0) }));
+            self.request_seal(context);
+            context.outputs.push(Output::StatusChanged);
         }
-        let phase = RecoveryPhase::Fetching { after_index: self.commit_index };
-        self.tail_recovery =
-            expected.map(|(tail_id, holder, _)| Box::new(TailRecovery { tail_id, holder, log_end, phase }));
-        self.request_seal(context);
-        context.outputs.push(Output::StatusChanged);
+        // Uncommitted entries stay in memory, and a tail can be far larger than that.
+        let commit_index = self.tail_recovery.as_ref().map(|it| it.commit_index.min(self.disk.durable_index));
+        if let Some(commit_index) = commit_index.filter(|index| *index > self.commit_index) {
+            self.update_indexes(context, commit_index, self.peer_index);
+        }
     }
 
     pub(super) fn request_seal(&self, context: &mut Context) {
-        if let Some(&TailRecovery { tail_id, holder, phase: RecoveryPhase::Fetching { after_index }, .. }) =
+        if let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index }, .. }) =
             self.tail_recovery.as_deref()
         {
-            let request = TailRequest { tail_id, body: TailRequestBody::Seal { after_index, is_takeover: false } };
-            context.outputs.push(Output::SendToHolder { holder, request: Box::new(request) });
+            let body = TailRequestBody::Seal { after_index, is_takeover: scope.purpose != RecoveryPurpose::Repair };
+            let request = Box::new(TailRequest { tail_id: scope.tail_id, body });
+            context.outputs.push(Output::SendToHolder { holder: scope.holder, request });
         }
     }
 
-    /// A seal is permanent, so a reply holds whichever request or process it answers.
+    /// A seal is permanent, so a reply holds whichever process it answers.
     pub(super) fn handle_sealed_tail(
         &mut self,
         context: &mut Context,
@@ -98,67 +127,103 @@ impl Replica {
         tail_id: TailId,
         sealed: SealedTail,
     ) {
-        let SealedTail { after_index: requested_index, state, commit, last, previous, mut entries } = sealed;
-        let recovery = self.tail_recovery.as_ref().filter(|it| (it.tail_id, it.holder) == (tail_id, sender));
-        let (Some(RecoveryPhase::Fetching { after_index }), Ok(received_end)) =
-            (recovery.map(|recovery| recovery.phase), Entry::check_sequence(previous, &entries))
+        let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index }, .. }) =
+            self.tail_recovery.as_deref()
         else {
             return context.report_stale_message();
         };
-        if self.log.get_last_position() < last {
-            if requested_index != after_index {
-                return context.report_stale_message();
+        let is_expected = (scope.tail_id, scope.holder) == (tail_id, sender)
+            && (sealed.is_takeover || scope.purpose == RecoveryPurpose::Repair)
+            && (sealed.after_index == after_index || scope.log_end >= sealed.last);
+        match Entry::check_sequence(sealed.previous, &sealed.entries) {
+            Ok(received_end) if is_expected => {
+                let phase = self.append_tail_part(context, scope, sealed, received_end);
+                self.enter_recovery_phase(context, phase);
             }
-            let present_count = entries.iter().take_while(|entry| self.is_entry_present(entry.get_position())).count();
-            let predecessor = entries.drain(..present_count).next_back().map_or(previous, |entry| entry.get_position());
-            let is_continued =
-                self.is_entry_present(predecessor) && (entries.is_empty() || predecessor.index >= self.commit_index);
-            let is_survivor = self.get_tail_register().is_some_and(|register| self.is_survivor(register));
-            let may_take_commands =
-                is_survivor || self.recovery_generation.is_some() || self.tail_use == TailUse::Takeover;
-            let has_failed = !is_continued || received_end.index <= after_index;
-            // The survivor had flushed every committed entry.
-            if is_survivor && (has_failed || self.log.get_last_position() < commit) {
-                self.mark_rolled_back(context);
-            }
-            if has_failed || (!may_take_commands && entries.iter().any(Entry::is_command)) {
-                return self.enter_recovery_phase(context, RecoveryPhase::Failed);
-            } else if !entries.is_empty() {
-                // A forced recovery has not adopted the register's term.
-                self.adopt_term(context, received_end.epoch.term);
-                self.replace_entries_after(context, predecessor.index, entries);
-            }
+            _ => context.report_stale_message(),
         }
-        let phase = if self.log.get_last_position() < last {
-            RecoveryPhase::Fetching { after_index: received_end.index }
-        } else {
-            RecoveryPhase::Complete(TailState { has_commands: false, ..state })
-        };
-        self.enter_recovery_phase(context, phase);
     }
 
-    /// Returns whether an intact tail shows that this log has every committed entry. The survivor's peer must be verified:
-    /// a restored leader can pair without a release, and the fence that it has forgotten can land afterwards.
+    /// Appends the new entries of `sealed`, which end at `received_end`, if the replica may. Returns the next phase.
+    fn append_tail_part(
+        &mut self,
+        context: &mut Context,
+        scope: RecoveryScope,
+        sealed: SealedTail,
+        received_end: LogPosition,
+    ) -> RecoveryPhase {
+        let result = self.check_sealed_tail(scope.tail_id, &sealed);
+        let SealedTail { after_index, state, commit, last, previous, mut entries, .. } = sealed;
+        let mut predecessor = scope.log_end;
+        if scope.log_end >= last {
+            entries = Entries::new();
+        } else {
+            let present_count = entries.iter().take_while(|entry| self.is_entry_present(entry.get_position())).count();
+            predecessor = entries.drain(..present_count).next_back().map_or(previous, |entry| entry.get_position());
+            let is_continued =
+                self.is_entry_present(predecessor) && (entries.is_empty() || predecessor.index >= self.commit_index);
+            if !is_continued || received_end.index <= after_index {
+                if self.is_survivor() {
+                    self.mark_rolled_back(context);
+                }
+                return RecoveryPhase::Stopped(result.max(TailCheckResult::Gap));
+            }
+        }
+        if let RecoveryPurpose::Takeover { may_take_commands } = scope.purpose {
+            let has_commands = state.has_commands || entries.iter().any(Entry::is_command);
+            if result != TailCheckResult::Complete || (has_commands && !may_take_commands) {
+                return RecoveryPhase::Stopped(result);
+            }
+        }
+        if !entries.is_empty() {
+            // A forced recovery has not adopted the register's term.
+            self.adopt_term(context, received_end.epoch.term);
+            self.replace_entries_after(context, predecessor.index, entries);
+            if let Some(recovery) = &mut self.tail_recovery {
+                recovery.commit_index = commit.index.min(received_end.index);
+            }
+        }
+        if self.log.get_last_position() < last {
+            RecoveryPhase::Fetching { after_index: received_end.index }
+        } else {
+            RecoveryPhase::Appended(state, result)
+        }
+    }
+
+    /// Returns whether the tail has every committed entry after its base, or else why it may not.
+    fn check_sealed_tail(&self, tail_id: TailId, sealed: &SealedTail) -> TailCheckResult {
+        // A restored leader can pair without a release, and the fence that it has forgotten can land afterwards. Once the
+        // epoch has committed, the register and the node's record show such a restore.
+        let may_lack_paired_commits = sealed.commit.epoch < tail_id.epoch
+            && !self.is_survivor()
+            && self.hard_state.verification != Verification::Verified;
+        match sealed.state.verification {
+            Verification::RolledBack => TailCheckResult::RolledBack,
+            _ if sealed.last.max(self.log.get_last_position()).epoch < tail_id.epoch => TailCheckResult::Missing,
+            Verification::Unverified => TailCheckResult::Unverified,
+            Verification::Verified if sealed.state.is_released => TailCheckResult::Released,
+            Verification::Verified if may_lack_paired_commits => TailCheckResult::Uncommitted,
+            Verification::Verified => TailCheckResult::Complete,
+        }
+    }
+
+    /// Returns whether an intact tail shows that this log has every committed entry.
     pub(super) fn is_proven_by_tail(&self, register: &Register) -> bool {
-        let intact = TailState::new(Verification::Verified);
-        self.tail_use >= TailUse::Repair
-            && self.get_recovery_phase(register) == Some(RecoveryPhase::Complete(intact))
-            && (self.is_survivor(register) || self.hard_state.verification == Verification::Verified)
-            && self.log.get_last_position().epoch >= register.last_epoch
+        self.find_appended_tail(register).is_some_and(|(_, result)| result == TailCheckResult::Complete)
     }
 
     /// Returns whether the holder, if `register` names one, supports an unverified survivor as a peer's vote would.
     pub(super) fn is_supported_by_holder(&self, register: &Register) -> bool {
         register.holder.is_none()
-            || matches!(self.get_recovery_phase(register), Some(RecoveryPhase::Complete(state))
-                if !state.is_released && state.verification != Verification::RolledBack)
+            || self
+                .find_appended_tail(register)
+                .is_some_and(|(state, result)| !state.is_released && result != TailCheckResult::RolledBack)
     }
 
     /// Returns whether the tail that `register` names may have committed entries after the end of this log.
     pub(super) fn may_lack_tail_entries(&self, register: &Register) -> bool {
-        let is_recovered = matches!(self.get_recovery_phase(register), Some(RecoveryPhase::Complete(state))
-            if state.verification != Verification::RolledBack);
-        self.is_judged_by_tail(register) && !is_recovered
+        self.is_judged_by_tail(register)
+            && self.find_appended_tail(register).is_none_or(|(_, result)| result == TailCheckResult::RolledBack)
     }
 
     /// Returns whether the replica is verified, and no tail can contradict that. A restart marker may be a copy too.
@@ -171,36 +236,46 @@ impl Replica {
         register.holder.is_some() && self.log.get_last_position().epoch <= register.last_epoch
     }
 
-    /// Returns whether a tail could make this replica electable although its disk is rolled back.
-    pub(super) fn may_be_repaired_by_tail(&self) -> bool {
-        self.tail_use >= TailUse::Repair && self.get_tail_register().is_some()
-    }
-
-    /// Returns the last register, if it names a tail of this generation.
-    fn get_tail_register(&self) -> Option<&Register> {
+    /// Returns the last register, if it names a tail of this generation. That can elect even a rolled-back replica.
+    pub(super) fn get_tail_register(&self) -> Option<&Register> {
         let register = self.witness.get_last_register()?;
         (register.holder.is_some() && register.generation == self.hard_state.generation).then_some(register)
     }
 
-    fn can_use_tail(&self, register: &Register) -> bool {
-        let is_useful_for_campaign = !self.is_verified_without_tail(register)
-            && (self.is_survivor(register) || self.tail_use >= TailUse::Repair);
-        !self.disk.is_installing_snapshot()
-            && (self.recovery_generation.is_some() || (self.is_campaigning_at_witness() && is_useful_for_campaign))
+    fn find_recovery_scope(&self) -> Option<RecoveryScope> {
+        let register = self.get_tail_register()?;
+        let tail_id = TailId::from_register(register);
+        let is_forced = self.recovery_generation.is_some();
+        let is_needed = is_forced || (self.is_campaigning_at_witness() && !self.is_verified_without_tail(register));
+        let purpose = if is_forced || self.is_survivor() {
+            RecoveryPurpose::Repair
+        } else {
+            let has_consent = self.takeover_tail_id.as_deref() == Some(&tail_id);
+            RecoveryPurpose::Takeover { may_take_commands: has_consent || self.tail_use == TailUse::Takeover }
+        };
+        let scope = RecoveryScope { tail_id, holder: register.holder?, log_end: self.log.get_last_position(), purpose };
+        (is_needed && !self.disk.is_installing_snapshot()).then_some(scope)
     }
 
-    fn is_survivor(&self, register: &Register) -> bool {
-        register.replication_set == ReplicationSet::Alone(self.get_replica_id())
+    fn is_survivor(&self) -> bool {
+        let alone = ReplicationSet::Alone(self.get_replica_id());
+        self.get_tail_register().is_some_and(|register| register.replication_set == alone)
     }
 
-    fn get_recovery_phase(&self, register: &Register) -> Option<RecoveryPhase> {
-        let recovery = self.tail_recovery.as_ref()?;
-        (recovery.tail_id == TailId::from_register(register)).then_some(recovery.phase)
+    fn find_appended_tail(&self, register: &Register) -> Option<(TailState, TailCheckResult)> {
+        match *self.tail_recovery.as_deref()? {
+            TailRecovery { scope, phase: RecoveryPhase::Appended(state, result), .. }
+                if scope.tail_id == TailId::from_register(register) =>
+            {
+                Some((state, result))
+            }
+            _ => None,
+        }
     }
 
     fn enter_recovery_phase(&mut self, context: &mut Context, phase: RecoveryPhase) {
         let Some(recovery) = &mut self.tail_recovery else { return };
-        (recovery.phase, recovery.log_end) = (phase, self.log.get_last_position());
+        (recovery.phase, recovery.scope.log_end) = (phase, self.log.get_last_position());
         if matches!(phase, RecoveryPhase::Fetching { .. }) {
             self.request_seal(context);
         } else {

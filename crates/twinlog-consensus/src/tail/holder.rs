@@ -1,4 +1,4 @@
-//! The tails that one node holds for the solo leaders of other nodes (T1, T3, T7, T8).
+//! The tails that one node holds for the solo leaders of other nodes (T1, T3, T7 to T9).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
@@ -7,6 +7,7 @@ use super::message::{
     SealedTail, TailAcknowledgement, TailAppend, TailId, TailReply, TailReplyBody, TailRequest, TailRequestBody,
     extend_checksum,
 };
+use super::record_gate::{RecordGate, RecordPurpose};
 use super::stored::{StoredTail, TailKey, TailState, TailWrite};
 use crate::{BootId, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Register, Verification, WriteId};
 
@@ -33,6 +34,9 @@ pub enum HolderOutput {
     /// Reads the first entries after `previous`, durable or not. Report them with [`Holder::handle_entries_read`], or
     /// drop the read, because its request is repeated.
     ReadEntries(TailRead),
+    /// Makes a call on the node's record. The stamp of a write must follow all earlier writes of the holder. Report
+    /// its success with [`Holder::handle_record_confirmed`].
+    CallRecord { key: TailKey, purpose: RecordPurpose },
 }
 
 /// A request for a part of a sealed tail, which waits for its entries.
@@ -41,7 +45,22 @@ pub struct TailRead {
     pub recipient: ProcessId,
     pub key: TailKey,
     pub previous: LogPosition,
+    request: SealRequest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct SealRequest {
     after_index: LogIndex,
+    is_takeover: bool,
+}
+
+/// The write of the node's record that follows a seal, and precedes any reply to the survivor's peer (T9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum TakeoverRecord {
+    NotRequested,
+    /// Has the last request, which the confirmation answers.
+    Pending(ProcessId, SealRequest),
+    Confirmed,
 }
 
 /// One tail of a holder, including the writes that are not durable yet.
@@ -74,6 +93,7 @@ struct Tail {
     session: Option<Session>,
     /// The last acknowledgement before this process sealed the tail.
     final_acknowledgement: Option<TailAcknowledgement>,
+    takeover_record: TakeoverRecord,
 }
 
 /// The state of a tail that accepts appends.
@@ -85,6 +105,22 @@ struct Session {
     acknowledgement: TailAcknowledgement,
     /// A backfill would only take the space again.
     is_trimmed: bool,
+    gate: Option<Box<RecordGate>>,
+}
+
+impl Session {
+    /// Returns as much of the durable state as the leader may be told.
+    fn limit_acknowledgement(&mut self, has_commands: bool) -> TailAcknowledgement {
+        let durable = self.acknowledgement;
+        self.gate.as_mut().map_or(durable, |gate| gate.limit_acknowledgement(durable, has_commands))
+    }
+
+    fn send_acknowledgement(&mut self, context: &mut HolderContext, key: TailKey, has_commands: bool) {
+        let acknowledgement = self.limit_acknowledgement(has_commands);
+        context.send_reply(self.leader, key, TailReplyBody::Acknowledge(acknowledgement));
+        let call = self.gate.as_mut().and_then(|gate| gate.start_call(self.acknowledgement.read_round, has_commands));
+        context.outputs.extend(call.map(|purpose| HolderOutput::CallRecord { key, purpose }));
+    }
 }
 
 /// The writes after `durable_write_id`, each with the acknowledgement that waits for it.
@@ -121,9 +157,9 @@ impl HolderContext<'_> {
     }
 
     fn send_sealed_tail(&mut self, read: TailRead, stored: &StoredTail, entries: Entries) {
-        let TailRead { recipient, key, previous, after_index } = read;
+        let TailRead { recipient, key, previous, request: SealRequest { after_index, is_takeover } } = read;
         let (state, commit, last) = (stored.state, stored.commit, stored.get_last_position());
-        let sealed = SealedTail { after_index, state, commit, last, previous, entries };
+        let sealed = SealedTail { after_index, is_takeover, state, commit, last, previous, entries };
         self.send_reply(recipient, key, TailReplyBody::Sealed(Box::new(sealed)));
     }
 }
@@ -141,7 +177,17 @@ impl Holder {
     ) -> Self {
         let tails: BTreeMap<_, _> = tails
             .into_iter()
-            .map(|(key, stored)| (key, Tail { stored, session: None, final_acknowledgement: None }))
+            .map(|(key, stored)| {
+                (
+                    key,
+                    Tail {
+                        stored,
+                        session: None,
+                        final_acknowledgement: None,
+                        takeover_record: TakeoverRecord::NotRequested,
+                    },
+                )
+            })
             .collect();
         let mut holder = Self {
             boot_id,
@@ -197,7 +243,7 @@ impl Holder {
         }
         match (self.get_tail(read.key).filter(|tail| tail.stored.base <= read.previous), entries) {
             // The entries were trimmed or deleted during the read.
-            (None, _) => self.handle_seal(context, read.recipient, read.key, read.after_index),
+            (None, _) => self.handle_seal(context, read.recipient, read.key, read.request),
             (Some(tail), Some(entries)) => context.send_sealed_tail(read, tail.stored, entries),
             // The commit position still shows a restored survivor, and an intact one has it.
             (Some(TailInfo { stored: &StoredTail { commit, state, .. }, .. }), None) => {
@@ -218,7 +264,9 @@ impl Holder {
         let key = TailKey { group_id, tail_id: request.tail_id };
         match request.body {
             TailRequestBody::Append(append) => self.handle_append(context, sender, key, append),
-            TailRequestBody::Seal { after_index, .. } => self.handle_seal(context, sender, key, after_index),
+            TailRequestBody::Seal { after_index, is_takeover } => {
+                self.handle_seal(context, sender, key, SealRequest { after_index, is_takeover })
+            }
             TailRequestBody::DeleteEarlierTails => self.delete_tails_before(context, key),
             TailRequestBody::Backfill { previous, entries } => {
                 self.handle_backfill(context, sender, key, previous, entries)
@@ -233,12 +281,26 @@ impl Holder {
         {
             self.writes.durable_write_id.0 += 1;
             if let Some((key, durable)) = pending
-                && let Some(session) = self.tails.get_mut(&key).and_then(|tail| tail.session.as_mut())
+                && let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key)
             {
                 session.acknowledgement =
                     TailAcknowledgement { read_round: session.acknowledgement.read_round, ..durable };
-                context.send_reply(session.leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
+                session.send_acknowledgement(context, key, stored.state.has_commands);
             }
+        }
+    }
+
+    /// Reports the success of a [`HolderOutput::CallRecord`].
+    pub fn handle_record_confirmed(&mut self, context: &mut HolderContext, key: TailKey, purpose: RecordPurpose) {
+        let Some(Tail { stored, session, takeover_record, .. }) = self.tails.get_mut(&key) else { return };
+        if purpose == RecordPurpose::Takeover {
+            if let TakeoverRecord::Pending(sender, request) = *takeover_record {
+                *takeover_record = TakeoverRecord::Confirmed;
+                self.handle_seal(context, sender, key, request);
+            }
+        } else if let Some(session) = session {
+            session.gate.take_if(|gate| gate.complete_call());
+            session.send_acknowledgement(context, key, stored.state.has_commands);
         }
     }
 
@@ -262,9 +324,10 @@ impl Holder {
         let sealed_tail_id = self.sealed_tail_ids.entry(key.group_id).or_default();
         *sealed_tail_id = key.tail_id.max(*sealed_tail_id);
         if let Some(tail) = self.tails.get_mut(&key)
-            && let Some(session) = tail.session.take()
+            && let Some(mut session) = tail.session.take()
         {
-            tail.final_acknowledgement = Some(TailAcknowledgement { read_round: 0, ..session.acknowledgement });
+            let acknowledgement = session.limit_acknowledgement(tail.stored.state.has_commands);
+            tail.final_acknowledgement = Some(TailAcknowledgement { read_round: 0, ..acknowledgement });
             self.reject_append(context, session.leader, key);
         }
     }
@@ -306,7 +369,7 @@ impl Holder {
             && self.sealed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
             && previous == commit;
         if is_new {
-            self.tails.insert(key, Tail::open(leader, previous, previous_checksum));
+            self.tails.insert(key, Tail::open(leader, previous, previous_checksum, &entries));
         }
         let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key) else {
             return self.reject_append(context, leader, key);
@@ -324,7 +387,7 @@ impl Holder {
             .get(..stored_count as usize)
             .is_some_and(|repeated| repeated.iter().fold(previous_checksum, extend_checksum) == session.checksum);
         if !continues_tail {
-            return context.send_reply(leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
+            return session.send_acknowledgement(context, key, stored.state.has_commands);
         }
         entries.drain(..stored_count as usize);
         session.acknowledgement.read_round = read_round;
@@ -337,11 +400,15 @@ impl Holder {
         let is_first_commit = stored.commit.epoch < key.tail_id.epoch && commit.epoch == key.tail_id.epoch;
         stored.commit = stored.commit.max(commit);
         if entries.is_empty() && state == stored.state && !is_first_commit {
-            return context.send_reply(leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
+            return session.send_acknowledgement(context, key, stored.state.has_commands);
         }
         session.checksum = entries.iter().fold(session.checksum, extend_checksum);
-        let base = stored.base;
+        let (base, is_gated) = (stored.base, session.gate.is_some() && state.has_commands != stored.state.has_commands);
         self.update_tail(context, key, base, state, entries);
+        // This starts the write of the record, whose stamp then shares the flush of the command.
+        if is_gated && let Some(Tail { session: Some(session), .. }) = self.tails.get_mut(&key) {
+            session.send_acknowledgement(context, key, state.has_commands);
+        }
     }
 
     /// A holder that cannot keep the entries only reports its base, which costs no commit.
@@ -353,15 +420,16 @@ impl Holder {
         base: LogPosition,
         entries: Entries,
     ) {
-        let Some(Tail { stored, session: Some(session), .. }) = self.tails.get(&key) else { return };
+        let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key) else { return };
         if session.leader != leader {
             return;
         }
         let ends_at_base = !entries.is_empty() && Entry::check_sequence(base, &entries) == Ok(stored.base);
         if (context.has_backfill_space)() && !session.is_trimmed && ends_at_base {
-            self.update_tail(context, key, base, stored.state, entries);
+            let state = stored.state;
+            self.update_tail(context, key, base, state, entries);
         } else {
-            context.send_reply(leader, key, TailReplyBody::Acknowledge(session.acknowledgement));
+            session.send_acknowledgement(context, key, stored.state.has_commands);
         }
     }
 
@@ -386,6 +454,7 @@ impl Holder {
                 checksum: session.checksum,
                 read_round: session.acknowledgement.read_round,
                 is_released: state.is_released,
+                is_delayed: false,
             };
             (key, acknowledgement)
         });
@@ -401,12 +470,24 @@ impl Holder {
     }
 
     /// The reply waits for no flush: what a crash could remove from it was never acknowledged, and now never will be.
-    fn handle_seal(&mut self, context: &mut HolderContext, sender: ProcessId, key: TailKey, after_index: LogIndex) {
+    fn handle_seal(&mut self, context: &mut HolderContext, sender: ProcessId, key: TailKey, request: SealRequest) {
         let leader = self.get_tail(key).and_then(|tail| tail.leader);
         if leader.is_some_and(|leader| leader.replica_id != sender.replica_id && (context.is_leader_healthy)(leader)) {
             return;
         }
         self.seal_tail(context, key);
+        if request.is_takeover
+            && let Some(Tail { stored, takeover_record, .. }) = self.tails.get_mut(&key)
+            && stored.state.verification == Verification::Verified
+            && *takeover_record != TakeoverRecord::Confirmed
+        {
+            if std::mem::replace(takeover_record, TakeoverRecord::Pending(sender, request))
+                == TakeoverRecord::NotRequested
+            {
+                context.outputs.push(HolderOutput::CallRecord { key, purpose: RecordPurpose::Takeover });
+            }
+            return;
+        }
         let missing_state = TailState::new(self.disk_verification.max(Verification::Unverified));
         let mut missing = StoredTail::new(LogPosition::default(), missing_state);
         if self.corrupt_group_ids.contains(&key.group_id) {
@@ -414,7 +495,7 @@ impl Holder {
         }
         let stored = self.tails.get(&key).map_or(&missing, |tail| &tail.stored);
         let read =
-            TailRead { recipient: sender, key, after_index, previous: stored.find_nearest_position(after_index) };
+            TailRead { recipient: sender, key, request, previous: stored.find_nearest_position(request.after_index) };
         if read.previous == stored.get_last_position() {
             context.send_sealed_tail(read, stored, Entries::new());
         } else {
@@ -424,18 +505,22 @@ impl Holder {
 }
 
 impl Tail {
-    fn open(leader: ProcessId, base: LogPosition, checksum: u64) -> Self {
+    /// A tail whose `first_entries` have a command is never stored without one, so it needs no gate.
+    fn open(leader: ProcessId, base: LogPosition, checksum: u64, first_entries: &[Entry]) -> Self {
         let acknowledgement = TailAcknowledgement {
             base_index: base.index,
             durable_index: base.index,
             checksum,
             read_round: 0,
             is_released: false,
+            is_delayed: false,
         };
+        let gate = (!first_entries.iter().any(Entry::is_command)).then(|| Box::new(RecordGate::new(acknowledgement)));
         Self {
             stored: StoredTail::new(base, TailState::new(Verification::Verified)),
-            session: Some(Session { leader, checksum, acknowledgement, is_trimmed: false }),
+            session: Some(Session { leader, checksum, acknowledgement, is_trimmed: false, gate }),
             final_acknowledgement: None,
+            takeover_record: TakeoverRecord::NotRequested,
         }
     }
 

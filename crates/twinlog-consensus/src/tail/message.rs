@@ -90,13 +90,16 @@ pub struct TailAcknowledgement {
     /// The read round of the last append that the holder has accepted.
     pub read_round: u64,
     pub is_released: bool,
+    /// The holder has more to acknowledge once the witness has answered it (T9).
+    pub is_delayed: bool,
 }
 
 /// A part of a sealed tail. A missing tail has no entries, and the default positions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SealedTail {
-    /// The index in the request.
+    /// The values in the request.
     pub after_index: LogIndex,
+    pub is_takeover: bool,
     pub state: TailState,
     /// The highest position that the holder knows to be committed.
     pub commit: LogPosition,

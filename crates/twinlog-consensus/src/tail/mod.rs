@@ -4,12 +4,14 @@
 
 mod holder;
 mod message;
+mod record_gate;
 mod stored;
 
 pub use holder::{Holder, HolderContext, HolderOutput, TailInfo, TailRead};
 pub use message::{
     SealedTail, TailAcknowledgement, TailAppend, TailId, TailReply, TailReplyBody, TailRequest, TailRequestBody,
 };
+pub use record_gate::RecordPurpose;
 pub use stored::{StoredTail, TailKey, TailState, TailWrite};
 
 pub(crate) use message::extend_checksum;

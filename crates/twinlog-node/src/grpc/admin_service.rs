@@ -98,6 +98,10 @@ impl Admin for AdminService {
         self.change_replica(request.map(AdminRequest::RetireReplica)).await
     }
 
+    async fn take_over_from_tail(&self, request: Request<api::TakeOverFromTailRequest>) -> Reply<api::ReplicaStatus> {
+        self.change_replica(request.map(AdminRequest::TakeOverFromTail)).await
+    }
+
     async fn recover_replica(&self, request: Request<api::RecoverReplicaRequest>) -> Reply<api::ReplicaStatus> {
         self.change_replica(request.map(AdminRequest::RecoverReplica)).await
     }

@@ -2,21 +2,33 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{MonotonicTime, Replica, ReplicaId};
+use twinlog_consensus::{LogPosition, MonotonicTime, Replica, ReplicaId, TailCheck, TailCheckResult};
+use twinlog_proto::v1 as api;
 
 use super::Group;
 use crate::context::ShardContext;
+use crate::policy::failure::FailureCause;
 
 /// A holder that is inactive, or that hears the leader, leaves a seal request unanswered.
 const SEAL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A holder that has not answered a seal request within this time has failed.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// No further part of a tail is requested while the WAL has this much to flush.
+const MAX_UNFLUSHED_BYTES: u64 = 8 << 20;
+
 /// The timers of an unanswered seal request.
 pub(super) struct SealWait {
     holder: ReplicaId,
+    /// Each part of the tail restarts the timers.
+    log_end: LogPosition,
     deadline: MonotonicTime,
     retry_at: MonotonicTime,
+}
+
+/// Uncommitted entries are no reason to wait, because only the next part commits them.
+fn can_store_tail_part(context: &ShardContext) -> bool {
+    !context.storage.is_checkpoint_behind() && context.storage.get_pressure().unflushed_bytes < MAX_UNFLUSHED_BYTES
 }
 
 impl Group {
@@ -24,22 +36,62 @@ impl Group {
     pub(super) fn await_seal(&mut self, context: &mut ShardContext) {
         let wait = self.seal_wait.take();
         let Some(holder) = self.replica.get_awaited_holder() else { return };
-        let now = context.now.monotonic;
-        let mut wait = wait
-            .filter(|wait| wait.holder == holder)
-            .unwrap_or_else(|| Box::new(SealWait { holder, deadline: now + SEAL_TIMEOUT, retry_at: now }));
+        let (now, log_end) = (context.now.monotonic, self.replica.get_log().get_last_position());
         let is_local = holder.node_id == context.get_node_id();
         if !is_local {
             context.peers.require_node(holder.node_id);
         }
-        if now >= wait.retry_at && (is_local || context.peers.get_healthy_replica(holder.node_id).is_some()) {
+        let mut wait = wait.filter(|wait| (wait.holder, wait.log_end) == (holder, log_end)).unwrap_or_else(|| {
+            Box::new(SealWait { holder, log_end, deadline: now + SEAL_TIMEOUT, retry_at: now + SEAL_RETRY_INTERVAL })
+        });
+        if !can_store_tail_part(context) {
+            (wait.retry_at, wait.deadline) = (now, now + SEAL_TIMEOUT);
+        } else if !is_local && context.peers.get_healthy_replica(holder.node_id).is_none() {
+            wait.retry_at = now;
+        } else if now >= wait.retry_at {
             wait.retry_at = now + SEAL_RETRY_INTERVAL;
             self.step_replica(context, |replica, context| replica.resend_to_holder(context, holder.node_id));
         }
-        if now >= wait.deadline || context.peers.is_suspected(holder) {
+        let is_suspected = context.peers.is_suspected(holder);
+        if now >= wait.deadline || is_suspected {
             self.step_replica(context, Replica::handle_holder_failure);
         }
         self.seal_wait = Some(wait);
-        self.request_reconcile_at_tick(context);
+        // Every fenced replica waits like this throughout a rack cut. The end of the suspicion resumes it.
+        if is_suspected {
+            context.holder_candidates.watch_node(holder);
+        } else {
+            self.request_reconcile_at_tick(context);
+        }
+    }
+
+    /// Gives an operator's consent to the takeover from a tail, unless that is known not to elect the replica.
+    pub(crate) fn allow_takeover(&mut self, context: &mut ShardContext) -> Result<(), api::Error> {
+        let result = match self.describe_tail_check(context) {
+            Some(check)
+                if matches!(check.state(), api::TailCheckState::Unavailable | api::TailCheckState::Incomplete) =>
+            {
+                Err(check.description)
+            }
+            _ => self.step_replica(context, Replica::allow_takeover).map_err(|error| error.to_string()),
+        };
+        result.map_err(|cause| api::Error::invalid_argument(format!("group {} cannot take over: {cause}", self.id)))?;
+        tracing::info!(group = self.id.0, "taking over from the survivor's tail at an operator's request");
+        Ok(())
+    }
+
+    pub(super) fn describe_tail_check(&self, context: &ShardContext) -> Option<api::TailCheck> {
+        use api::TailCheckState::{Complete, Incomplete, Pending, Unavailable};
+        let TailCheck { holder, result } = self.replica.get_tail_check()?;
+        let (state, predicate) = match (result, context.peers.get_failure(holder).map(|failure| failure.cause)) {
+            (Some(result @ TailCheckResult::Complete), _) => (Complete, result.to_string()),
+            (Some(result @ TailCheckResult::RolledBack), _) => (Unavailable, result.to_string()),
+            (Some(result), _) => (Incomplete, result.to_string()),
+            (None, Some(FailureCause::ReplacedDisk)) => (Unavailable, "was lost with that node's disk".into()),
+            (None, Some(_)) => (Unavailable, "is unreachable; start or reconnect that node".into()),
+            (None, None) => (Pending, "has not arrived; that node may be inactive, or still hear the survivor".into()),
+        };
+        let description = format!("the tail on node {} {predicate}", holder.node_id);
+        Some(api::TailCheck { holder_node_id: holder.node_id.0, state: state.into(), description })
     }
 }

@@ -67,7 +67,11 @@ impl Group {
             context.storage.is_free_space_nearly_used()
                 || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
         };
-        if interval_ms > 0 && is_last_entry && lacks_space() {
+        // The first command of a tail epoch would keep the peer from taking over if this node fails (T5).
+        let log = self.replica.get_log();
+        let is_tail_epoch_empty = self.replica.get_holder().is_some()
+            && log.get_runs().last().is_some_and(|run| run.first_index == log.get_last_index());
+        if is_tail_epoch_empty || (interval_ms > 0 && is_last_entry && lacks_space()) {
             interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
         if is_last_committed && self.get_time_since_mark_ms(context) >= interval_ms {

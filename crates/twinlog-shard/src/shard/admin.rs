@@ -27,6 +27,7 @@ impl Shard {
             AdminRequest::VerifyReplica(request) => self.verify_replica(GroupId(request.group)),
             AdminRequest::RetireReplica(request) => self.retire_replica(request),
             AdminRequest::RecoverReplica(request) => self.recover_replica(request),
+            AdminRequest::TakeOverFromTail(request) => self.take_over_from_tail(GroupId(request.group)),
         };
         match changed_group {
             Ok(group_id) => {
@@ -75,6 +76,12 @@ impl Shard {
         }
         tracing::warn!(group = group_id.0, "retiring replica at an operator's request");
         group.step_replica(context, |replica, step_context| replica.retire(step_context));
+        Ok(group_id)
+    }
+
+    fn take_over_from_tail(&mut self, group_id: GroupId) -> Result<GroupId, api::Error> {
+        let group = self.groups.get_mut(group_id).ok_or_else(|| self.context.create_no_replica_error(group_id))?;
+        group.allow_takeover(&mut self.context)?;
         Ok(group_id)
     }
 

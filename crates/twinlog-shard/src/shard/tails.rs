@@ -55,6 +55,11 @@ impl Shard {
 
     /// Runs the part of a loop iteration that concerns tails, after the suspicions are current.
     pub(super) fn advance_tails(&mut self) {
+        while let Some((key, purpose)) =
+            self.context.holder.poll_record_call(self.context.now.monotonic, &mut self.context.witness)
+        {
+            self.step_holder(|holder, context| holder.handle_record_confirmed(context, key, purpose));
+        }
         while let Some((group_id, message)) = self.context.holder.poll_local_message() {
             match message {
                 LocalMessage::Request(request) => self.handle_tail_request(self.context.process_id, group_id, request),
@@ -72,6 +77,13 @@ impl Shard {
                 RegisterRequest::Read,
                 Priority::Background,
             );
+        }
+        while let Some(holder) = context.holder_candidates.poll_recovered_holder(&context.peers) {
+            self.groups.for_each_group(|group| {
+                if group.replica.get_awaited_holder() == Some(holder) {
+                    group.mark_ready(context);
+                }
+            });
         }
         // The first call to a witness that has become slow times out early.
         let is_witness_available = context.witness.get_rollback_guard().get_store_loss().is_none()

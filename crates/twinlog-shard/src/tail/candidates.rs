@@ -1,9 +1,12 @@
 //! Chooses the holder for the solo leaders of this node (T1).
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId, ProcessId, TailKey, TailReply, TailReplyBody};
+use twinlog_consensus::{
+    GroupId, LogIndex, MonotonicTime, NodeId, ProcessId, ReplicaId, TailKey, TailReply, TailReplyBody,
+};
 use twinlog_core::{Backoff, ClusterVersion};
 use twinlog_proto::v1::{ClusterMetadata, NodeState};
 use twinlog_storage::WriteSequence;
@@ -75,6 +78,8 @@ pub(crate) struct HolderCandidates {
     candidates: Vec<Candidate>,
     chosen_holder: Option<ProcessId>,
     has_changed: bool,
+    /// The suspected holders whose seal a replica awaits.
+    watched_holders: BTreeSet<ReplicaId>,
     /// The consecutive replacements of a slow holder, and the time of the last.
     timeout_count: u32,
     last_timeout_at: MonotonicTime,
@@ -128,6 +133,15 @@ impl HolderCandidates {
         mem::take(&mut self.has_changed)
     }
 
+    /// Makes [`Self::poll_recovered_holder`] report when `holder` is no longer suspected.
+    pub fn watch_node(&mut self, holder: ReplicaId) {
+        self.watched_holders.insert(holder);
+    }
+
+    pub fn poll_recovered_holder(&mut self, peers: &PeerTable) -> Option<ReplicaId> {
+        self.watched_holders.extract_if(.., |holder| !peers.is_suspected(*holder)).next()
+    }
+
     /// Records that `node_id` was sent the entries of `key` up to `last_index`, which this node writes by `sequence`.
     pub fn record_append(&mut self, node_id: NodeId, key: TailKey, last_index: LogIndex, sequence: WriteSequence) {
         if let Some(Candidate { link: Some(link), timed_append, .. }) = self.find_candidate(node_id) {
@@ -145,7 +159,7 @@ impl HolderCandidates {
         let Some(candidate) = self.find_candidate(node_id) else { return };
         candidate.timed_append.take_if(|append| {
             let is_earlier =
-                matches!(&reply.body, TailReplyBody::Acknowledge(body) if body.durable_index < append.last_index);
+                matches!(&reply.body, TailReplyBody::Acknowledge(body) if body.durable_index < append.last_index && !body.is_delayed);
             append.key == TailKey { group_id, tail_id: reply.tail_id } && !is_earlier
         });
     }

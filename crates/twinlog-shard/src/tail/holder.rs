@@ -3,15 +3,17 @@
 use std::collections::VecDeque;
 
 use twinlog_consensus::{
-    GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, ProcessId, TailReply, TailRequest, Verification,
-    WriteId,
+    GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, ProcessId, RecordPurpose, TailKey, TailReply,
+    TailRequest, Verification, WriteId,
 };
 use twinlog_storage::{DiskStatus, Storage, TailEvent, TailReadError, WriteSequence};
 
 use super::cleanup::CleanupSchedule;
 use super::reads::TailReadQueue;
+use super::record_calls::RecordCallQueue;
 use crate::peers::PeerTable;
 use crate::peers::frame::Item;
+use crate::witness::WitnessDriver;
 
 /// The environment of one call on the holder.
 pub(crate) struct HolderIo<'a> {
@@ -39,6 +41,7 @@ struct OutputExecutor {
     unflushed_writes: VecDeque<(WriteSequence, WriteId)>,
     local_messages: VecDeque<(GroupId, LocalMessage)>,
     reads: TailReadQueue,
+    record_calls: RecordCallQueue,
     /// An empty buffer that is reused.
     outputs: Vec<HolderOutput>,
 }
@@ -63,6 +66,7 @@ impl OutputExecutor {
                     self.unflushed_writes.push_back((storage.write_tail(write), write_id))
                 }
                 HolderOutput::ReadEntries(read) => self.reads.push_read(read),
+                HolderOutput::CallRecord { key, purpose } => self.record_calls.push_call(key, purpose),
                 HolderOutput::Send { recipient, group_id, reply } if recipient == self.process_id => {
                     self.local_messages.push_back((group_id, LocalMessage::Reply(reply)));
                 }
@@ -93,6 +97,7 @@ impl HolderDriver {
             unflushed_writes: VecDeque::new(),
             local_messages: VecDeque::new(),
             reads: TailReadQueue::default(),
+            record_calls: RecordCallQueue::default(),
             outputs: Vec::new(),
         };
         let corrupt_group_ids = io.storage.list_groups_with_lost_tail_writes();
@@ -141,6 +146,15 @@ impl HolderDriver {
     /// Starts to read the parts of sealed tails that candidates wait for.
     pub fn start_entry_reads(&mut self, io: HolderIo) {
         self.executor.reads.start_due_reads(io.storage, io.peers);
+    }
+
+    /// Requests the holder's calls on the node's record, and returns one for [`Holder::handle_record_confirmed`].
+    pub fn poll_record_call(
+        &mut self,
+        now: MonotonicTime,
+        witness: &mut WitnessDriver,
+    ) -> Option<(TailKey, RecordPurpose)> {
+        self.executor.record_calls.poll_completed_call(now, witness)
     }
 
     /// Queues the `request` of one of this node's replicas.

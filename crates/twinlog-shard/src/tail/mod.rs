@@ -4,6 +4,7 @@ mod candidates;
 mod cleanup;
 mod holder;
 mod reads;
+mod record_calls;
 
 pub(crate) use self::candidates::HolderCandidates;
 pub(crate) use self::holder::{HolderDriver, HolderIo, LocalMessage};

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use twinlog_consensus::{
-    CounterCallId, GroupId, MonotonicTime, RecordReading, RegisterReply, RegisterRequest, RegisterTrust, RollbackGuard,
+    CounterCallId, GroupId, MonotonicTime, RecordReading, RecordRound, RegisterReply, RegisterRequest, RegisterTrust,
+    RollbackGuard, WriteRequestId,
 };
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness_scheduler::{BatchResult, Priority, ProbeId, ProbeScheduler, ProbeSequence, RegisterScheduler};
@@ -119,6 +120,18 @@ impl WitnessDriver {
     /// Reports that the process did not run for `pause`.
     pub fn handle_pause(&mut self, now: MonotonicTime, pause: Duration) {
         self.rollback.get_guard_mut().handle_pause(now, pause);
+    }
+
+    /// Requests a call on the record that has not been sent yet, and returns its round.
+    pub fn request_record_read(&mut self) -> RecordRound {
+        let round = self.get_rollback_guard().get_next_round();
+        self.rollback.get_guard_mut().request_round(round);
+        round
+    }
+
+    /// See [`RollbackGuard::request_write`].
+    pub fn request_record_write(&mut self, now: MonotonicTime) -> WriteRequestId {
+        self.rollback.get_guard_mut().request_write(now)
     }
 
     /// Requests the last write of the record, for a graceful stop.

@@ -1,6 +1,6 @@
 //! Elections after a tail epoch, on intact, restored and cloned disks (T3 to T5).
 
-use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, Role, TailUse::Detection};
+use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, Role, TailUse::Repair};
 use twinlog_model::{Action, HolderAction, NodeIndex, RestartKind};
 
 use crate::test_group::*;
@@ -10,7 +10,7 @@ const ORIGINAL: NodeIndex = C;
 
 /// Returns a group whose register still names the released tail, after a paired commit.
 fn start_unrecorded_rejoin() -> TestGroup {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::BackUpDisk(A));
     group.hold(Hold::Requests(A));
     group.connect_and_pair(A, B);
@@ -21,7 +21,7 @@ fn start_unrecorded_rejoin() -> TestGroup {
 
 /// Returns a group in which a clone of the survivor leads, while the original has not heard of the seal.
 fn start_elected_clone() -> TestGroup {
-    let mut group = TestGroup::start_with_holders(2, Detection);
+    let mut group = TestGroup::start_with_holders(2, Repair);
     group.run(Action::Fence(A));
     group.run(Action::BackUpDisk(A));
     group.run(Action::StartClone(A));
@@ -33,7 +33,7 @@ fn start_elected_clone() -> TestGroup {
 
 #[test]
 fn rebooted_survivor_waits_for_its_holder_and_takes_the_entries_that_it_had_not_flushed() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.hold(Hold::Flushes(A));
     (0..2).for_each(|_| group.run(Action::Append(A)));
     let expected_position = group.get_replica(A).get_log().get_last_position();
@@ -50,11 +50,12 @@ fn rebooted_survivor_waits_for_its_holder_and_takes_the_entries_that_it_had_not_
 }
 
 #[test]
-fn restored_survivor_is_not_elected_alone_or_by_its_peer() {
+fn restored_survivor_is_not_elected_alone_or_by_its_peer_if_its_tail_is_trimmed() {
     for kind in [RestartKind::OldDisk, RestartKind::OldDiskWithMarker] {
         for campaign in [TestGroup::campaign_together, |group: &mut TestGroup| group.campaign_alone(A)] {
-            let mut group = TestGroup::start_tail_epoch(Detection);
+            let mut group = TestGroup::start_tail_epoch(Repair);
             group.assert_commits(A);
+            group.run(Action::Holder(HOLDER, HolderAction::Trim));
             group.restart(A, kind);
             campaign(&mut group);
             assert_eq!((group.get_blocked_reason(A), group.is_leader(B)), (Some(BlockedReason::RolledBack), false));
@@ -64,7 +65,7 @@ fn restored_survivor_is_not_elected_alone_or_by_its_peer() {
 
 #[test]
 fn clone_with_a_restart_marker_is_not_elected_without_the_holder() {
-    let mut group = TestGroup::start_with_holders(2, Detection);
+    let mut group = TestGroup::start_with_holders(2, Repair);
     group.cut_and_fence(A, B);
     group.run(Action::BackUpDisk(A));
     group.assert_commits(A);
@@ -91,7 +92,7 @@ fn released_tail_does_not_support_a_copy_with_a_restart_marker() {
 fn holder_that_is_known_to_have_lost_its_tail_supports_no_unverified_survivor() {
     let restore = HolderAction::Restart { kind: RestartKind::DetectedOldDisk, kept_write_count: 0 };
     for fault in [HolderAction::Wipe, restore] {
-        let mut group = TestGroup::start_tail_epoch(Detection);
+        let mut group = TestGroup::start_tail_epoch(Repair);
         group.restart(A, RestartKind::OldDisk);
         group.run(Action::Holder(HOLDER, fault));
         group.campaign_alone(A);
@@ -102,7 +103,7 @@ fn holder_that_is_known_to_have_lost_its_tail_supports_no_unverified_survivor() 
 
 #[test]
 fn term_of_a_tail_bound_leader_starts_solo() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.restart(A, RestartKind::Crash);
     group.campaign_together();
     group.assert_solo(A);
@@ -112,7 +113,7 @@ fn term_of_a_tail_bound_leader_starts_solo() {
 
 #[test]
 fn epoch_without_a_holder_stays_tail_bound() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.hold(Hold::Requests(A));
     group.run(Action::SetHolder { node: A, holder: None });
     group.restart(A, RestartKind::Crash);
@@ -137,7 +138,7 @@ fn released_tail_does_not_support_a_restored_survivor_and_the_peer_takes_over() 
 
 #[test]
 fn survivor_of_a_released_tail_gets_the_vote_of_a_peer_with_a_longer_log() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::Connect(A, B));
     let to_holder = Hold::MessagesBetween { source: A, destination: HOLDER };
     [Hold::Flushes(A), Hold::Flushes(B), Hold::MessagesFrom(HOLDER)].into_iter().for_each(|hold| group.hold(hold));
@@ -171,7 +172,7 @@ fn original_neither_commits_nor_releases_beside_its_elected_clone() {
 
 #[test]
 fn forced_recovery_goes_on_without_a_failed_holder() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::Wipe(A));
     group.run(Action::Holder(HOLDER, HolderAction::Wipe));
     group.run(Action::ForceRecovery(B));
@@ -182,7 +183,7 @@ fn forced_recovery_goes_on_without_a_failed_holder() {
 
 #[test]
 fn peer_backs_off_while_the_survivor_has_its_vote_and_waits_for_the_holder() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.restart(A, RestartKind::Reboot);
     group.hold(Hold::MessagesFrom(HOLDER));
     group.campaign_together();

@@ -1,6 +1,6 @@
 //! The leader of a tail epoch: its commits, its changes of holder, and its return to a pair (T1, T2, T6 to T8).
 
-use twinlog_consensus::{CommitMode, TailUse::Detection, TwoCopyStatus, Verification};
+use twinlog_consensus::{CommitMode, TailUse::Repair, TwoCopyStatus, Verification};
 use twinlog_model::{Action, HolderAction, RestartKind};
 
 use crate::test_group::*;
@@ -8,7 +8,7 @@ use crate::test_group::*;
 #[test]
 fn entry_commits_only_after_both_flushes_and_a_later_probe() {
     for hold in [Hold::Flushes(A), Hold::Flushes(HOLDER), Hold::Probes(A)] {
-        let mut group = TestGroup::start_tail_epoch(Detection);
+        let mut group = TestGroup::start_tail_epoch(Repair);
         group.hold(hold);
         assert!(!group.try_commit(A), "{hold:?}");
         group.release(hold);
@@ -19,7 +19,7 @@ fn entry_commits_only_after_both_flushes_and_a_later_probe() {
 #[test]
 fn only_the_first_entry_needs_the_fence_and_a_record() {
     for hold in [Hold::Requests(A), Hold::Records(A)] {
-        let mut group = TestGroup::start_with_holders(3, Detection);
+        let mut group = TestGroup::start_with_holders(3, Repair);
         group.hold(hold);
         group.cut_and_fence(A, B);
         assert!(!group.try_commit(A), "{hold:?}");
@@ -32,7 +32,7 @@ fn only_the_first_entry_needs_the_fence_and_a_record() {
 
 #[test]
 fn first_commit_needs_no_round_trip_after_the_fence() {
-    let mut group = TestGroup::start_with_holders(3, Detection);
+    let mut group = TestGroup::start_with_holders(3, Repair);
     group.hold(Hold::Replies(A));
     group.cut_and_fence(A, B);
     group.run(Action::Append(A));
@@ -43,7 +43,7 @@ fn first_commit_needs_no_round_trip_after_the_fence() {
 
 #[test]
 fn new_holder_counts_only_after_its_own_fence() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.hold(Hold::Requests(A));
     group.run(Action::SetHolder { node: A, holder: Some(SECOND_HOLDER) });
     group.assert_serves_nothing(A);
@@ -54,7 +54,7 @@ fn new_holder_counts_only_after_its_own_fence() {
 
 #[test]
 fn leader_without_a_holder_records_every_entry_again() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::SetHolder { node: A, holder: None });
     group.assert_holder(None);
     group.assert_solo(A);
@@ -65,7 +65,7 @@ fn leader_without_a_holder_records_every_entry_again() {
 #[test]
 fn restarted_holder_does_not_continue_or_reopen_a_tail() {
     for kind in [RestartKind::Crash, RestartKind::OldDisk] {
-        let mut group = TestGroup::start_tail_epoch(Detection);
+        let mut group = TestGroup::start_tail_epoch(Repair);
         group.restart_holder(kind);
         group.assert_serves_nothing(A);
         assert!(group.get_replica(A).get_holder_progress().unwrap().is_rejected);
@@ -76,7 +76,7 @@ fn restarted_holder_does_not_continue_or_reopen_a_tail() {
 
 #[test]
 fn rejoin_waits_for_the_durable_release_and_clears_the_holder() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.hold(Hold::Flushes(HOLDER));
     group.connect_and_pair(A, B);
     assert_eq!(group.get_status(A).commit_mode, Some(CommitMode::Solo));
@@ -89,7 +89,7 @@ fn rejoin_waits_for_the_durable_release_and_clears_the_holder() {
 
 #[test]
 fn first_tail_epoch_returns_to_the_pair_without_the_witness() {
-    let mut group = TestGroup::start_with_holders(3, Detection);
+    let mut group = TestGroup::start_with_holders(3, Repair);
     group.hold(Hold::Requests(A));
     group.cut_and_fence(A, B);
     group.connect_and_pair(A, B);
@@ -99,7 +99,7 @@ fn first_tail_epoch_returns_to_the_pair_without_the_witness() {
 #[test]
 fn leader_does_not_pair_while_the_register_can_name_an_earlier_tail() {
     for holder in [Some(SECOND_HOLDER), None] {
-        let mut group = TestGroup::start_tail_epoch(Detection);
+        let mut group = TestGroup::start_tail_epoch(Repair);
         group.hold(Hold::Requests(A));
         group.run(Action::SetHolder { node: A, holder });
         group.connect_and_pair(A, B);
@@ -112,7 +112,7 @@ fn leader_does_not_pair_while_the_register_can_name_an_earlier_tail() {
 
 #[test]
 fn tail_is_not_released_before_the_peer_has_its_epoch() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.hold(Hold::AppendsFrom(A));
     group.connect_and_pair(A, B);
     group.restart(A, RestartKind::Reboot);
@@ -122,7 +122,7 @@ fn tail_is_not_released_before_the_peer_has_its_epoch() {
 
 #[test]
 fn learner_replaces_the_peer_behind_a_fence_without_a_holder() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.hold(Hold::Requests(A));
     group.replace_peer(A, C);
     group.run(Action::SetHolder { node: A, holder: Some(HOLDER) });
@@ -138,7 +138,7 @@ fn learner_replaces_the_peer_behind_a_fence_without_a_holder() {
 #[test]
 fn leader_that_was_reverted_with_its_memory_finds_out_from_the_holder() {
     for (new_entry_count, is_sealed) in [(0, false), (1, false), (2, false), (1, true)] {
-        let mut group = TestGroup::start_tail_epoch(Detection);
+        let mut group = TestGroup::start_tail_epoch(Repair);
         let expected_log = group.get_replica(A).get_log().clone();
         group.run(Action::BackUpMemory(A));
         group.assert_commits(A);
@@ -158,7 +158,7 @@ fn leader_that_was_reverted_with_its_memory_finds_out_from_the_holder() {
 
 #[test]
 fn rebuilt_register_names_the_holder_of_a_verified_pair() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::StartNewStore);
     for node in [A, B] {
         group.run(Action::SwitchStore(node));
@@ -174,7 +174,7 @@ fn rebuilt_register_names_the_holder_of_a_verified_pair() {
 
 #[test]
 fn survivor_without_a_register_keeps_committing_instead_of_promoting_its_learner() {
-    let mut group = TestGroup::start_tail_epoch(Detection);
+    let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::SetLearner { leader: A, learner: Some(C) });
     group.run(Action::StartNewStore);
     [A, C].into_iter().for_each(|node| group.run(Action::SwitchStore(node)));

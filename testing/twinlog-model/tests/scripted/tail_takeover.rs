@@ -1,8 +1,8 @@
 //! Replicas that an intact tail makes electable (T4, T5). The model checks that each has every committed entry.
 
 use twinlog_consensus::{
-    BlockedReason,
-    TailUse::{Detection, Repair, Takeover},
+    BlockedReason, TailCheckResult,
+    TailUse::{Repair, Takeover},
 };
 use twinlog_model::{Action, HolderAction, RestartKind};
 
@@ -41,9 +41,7 @@ fn survivor_repairs_itself_on_a_copy_from_before_its_epoch() {
 
 #[test]
 fn peer_takes_over_without_consent_only_if_it_has_every_command() {
-    for (tail_use, has_solo_command, expected) in
-        [(Repair, false, true), (Repair, true, false), (Detection, false, false)]
-    {
+    for (tail_use, has_solo_command, expected) in [(Repair, false, true), (Repair, true, false)] {
         let mut group = TestGroup::start_with_holders(3, tail_use);
         group.cut_and_fence(A, B);
         assert!(group.try_read(A) && (!has_solo_command || group.try_commit(A)));
@@ -141,7 +139,7 @@ fn forced_recovery_of_the_peer_keeps_the_entries_of_the_tail() {
 
 #[test]
 fn late_fence_of_a_restored_leader_does_not_elect_its_restored_peer() {
-    for tail_use in [Detection, Repair, Takeover] {
+    for tail_use in [Repair, Takeover] {
         let mut group = TestGroup::start_with_holders(3, tail_use);
         group.run(Action::BackUpDisk(A));
         group.run(Action::BackUpDisk(B));
@@ -158,5 +156,107 @@ fn late_fence_of_a_restored_leader_does_not_elect_its_restored_peer() {
         group.campaign_alone(B);
         group.run(Action::ExpireDeadline(B));
         assert!(!group.is_leader(B), "{tail_use:?}");
+    }
+}
+
+fn get_tail_result(group: &TestGroup) -> Option<TailCheckResult> {
+    group.get_replica(B).get_tail_check()?.result
+}
+
+/// Returns a group whose holder has a backup of its memory from a tail without a command.
+fn start_idle_tail_with_holder_backup() -> TestGroup {
+    let mut group = TestGroup::start_with_holders(3, Repair);
+    group.cut_and_fence(A, B);
+    group.run(Action::Holder(HOLDER, HolderAction::BackUpMemory));
+    group
+}
+
+#[test]
+fn rebooted_or_restored_peer_takes_over_with_consent_and_in_the_same_generation() {
+    for kind in [RestartKind::Crash, RestartKind::Reboot, RestartKind::DetectedOldDisk] {
+        let mut group = TestGroup::start_tail_epoch(Repair);
+        group.run(Action::BackUpDisk(B));
+        group.assert_commits(A);
+        group.run(Action::Wipe(A));
+        group.restart(B, kind);
+        group.campaign_alone(B);
+        assert_eq!((group.is_leader(B), get_tail_result(&group)), (false, Some(TailCheckResult::Complete)));
+        group.run(Action::AllowTakeover(B));
+        group.assert_solo(B);
+        assert_eq!(group.get_status(B).generation.0, 1);
+    }
+}
+
+#[test]
+fn consent_does_not_elect_the_peer_of_an_incomplete_tail() {
+    let restart = |kind| HolderAction::Restart { kind, kept_write_count: 0 };
+    for (fault, expected) in [
+        (HolderAction::Trim, TailCheckResult::Gap),
+        (restart(RestartKind::Reboot), TailCheckResult::Unverified),
+        (restart(RestartKind::OldDisk), TailCheckResult::Missing),
+        (HolderAction::InvalidateDisk, TailCheckResult::RolledBack),
+    ] {
+        let mut group = TestGroup::start_tail_epoch(Repair);
+        group.assert_commits(A);
+        group.run(Action::Wipe(A));
+        group.run(Action::Holder(HOLDER, fault));
+        group.campaign_alone(B);
+        group.run(Action::AllowTakeover(B));
+        assert_eq!((group.is_leader(B), get_tail_result(&group)), (false, Some(expected)));
+    }
+}
+
+#[test]
+fn forced_recovery_appends_the_tail_that_the_campaign_has_left() {
+    let mut group = TestGroup::start_tail_epoch(Repair);
+    let expected_entries = group.world.get_node(A).disk.entries.clone();
+    group.run(Action::Wipe(A));
+    group.restart_holder(RestartKind::Reboot);
+    group.campaign_alone(B);
+    group.run(Action::ForceRecovery(B));
+    assert!(group.world.get_node(B).disk.entries.starts_with(&expected_entries));
+}
+
+#[test]
+fn candidate_commits_the_tail_before_its_election() {
+    let mut group = TestGroup::start_tail_epoch(Repair);
+    group.assert_commits(A);
+    let expected_index = group.get_replica(A).get_commit_index();
+    group.run(Action::Wipe(A));
+    group.campaign_alone(B);
+    group.hold(Hold::Requests(B));
+    group.run(Action::AllowTakeover(B));
+    assert_eq!((group.is_leader(B), group.get_replica(B).get_commit_index()), (false, expected_index));
+}
+
+#[test]
+fn holder_that_is_reverted_to_a_tail_without_commands_elects_no_peer() {
+    for is_restarted in [false, true] {
+        let mut group = start_idle_tail_with_holder_backup();
+        group.assert_commits(A);
+        group.run(Action::Wipe(A));
+        group.run(Action::Holder(HOLDER, HolderAction::SwapMemory));
+        if is_restarted {
+            group.restart_holder(RestartKind::Crash);
+        }
+        group.campaign_alone(B);
+        group.run(Action::Holder(HOLDER, HolderAction::ResetLink(B)));
+        assert_eq!((group.is_leader(B), get_tail_result(&group)), (false, Some(TailCheckResult::RolledBack)));
+    }
+}
+
+#[test]
+fn survivor_serves_nothing_once_a_clone_of_its_holder_has_elected_the_peer() {
+    for try_call in [TestGroup::try_read, TestGroup::try_commit] {
+        let mut group = start_idle_tail_with_holder_backup();
+        let to_survivor = Hold::MessagesBetween { source: HOLDER, destination: A };
+        group.hold(to_survivor);
+        group.run(Action::Holder(HOLDER, HolderAction::SwapMemory));
+        group.run(Action::SetHolder { node: B, holder: Some(SECOND_HOLDER) });
+        group.campaign_alone(B);
+        group.assert_solo(B);
+        group.run(Action::Holder(HOLDER, HolderAction::SwapMemory));
+        group.release(to_survivor);
+        assert!(!try_call(&mut group, A));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
-use twinlog_consensus::{Replica, Verification};
+use twinlog_consensus::Replica;
 use twinlog_proto::format::ClusterVersion;
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violation};
 
@@ -121,8 +121,8 @@ fn leader_with_only_its_holder_serves_nothing_and_pairs_again_without_the_witnes
 }
 
 #[test]
-fn holder_shows_a_rollback_that_the_record_does_not() {
-    run_tail_script(1, |simulation, _| {
+fn holder_repairs_a_rollback_that_the_record_does_not_show() {
+    run_tail_script(0, |simulation, _| {
         let get_counter =
             |simulation: &Simulation| simulation.get_rollback_guard(NODE_A).map(|guard| guard.get_confirmed_counter());
         let counter = get_counter(simulation);
@@ -131,10 +131,7 @@ fn holder_shows_a_rollback_that_the_record_does_not() {
         (0..3).try_for_each(|_| measure_append(simulation).map(drop))?;
         assert!(!simulation.is_backup_outdated(NODE_A));
         simulation.inject_fault(Fault::Rollback { node_id: NODE_A, reboots: true }, SECOND);
-        simulation.run_for(SECOND * 5)?;
-        let verification = simulation.get_replica(NODE_A, 0).map(|replica| replica.get_status().verification);
-        assert_eq!(verification, Some(Verification::RolledBack));
-        assert_refuses_service(simulation, NODE_A)
+        wait_until_solo(simulation, NODE_A)
     });
 }
 

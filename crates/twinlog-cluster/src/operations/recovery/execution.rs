@@ -15,7 +15,7 @@ use crate::{
     reports::{GroupReplicas, find_leader, index_replicas},
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A group that is only between two leaders gets this long to become available.
 const ELECTION_DELAY: Duration = Duration::from_secs(1);
 /// A running node writes its record once per period, and that write can be late.

@@ -1,6 +1,7 @@
 //! Plans the forced recovery of unavailable groups (R12).
 
 mod execution;
+mod takeover;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,10 +12,12 @@ use std::{
 use serde::Serialize;
 use twinlog_proto::v1::{
     ClusterMetadata, Epoch, ExpectedLog, GroupPlacement, GroupState, RecoverReplicaRequest, ReplicaRole, ReplicaStatus,
-    RetireReplicaRequest,
+    RetireReplicaRequest, TailCheckState,
 };
 
 pub use self::execution::execute_recovery;
+use self::takeover::get_tail_state;
+pub use self::takeover::{TakeoverPlan, execute_takeovers, plan_takeovers, wait_for_tail_checks};
 use crate::{
     ClusterError, NodeReports,
     metadata::check_supported,
@@ -56,6 +59,8 @@ pub struct RecoveryPlan {
     pub lost_offsets: Vec<Range<u64>>,
     /// Whether the kept replica has further damage, whose offsets are unknown. Only another replica can repair it.
     pub has_unrepaired_damage: bool,
+    /// Why the survivor's tail does not exclude a loss. The recovery still appends whatever it gets of that tail.
+    pub tail_problem: Option<String>,
 }
 
 /// How much of a group's log one replica holds.
@@ -214,6 +219,7 @@ fn can_elect_leader(reports: &NodeReports, replicas: &GroupReplicas) -> bool {
     // The register has elected the learner of a move, so neither member may win with the other's vote (R11).
     let is_fenced = |node_id| replicas.get(node_id).is_some_and(|replica| !replica.fencing_node_ids.is_empty());
     !newest.pair_node_ids.iter().all(is_fenced)
+        && get_tail_state(newest) != Some(TailCheckState::Unavailable)
         && can_vote(first_node_id, second_node_id)
         && can_vote(second_node_id, first_node_id)
 }
@@ -343,6 +349,7 @@ fn plan_group_recovery(
     let lost_ranges = kept_status.into_iter().flat_map(|replica| &replica.lost_ranges);
     Ok(RecoveryPlan {
         group,
+        tail_problem: kept_status.and_then(|replica| Some(replica.tail_check.as_ref()?.description.clone())),
         has_unrepaired_damage: kept_status.is_some_and(|replica| replica.damaged),
         lost_offsets: lost_ranges.map(|range| range.start_offset..range.end_offset).collect(),
         previous_generation: last_generation,
@@ -370,7 +377,7 @@ fn choose_generation(previous_generation: u64, unix_ms: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use twinlog_proto::v1::{NodeStatus, PeerStatus};
+    use twinlog_proto::v1::{NodeStatus, PeerStatus, TailCheck};
 
     use super::*;
     use crate::test_support::{create_healthy_reports, create_metadata, get_node};
@@ -548,6 +555,26 @@ mod tests {
         assert!(matches!(plan_group(&metadata, &reports, 1), Err(ClusterError::GroupIsElecting { group: 0 })));
         get_node(&mut reports, 0).replicas[0].unverified = true;
         assert_eq!(plan_group(&metadata, &reports, 1).unwrap().new_generation, 2);
+    }
+
+    #[test]
+    fn state_of_the_tail_decides_between_a_takeover_an_election_and_a_forced_recovery() {
+        use TailCheckState::{Complete, Incomplete, Pending, Unavailable};
+        let metadata = create_metadata(1, 1);
+        for state in [Pending, Unavailable, Incomplete, Complete] {
+            let mut reports = create_leaderless_reports(&metadata);
+            let check = TailCheck { holder_node_id: 7, state: state.into(), description: "the cause".into() };
+            for node_id in [0, 1] {
+                let status = get_node(&mut reports, node_id);
+                status.peers = vec![PeerStatus { node_id: 1 - node_id, healthy: true, ..PeerStatus::default() }];
+                status.replicas[0].tail_check = Some(check.clone());
+            }
+            let holder_node_id = plan_takeovers(&metadata, &reports, 1, |_| true).pop().map(|plan| plan.holder_node_id);
+            assert_eq!(holder_node_id, (state == Complete).then_some(7));
+            assert_eq!(plan_takeovers(&metadata, &reports, 1, |_| false), []);
+            let tail_problem = plan_group(&metadata, &reports, 1).ok().and_then(|plan| plan.tail_problem);
+            assert_eq!(tail_problem, (state == Unavailable).then_some(check.description));
+        }
     }
 
     #[test]

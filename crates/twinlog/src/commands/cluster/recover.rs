@@ -1,21 +1,24 @@
 //! `twinlog cluster recover`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{
-    AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, execute_recovery, plan_recovery,
-    select_remaining_groups, select_unavailable_groups,
+    AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan, execute_recovery,
+    execute_takeovers, plan_recovery, plan_takeovers, select_remaining_groups, select_unavailable_groups,
+    wait_for_tail_checks,
 };
 
 use super::inspect_selected_cluster;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{print_json, print_line};
 
-/// Force unavailable groups to continue from one replica. This can lose acknowledged writes
+/// Make unavailable groups continue from one replica. With --accept-data-loss, this can lose acknowledged writes
 ///
-/// Each group gets a new generation. The other replica is retired, and its data stays on its disk.
+/// A group whose lost survivor has left a complete tail replica loses nothing, and keeps its generation. Any other group
+/// needs --accept-data-loss, and gets a new generation. Its other replica is retired, and that data stays on its disk.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The groups to recover
@@ -39,7 +42,7 @@ pub struct Arguments {
     #[arg(long)]
     dry_run: bool,
     /// Confirm the possible loss that --dry-run prints
-    #[arg(long, required_unless_present = "dry_run")]
+    #[arg(long)]
     accept_data_loss: bool,
     /// How long to wait for the witness store, and then for the new leaders. The node abandons the recovery after this
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
@@ -50,65 +53,100 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let admin = AdminClient::new(arguments.cluster.create_network()?);
-    let (metadata, reports) = inspect_selected_cluster(&admin, &arguments.cluster).await?;
-    let keep_node_id = arguments.keep_node;
-    let GroupSelection { mut groups, skipped_groups } = if arguments.all_unavailable {
+    let (keep_node_id, timeout) = (arguments.keep_node, arguments.timeout);
+    let listed_groups: BTreeSet<u32> = arguments.groups.iter().copied().collect();
+    let is_selected = |group| arguments.all_unavailable || listed_groups.contains(&group);
+    let inspection = inspect_selected_cluster(&admin, &arguments.cluster).await?;
+    let (metadata, reports) = wait_for_tail_checks(&admin, inspection, keep_node_id, is_selected, timeout).await?;
+    let takeovers = plan_takeovers(&metadata, &reports, keep_node_id, is_selected);
+    if !output.json {
+        takeovers.iter().try_for_each(print_takeover)?;
+    }
+    if !arguments.dry_run {
+        execute_takeovers(&admin, &metadata, &takeovers, timeout).await?;
+    }
+
+    let GroupSelection { mut groups, mut skipped_groups } = if arguments.all_unavailable {
         select_unavailable_groups(&metadata, &reports, keep_node_id)
     } else {
-        let groups = select_remaining_groups(&metadata, &reports, keep_node_id, arguments.groups);
+        let groups = select_remaining_groups(&metadata, &reports, keep_node_id, listed_groups.into_iter().collect());
         GroupSelection { groups, ..GroupSelection::default() }
     };
+    let needs_force = |group: &u32| takeovers.binary_search_by_key(group, |plan| plan.group).is_err();
+    groups.retain(needs_force);
+    skipped_groups.retain(|group, _| needs_force(group));
     for (group, node_id) in &skipped_groups {
         eprintln!(
             "group {group} is skipped, because node {node_id} has a better log; recover it with --keep-node {node_id}"
         );
     }
-    groups.sort_unstable();
-    groups.dedup();
     let request = RecoveryRequest {
         groups,
         keep_node_id,
         stopped_node_ids: arguments.stopped_nodes.into_iter().collect(),
         unix_ms: UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
     };
-    let mut plans = plan_recovery(&metadata, &reports, &request)?;
-    ensure!(!plans.is_empty(), "node {keep_node_id} has the best replica of no group that needs a forced recovery");
+    let is_finished = request.groups.is_empty() && !takeovers.is_empty();
+    let mut plans = if is_finished { Vec::new() } else { plan_recovery(&metadata, &reports, &request)? };
+    ensure!(
+        is_finished || !plans.is_empty(),
+        "node {keep_node_id} has the best replica of no group that needs a forced recovery"
+    );
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
     }
-    if !arguments.dry_run {
-        let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), arguments.timeout).await?;
+    if !arguments.dry_run && !is_finished {
+        ensure!(
+            arguments.accept_data_loss,
+            "{} groups were recovered without a loss, and {} were left unchanged because they can lose acknowledged \
+             writes; to recover those, add --accept-data-loss",
+            takeovers.len(),
+            plans.len()
+        );
+        let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), timeout).await?;
         if !output.json {
             executed_plans.iter().filter(|plan| !plans.contains(plan)).try_for_each(print_plan)?;
         }
         plans = executed_plans;
     }
     if output.json {
-        print_json(&json!({ "dry_run": arguments.dry_run, "groups": plans, "skipped_groups": skipped_groups }))
+        print_json(
+            &json!({ "dry_run": arguments.dry_run, "takeovers": takeovers, "groups": plans, "skipped_groups": skipped_groups }),
+        )
+    } else if arguments.dry_run && is_finished {
+        print_line("dry run: nothing was changed; to recover, remove --dry-run")
     } else if arguments.dry_run {
         print_line("dry run: nothing was changed; to recover, replace --dry-run with --accept-data-loss")
     } else {
-        print_line(format_args!("recovered {} groups from node {keep_node_id}", plans.len()))
+        print_line(format_args!("recovered {} groups from node {keep_node_id}", takeovers.len() + plans.len()))
     }
 }
 
+fn describe_replica(replica: &ReplicaExtent) -> String {
+    let ReplicaExtent { node_id, generation, term, subterm, last_index, end_offset, .. } = replica;
+    format!(
+        "node {node_id}: generation {generation}, last epoch {term}.{subterm}, last index {last_index}, \
+         end offset {end_offset}"
+    )
+}
+
+fn print_takeover(plan: &TakeoverPlan) -> anyhow::Result<()> {
+    print_line(format_args!("group {}: keeps generation {}", plan.group, plan.kept_replica.generation))?;
+    print_line(format_args!("  keep     {}", describe_replica(&plan.kept_replica)))?;
+    print_line(format_args!("  append   the survivor's tail on node {}", plan.holder_node_id))?;
+    print_line("  at risk  nothing: no acknowledged write is lost")
+}
+
 fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
-    let describe = |replica: &ReplicaExtent| {
-        let ReplicaExtent { node_id, generation, term, subterm, last_index, end_offset, .. } = replica;
-        format!(
-            "node {node_id}: generation {generation}, last epoch {term}.{subterm}, last index {last_index}, \
-             end offset {end_offset}"
-        )
-    };
     print_line(format_args!("group {}: new generation {}", plan.group, plan.new_generation))?;
     let kept = plan
         .kept_replica
         .as_ref()
-        .map_or_else(|| "an empty log, because no replica is left that can be kept".to_owned(), describe);
+        .map_or_else(|| "an empty log, because no replica is left that can be kept".to_owned(), describe_replica);
     print_line(format_args!("  keep     {kept}"))?;
     plan.retired_replicas
         .iter()
-        .try_for_each(|replica| print_line(format_args!("  retire   {}", describe(replica))))?;
+        .try_for_each(|replica| print_line(format_args!("  retire   {}", describe_replica(replica))))?;
     for node_id in &plan.stopped_node_ids {
         print_line(format_args!("  stopped  node {node_id}: its log is unknown"))?;
     }
@@ -122,6 +160,9 @@ fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
             "  warning  the kept log precedes generation {}, whose records it can lack at any offset",
             plan.previous_generation
         ))?;
+    }
+    if let Some(problem) = &plan.tail_problem {
+        print_line(format_args!("  warning  {problem}"))?;
     }
     for offsets in &plan.lost_offsets {
         print_line(format_args!("  lost     offsets {offsets:?}, which are damaged in the kept replica"))?;

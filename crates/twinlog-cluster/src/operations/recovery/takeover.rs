@@ -1,0 +1,96 @@
+//! Recovers groups from the tails of their lost survivors, which loses no write and keeps the generation (T5).
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+use twinlog_proto::v1::{ClusterMetadata, ReplicaStatus, TailCheckState, TakeOverFromTailRequest};
+
+use super::{ReplicaExtent, execution::POLL_INTERVAL};
+use crate::{
+    AdminClient, ClusterError, NodeReports,
+    reports::{describe_wait, find_leader, index_replicas},
+};
+
+/// A group whose kept replica has every acknowledged write once it has appended a tail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TakeoverPlan {
+    pub group: u32,
+    pub kept_replica: ReplicaExtent,
+    pub holder_node_id: u32,
+}
+
+pub(super) fn get_tail_state(replica: &ReplicaStatus) -> Option<TailCheckState> {
+    replica.tail_check.as_ref().map(|check| check.state())
+}
+
+/// Plans a takeover by `keep_node_id` for each group without a leader that `is_selected`, if its tail allows one.
+pub fn plan_takeovers(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    keep_node_id: u32,
+    is_selected: impl Fn(u32) -> bool,
+) -> Vec<TakeoverPlan> {
+    let groups = (0..).zip(index_replicas(metadata, reports));
+    let unavailable_groups = groups.filter(|(group, replicas)| is_selected(*group) && find_leader(replicas).is_none());
+    let plans = unavailable_groups.filter_map(|(group, replicas)| {
+        let replica = replicas.get(&keep_node_id)?;
+        let check = replica.tail_check.as_ref().filter(|check| check.state() == TailCheckState::Complete)?;
+        let kept_replica = ReplicaExtent::new(keep_node_id, replica);
+        Some(TakeoverPlan { group, kept_replica, holder_node_id: check.holder_node_id })
+    });
+    plans.collect()
+}
+
+/// Inspects the cluster again until no selected replica of `keep_node_id` waits for a reachable holder, or for at most
+/// `timeout`. An earlier plan could give up writes that a tail has.
+pub async fn wait_for_tail_checks(
+    admin: &AdminClient,
+    (mut metadata, mut reports): (ClusterMetadata, NodeReports),
+    keep_node_id: u32,
+    is_selected: impl Fn(u32) -> bool,
+    timeout: Duration,
+) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
+    let has_pending_check = |reports: &NodeReports| {
+        let mut replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
+        replicas.any(|replica| is_selected(replica.group) && get_tail_state(replica) == Some(TailCheckState::Pending))
+    };
+    let start_time = Instant::now();
+    while has_pending_check(&reports) && start_time.elapsed() < timeout {
+        sleep(POLL_INTERVAL).await;
+        (metadata, reports) = admin.inspect_nodes(metadata).await?;
+    }
+    Ok((metadata, reports))
+}
+
+/// Starts the takeovers of `plans`, and waits until each group has a leader. Fails once no kept log has grown for `timeout`.
+pub async fn execute_takeovers(
+    admin: &AdminClient,
+    metadata: &ClusterMetadata,
+    plans: &[TakeoverPlan],
+    timeout: Duration,
+) -> Result<(), ClusterError> {
+    for &TakeoverPlan { group, kept_replica: ReplicaExtent { node_id, .. }, .. } in plans {
+        let address = &metadata.find_node(node_id).ok_or(ClusterError::UnknownNode { node_id })?.client_address;
+        let request = TakeOverFromTailRequest { group };
+        admin.change_node(address, async |mut stub| stub.take_over_from_tail(request).await).await?;
+    }
+    let (mut remaining_plans, mut progress_time) = (plans.to_vec(), Instant::now());
+    while !remaining_plans.is_empty() {
+        sleep(POLL_INTERVAL).await;
+        let (metadata, reports) = admin.inspect_nodes(metadata.clone()).await?;
+        let replicas_by_group = index_replicas(&metadata, &reports);
+        let find_kept = |plan: &TakeoverPlan| replicas_by_group[plan.group as usize].get(&plan.kept_replica.node_id);
+        remaining_plans.retain(|plan| find_leader(&replicas_by_group[plan.group as usize]).is_none());
+        for plan in &mut remaining_plans {
+            if let Some(kept) = find_kept(plan).filter(|kept| kept.last_index > plan.kept_replica.last_index) {
+                (plan.kept_replica.last_index, progress_time) = (kept.last_index, Instant::now());
+            }
+        }
+        if let Some(plan) = remaining_plans.first().filter(|_| progress_time.elapsed() >= timeout) {
+            let reason = find_kept(plan).map_or("the kept node does not answer".into(), |kept| describe_wait(kept));
+            return Err(ClusterError::TakeoverTimeout { group: plan.group, timeout, reason });
+        }
+    }
+    Ok(())
+}

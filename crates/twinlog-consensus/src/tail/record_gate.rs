@@ -1,0 +1,54 @@
+//! The replies of a holder that wait for a call on its node's record (T9).
+//!
+//! A tail without a command elects the survivor's peer without an operator. So no copy of such a tail may look current
+//! once the original has confirmed a command, and the original may confirm no read once a copy has answered the peer.
+
+use super::message::TailAcknowledgement;
+
+/// Why a holder needs a call on its record (R17). The call must start after the request for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RecordPurpose {
+    /// A read, before a tail without a command echoes a read round.
+    ReadRound,
+    /// A write, before such a tail acknowledges its first command.
+    FirstCommand,
+    /// A write, before a sealed tail is sent to the survivor's peer.
+    Takeover,
+}
+
+/// Limits the acknowledgements of a tail that was created without a command, until its first one is recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct RecordGate {
+    /// What the leader may be told.
+    allowed: TailAcknowledgement,
+    /// The call in flight, and the read round that it confirms.
+    call: Option<(RecordPurpose, u64)>,
+}
+
+impl RecordGate {
+    pub fn new(allowed: TailAcknowledgement) -> Self {
+        Self { allowed, call: None }
+    }
+
+    /// Returns the part of `durable` that may be sent now.
+    pub fn limit_acknowledgement(&mut self, durable: TailAcknowledgement, has_commands: bool) -> TailAcknowledgement {
+        let TailAcknowledgement { durable_index, checksum, .. } = if has_commands { self.allowed } else { durable };
+        let read_round = self.allowed.read_round;
+        let is_delayed = has_commands || durable.read_round > read_round;
+        self.allowed = TailAcknowledgement { durable_index, checksum, read_round, is_delayed, ..durable };
+        self.allowed
+    }
+
+    /// Returns the call that the last acknowledgement waits for, unless one is in flight. It also confirms `read_round`.
+    pub fn start_call(&mut self, read_round: u64, has_commands: bool) -> Option<RecordPurpose> {
+        let purpose = if has_commands { RecordPurpose::FirstCommand } else { RecordPurpose::ReadRound };
+        (self.allowed.is_delayed && self.call.is_none()).then(|| self.call.insert((purpose, read_round)).0)
+    }
+
+    /// Completes the call in flight. Returns whether the gate is no longer needed.
+    pub fn complete_call(&mut self) -> bool {
+        let Some((purpose, read_round)) = self.call.take() else { return false };
+        self.allowed.read_round = read_round;
+        purpose == RecordPurpose::FirstCommand
+    }
+}

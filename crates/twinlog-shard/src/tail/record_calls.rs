@@ -1,0 +1,52 @@
+//! The calls on the node's record for which replies of its holder wait (T9).
+
+use std::collections::VecDeque;
+
+use twinlog_consensus::{MonotonicTime, RecordPurpose, RecordRound, TailKey, WriteRequestId};
+
+use crate::witness::WitnessDriver;
+
+/// A peer gets its reply this fraction of a record period after the write. If this process is a clone, the original has
+/// read its record by then, and a survivor that runs has fenced with another holder.
+const TAKEOVER_DELAY_DIVISOR: u32 = 2;
+
+/// Each queue is in the order of completion.
+#[derive(Default)]
+pub(super) struct RecordCallQueue {
+    new_calls: Vec<(TailKey, RecordPurpose)>,
+    reads: VecDeque<(RecordRound, TailKey)>,
+    writes: VecDeque<(WriteRequestId, TailKey, RecordPurpose)>,
+    delayed_takeovers: VecDeque<(MonotonicTime, TailKey)>,
+}
+
+impl RecordCallQueue {
+    pub fn push_call(&mut self, key: TailKey, purpose: RecordPurpose) {
+        self.new_calls.push((key, purpose));
+    }
+
+    /// Requests the new calls from `witness`, and returns one that has completed.
+    pub fn poll_completed_call(
+        &mut self,
+        now: MonotonicTime,
+        witness: &mut WitnessDriver,
+    ) -> Option<(TailKey, RecordPurpose)> {
+        for (key, purpose) in self.new_calls.drain(..) {
+            match purpose {
+                RecordPurpose::ReadRound => self.reads.push_back((witness.request_record_read(), key)),
+                _ => self.writes.push_back((witness.request_record_write(now), key, purpose)),
+            }
+        }
+        let guard = witness.get_rollback_guard();
+        while let Some((_, key, purpose)) = self.writes.pop_front_if(|write| guard.is_write_confirmed(write.0)) {
+            if purpose != RecordPurpose::Takeover {
+                return Some((key, purpose));
+            }
+            let delay = witness.get_rollback_driver().get_period() / TAKEOVER_DELAY_DIVISOR;
+            self.delayed_takeovers.push_back((now + delay, key));
+        }
+        if let Some((_, key)) = self.reads.pop_front_if(|read| read.0 <= guard.get_confirmed_round()) {
+            return Some((key, RecordPurpose::ReadRound));
+        }
+        self.delayed_takeovers.pop_front_if(|takeover| takeover.0 <= now).map(|(_, key)| (key, RecordPurpose::Takeover))
+    }
+}
