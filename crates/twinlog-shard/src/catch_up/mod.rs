@@ -1,5 +1,6 @@
 //! The catch-up state that the groups of a node share.
 
+mod backfill_queue;
 mod transfer_queue;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 use twinlog_consensus::{Entry, GroupId, MonotonicTime, NodeId, ReplicaId};
 use twinlog_storage::ReadId;
 
+use self::backfill_queue::BackfillQueue;
 use self::transfer_queue::TransferQueue;
 
 /// The catch-up state of the node.
@@ -17,6 +19,7 @@ pub(crate) struct CatchUpScheduler {
     pub last_node_id: NodeId,
     pub(super) entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
     pub(super) transfers: TransferQueue,
+    pub(super) backfills: BackfillQueue,
     /// An empty buffer that is reused for reads of entries.
     pub(super) entry_buffer: Vec<Entry>,
 }

@@ -1,6 +1,7 @@
 //! The event loop of a node: dispatches inputs, fires timers and collects outputs.
 
 mod admin;
+mod backfill;
 mod calls;
 mod catch_up;
 mod channels;
@@ -134,6 +135,7 @@ impl Shard {
             context.calls.credit_waits.get_next_deadline(),
             context.witness.get_next_deadline(self.get_awaited_probe()),
             Some(self.detection_deadline),
+            context.catch_up.backfills.get_next_deadline(),
             self.get_next_catch_up_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
@@ -178,6 +180,7 @@ impl Shard {
         self.handle_storage_events();
         self.update_suspicions();
         self.advance_tails();
+        self.advance_backfill();
         self.handle_register_replies();
         self.handle_replica_deadlines();
         let is_tick = now >= self.next_tick_at;
@@ -258,7 +261,10 @@ impl Shard {
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
                 Event::KeysScanned { read_id, result } => self.handle_keys_scanned(read_id, result),
-                Event::EntriesRead { read_id, result } => self.handle_entries_read(read_id, result),
+                Event::EntriesRead { read_id, result } => match self.context.catch_up.backfills.finish_read(read_id) {
+                    Some(group_id) => self.handle_backfill_read(group_id, result),
+                    None => self.handle_entries_read(read_id, result),
+                },
                 Event::SendTransferMessage { peer, message } if message.len() > MAX_FRAME_BYTES => {
                     // The peer would close the connection, and with it the transfers of other groups.
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");

@@ -187,6 +187,7 @@ impl Storage {
             first_file_id,
             !self.archive_writer.is_writing(),
         );
+        self.manifest_writer.start_tail_file_deletion(&mut self.context, lacks_space);
         self.filter_loader.start_due_jobs(&mut self.context);
         self.context.jobs.start_due_steps(&mut self.context.timers);
     }

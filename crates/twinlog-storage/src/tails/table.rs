@@ -68,6 +68,8 @@ pub(crate) struct TailTable {
     manifest: TailManifest,
     memory_bytes: u64,
     file_bytes: u64,
+    /// The length of each file that has left the manifest, and is not deleted yet.
+    released_files: BTreeMap<u64, u64>,
     /// The chunks that another thread is going to free.
     unused_chunks: Vec<Chunk>,
     /// The groups of which the recovery has lost a write.
@@ -204,10 +206,24 @@ impl TailTable {
             while let Some((_, last_id)) = ranges.next_if(|(first_id, _)| *first_id <= file.file_id) {
                 last_used_id = last_used_id.max(Some(last_id));
             }
-            Some(file.file_id) <= last_used_id
+            let is_used = Some(file.file_id) <= last_used_id;
+            self.released_files.extend((!is_used).then_some((file.file_id, file.length)));
+            is_used
         });
         self.file_bytes = self.manifest.files.iter().fold(0, |sum, file| sum.saturating_add(file.length));
         self.manifest.files.len() < previous_count
+    }
+
+    pub fn is_released_file(&self, file_id: u64) -> bool {
+        self.released_files.contains_key(&file_id)
+    }
+
+    pub fn count_released_bytes(&self) -> u64 {
+        self.released_files.values().fold(0, |sum, length| sum.saturating_add(*length))
+    }
+
+    pub fn forget_released_file(&mut self, file_id: u64) {
+        self.released_files.remove(&file_id);
     }
 
     /// Returns the tails that have committed entries, each with its first file, or `u64::MAX` if it has none.

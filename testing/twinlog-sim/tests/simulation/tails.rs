@@ -41,6 +41,28 @@ fn run_tail_script(expected_recovery_count: u64, script: impl Fn(&mut Simulation
     }
 }
 
+fn is_tail_complete(simulation: &Simulation) -> bool {
+    simulation.get_replica(NODE_A, 0).is_some_and(|replica| {
+        replica.get_holder_progress().is_some_and(|progress| progress.base_index <= replica.get_replicated_index())
+    })
+}
+
+/// Runs `script` once [`HOLDER`] has the writes of several checkpoints, none of which is trimmed.
+fn run_protected_script(script: impl Fn(&mut Simulation) -> TestResult) {
+    for seed in 0..4 {
+        let config = SimulationConfig { has_client_trims: false, request_rate: 300.0, ..create_config(seed) };
+        let result = start_cluster(config).and_then(|mut simulation| {
+            simulation.start_fault(RACK_CUT);
+            wait_for_holder(&mut simulation, Some(HOLDER))?;
+            simulation.run_for(SECOND * 4)?;
+            assert!(is_tail_complete(&simulation));
+            script(&mut simulation)?;
+            simulation.finish()
+        });
+        assert_eq!(result, Ok(()), "seed {seed}");
+    }
+}
+
 fn measure_append(simulation: &mut Simulation) -> Result<Duration, Violation> {
     let start_time = simulation.get_time();
     assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
@@ -95,6 +117,17 @@ fn leader_that_loses_its_connections_continues_its_tail() {
         simulation.run_for(SECOND)?;
         measure_append(simulation)?;
         assert_eq!(get_epoch(simulation), expected_epoch);
+        Ok(())
+    });
+}
+
+#[test]
+fn backfill_extends_the_tail_of_a_new_holder_to_the_log_of_the_peer() {
+    run_protected_script(|simulation| {
+        simulation.start_fault(Fault::Kill { node_id: HOLDER });
+        wait_for_holder(simulation, Some(SECOND_HOLDER))?;
+        simulation.run_until("the tail reaches the peer", SECOND, |simulation| Ok(is_tail_complete(simulation)))?;
+        assert!(simulation.sum_metric("tail_backfill_bytes")? > 20_000);
         Ok(())
     });
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use self::file_selection::{count_reclaimable_bytes, select_files_to_move};
 use super::context::Context;
 use super::scheduler::{IoClass, compute_duration};
+use super::tails::compute_budget_bytes;
 use super::timers::Timer;
 use super::wal::Wal;
 use crate::ClusterVersion;
@@ -22,7 +23,7 @@ const DELETION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) enum ManifestCompletion {
     Written(ManifestWrite),
-    FilesDeleted(io::Result<()>),
+    FilesDeleted { tail_file_id: Option<u64>, result: io::Result<()> },
 }
 
 pub(super) struct ManifestWrite {
@@ -58,6 +59,9 @@ pub(super) struct ManifestWriter {
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
+    /// A heal releases all tail files at once, while the peers catch up. So they are deleted apart, and more slowly.
+    unused_tail_file_ids: Vec<u64>,
+    is_deleting_tail_file: bool,
     reclaimable_bytes: u64,
 }
 
@@ -122,9 +126,25 @@ impl ManifestWriter {
             self.is_deleting = true;
             let file_ids = std::mem::take(&mut self.unused_file_ids);
             context.jobs.start_paced_job(IoClass::Compaction, "delete files", |disk| async {
-                ManifestCompletion::FilesDeleted(delete_data_files(disk, file_ids).await)
+                ManifestCompletion::FilesDeleted { tail_file_id: None, result: delete_data_files(disk, file_ids).await }
             });
         }
+    }
+
+    pub fn start_tail_file_deletion(&mut self, context: &mut Context, lacks_space: bool) {
+        let Some(file_id) = self.unused_tail_file_ids.pop_if(|_| !self.is_deleting_tail_file) else { return };
+        self.is_deleting_tail_file = true;
+        let tail_bytes =
+            context.replicas.tails.get_stored_bytes().saturating_add(context.replicas.tails.count_released_bytes());
+        let can_wait =
+            tail_bytes <= compute_budget_bytes(context, lacks_space) && context.disk.config.scrub_bytes_per_second > 0;
+        let class = if can_wait { IoClass::Scrub } else { IoClass::Compaction };
+        context.jobs.start_paced_job(class, "delete tail file", move |disk| async move {
+            ManifestCompletion::FilesDeleted {
+                tail_file_id: Some(file_id),
+                result: delete_data_files(disk, vec![file_id]).await,
+            }
+        });
     }
 
     fn update_wal_start(&mut self, context: &mut Context) {
@@ -178,8 +198,13 @@ impl ManifestWriter {
     ) -> io::Result<Option<DurableManifest>> {
         match completion {
             ManifestCompletion::Written(write) => self.finish_manifest_write(context, write).map(Some),
-            ManifestCompletion::FilesDeleted(result) => {
-                self.is_deleting = false;
+            ManifestCompletion::FilesDeleted { tail_file_id, result } => {
+                if let Some(file_id) = tail_file_id {
+                    self.is_deleting_tail_file = false;
+                    context.replicas.tails.forget_released_file(file_id);
+                } else {
+                    self.is_deleting = false;
+                }
                 context.space.request_check();
                 if let Err(error) = result {
                     // Each manifest lists the file again. No data is at risk, even after an I/O error.
@@ -207,7 +232,9 @@ impl ManifestWriter {
         context.timers.ensure_started(Timer::ManifestInterval, MIN_MANIFEST_INTERVAL + interval);
         context.timers.ensure_started(Timer::LongManifestInterval, compute_interval(128));
         (self.durable_wal_start, self.durable_number) = (wal_start, self.started_number);
-        self.unused_file_ids = std::mem::take(&mut usage.unused_file_ids);
+        let unused_file_ids = std::mem::take(&mut usage.unused_file_ids).into_iter();
+        (self.unused_tail_file_ids, self.unused_file_ids) =
+            unused_file_ids.partition(|id| context.replicas.tails.is_released_file(*id));
         Ok(DurableManifest { number: self.durable_number, wal_start, was_disk_full, usage })
     }
 }

@@ -229,6 +229,12 @@ fn read_value(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(value)
 }
 
+/// Returns the end of the line that reports `reply`.
+pub(super) fn format_reply_note(reply: &AppendReply) -> String {
+    let protection = if reply.tail_protected { ", protected by a tail" } else { "" };
+    format!("{protection}{}", if reply.deduplicated { " (the result of an earlier attempt)" } else { "" })
+}
+
 fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
     let header = reply.header.unwrap_or_default();
     let AppendReply { first_offset, copies, deduplicated, .. } = *reply;
@@ -236,13 +242,14 @@ fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
         let fields = json!({
             "first_offset": first_offset,
             "copies": copies,
+            "tail_protected": reply.tail_protected,
             "balances": reply.balances,
             "deduplicated": deduplicated,
         });
         return print_json(&create_json_reply(&header, fields));
     }
     let balance = reply.balances.first().map(|balance| format!(", balance {balance}")).unwrap_or_default();
-    let note = if deduplicated { " (the result of an earlier attempt)" } else { "" };
+    let note = format_reply_note(reply);
     print_line(format_args!("group {}, offset {first_offset}, copies {copies}{balance}{note}", header.group))
 }
 

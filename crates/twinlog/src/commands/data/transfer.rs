@@ -8,6 +8,7 @@ use serde_json::json;
 use twinlog_client::limits::REJECTED_CREDIT_PREFIX;
 use twinlog_client::{AppendReply, AppendRequest, Client, Credit, CreditState, Header, Payer};
 
+use super::append::format_reply_note;
 use super::record_format::create_json_reply;
 use super::transfer_format::{convert_credit_to_json, describe_credit};
 use super::{CommonArguments, convert_to_bytes, parse_header};
@@ -148,6 +149,7 @@ pub fn print_reply(
         let fields = json!({
             "first_offset": first_offset,
             "copies": copies,
+            "tail_protected": reply.tail_protected,
             "payer_balance": payer_balance,
             "credits": Vec::from_iter(credits),
             "deduplicated": deduplicated,
@@ -155,7 +157,7 @@ pub fn print_reply(
         print_json(&create_json_reply(&header, fields))
     } else {
         let balance = payer_balance.map(|balance| format!(", payer's balance {balance}")).unwrap_or_default();
-        let note = if deduplicated { " (the result of an earlier attempt)" } else { "" };
+        let note = format_reply_note(reply);
         let mut text = format!("group {}, offset {first_offset}, copies {copies}{balance}{note}", header.group);
         for ((credit, state), sequence) in outcomes {
             text += &format!("\n{}: {}", describe_credit(credit), get_state_name(state));

@@ -1,5 +1,7 @@
 //! A leader's side of tail replicas: the appends to the holder, and its replacement (T6).
 
+mod backfill;
+
 use std::time::Duration;
 
 use twinlog_consensus::{
@@ -28,6 +30,8 @@ pub(super) struct TailStream {
     replacement: Option<Box<Replacement>>,
     /// Each holder that has tails of this replica, with the latest of them.
     started_tails: Vec<(ReplicaId, TailId)>,
+    /// The number of entries in the next part of a backfill.
+    backfill_entry_count: Option<usize>,
 }
 
 /// A replacement of the holder that has not started yet.
@@ -40,7 +44,7 @@ struct Replacement {
 }
 
 impl Group {
-    /// Replaces the holder and has outdated tails deleted, as far as that is due.
+    /// Replaces the holder, queues a backfill and has outdated tails deleted, as far as that is due.
     pub(super) fn maintain_holder(&mut self, context: &mut ShardContext) {
         self.request_tail_deletions(context);
         let replacement = self.tail.replacement.take();
@@ -48,6 +52,8 @@ impl Group {
             let (round, requested_at) = (context.witness.get_waits().get_next_round(), context.now.monotonic);
             let create_replacement = || Box::new(Replacement { round, requested_at, reconnect_deadline: None });
             self.replace_holder(context, replacement.unwrap_or_else(create_replacement));
+        } else if self.find_incomplete_tail(context).is_some() {
+            context.catch_up.backfills.add_group(self.id);
         }
     }
 
@@ -57,6 +63,9 @@ impl Group {
         while let Some(HolderProgress { is_append_due: true, next_index, .. }) = self.replica.get_holder_progress() {
             let mut entries = Entries::new();
             if next_index <= self.replica.get_log().get_last_index() {
+                if self.await_holder_window(context, holder) {
+                    return;
+                }
                 let buffer = &mut context.catch_up.entry_buffer;
                 let Ok(Lookup::Ready(())) =
                     context.storage.read_entries(self.id, next_index, MAX_MESSAGE_BYTES, buffer)
@@ -73,7 +82,7 @@ impl Group {
         }
     }
 
-    /// Sends the commit index of an idle log, so that the holder can drop its last entries.
+    /// Sends the commit index of an idle log, up to which the holder can trim and a candidate can apply its entries.
     pub(super) fn send_commit_to_holder(&mut self, context: &mut ShardContext) {
         if let Some(holder) = self.prepare_holder_link(context) {
             self.send_tail_append(context, holder, Entries::new());
@@ -88,6 +97,19 @@ impl Group {
         }
     }
 
+    /// Returns whether the window is closed, so that the group must wait. That bounds the memory of the holder.
+    fn await_holder_window(&self, context: &mut ShardContext, holder: ProcessId) -> bool {
+        let Some(peer) = context.peers.get_healthy_peer(holder.replica_id) else { return true };
+        let is_closed = peer
+            .link
+            .as_ref()
+            .is_some_and(|link| link.get_bytes_in_flight() >= context.config.replication_window_bytes);
+        if is_closed && peer.blocked_groups.back() != Some(&self.id) {
+            peer.blocked_groups.push_back(self.id);
+        }
+        is_closed
+    }
+
     /// Returns the holder if it is connected. On a new connection, the appends start again after the acknowledged ones.
     fn prepare_holder_link(&mut self, context: &mut ShardContext) -> Option<ProcessId> {
         let holder = self.replica.get_holder()?;
@@ -100,6 +122,11 @@ impl Group {
             .id;
         if self.tail.link_id.replace(link_id) != Some(link_id) {
             self.step_replica(context, |replica, context| replica.resend_to_holder(context, holder.replica_id.node_id));
+            context.catch_up.backfills.reset_failures();
+            if self.replica.get_holder_progress().is_some_and(|progress| !progress.is_append_due) {
+                // The acknowledgement of a trim may be lost.
+                self.send_tail_append(context, holder, Entries::new());
+            }
         }
         Some(holder)
     }

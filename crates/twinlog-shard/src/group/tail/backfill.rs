@@ -1,0 +1,86 @@
+//! Extends a leader's tail backwards until it continues the peer's log (T6).
+
+use std::time::Duration;
+
+use twinlog_consensus::{Entry, EntryPayload, HolderProgress, LogIndex};
+use twinlog_storage::{Lookup, StorageError};
+
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// The size of one part. It prolongs one loop iteration and one flush of the holder.
+const PART_BYTES: usize = 128 << 10;
+const FIRST_PART_ENTRY_COUNT: usize = 256;
+/// What an entry counts for, beside its command.
+const ENTRY_OVERHEAD_BYTES: usize = 32;
+
+impl Group {
+    /// Returns the progress of a tail that needs a backfill and can get one.
+    pub(super) fn find_incomplete_tail(&self, context: &ShardContext) -> Option<HolderProgress> {
+        let (progress, peer_index) = (self.replica.get_holder_progress()?, self.replica.get_replicated_index());
+        let peer = self.replica.get_peer().filter(|_| progress.base_index > peer_index)?;
+        let is_trimmed =
+            self.replica.get_log().get_runs().last().is_some_and(|run| run.first_index <= progress.base_index);
+        // A peer that catches up needs the same entries, and becomes a full copy with them.
+        let is_peer_catching_up = self.replica.get_follower_progress(peer).is_some()
+            && context.peers.get_healthy_replica(peer.node_id) == Some(peer)
+            && !context.peers.is_disk_full(peer);
+        let is_possible = !is_trimmed
+            && !progress.is_rejected
+            && context.holder_candidates.is_usable(progress.holder)
+            && context.get_log(self.id).get_first_sendable_index() <= peer_index.get_next();
+        (is_possible && !is_peer_catching_up).then_some(progress)
+    }
+
+    /// Reads the entries before the base. A log can be read only forwards, so their number is an estimate.
+    pub(crate) fn start_backfill_part(&mut self, context: &mut ShardContext) {
+        let Some(progress) = self.find_incomplete_tail(context) else {
+            return context.catch_up.backfills.remove_current_group();
+        };
+        let entry_count = self.tail.backfill_entry_count.unwrap_or(FIRST_PART_ENTRY_COUNT).max(1);
+        let previous_index = LogIndex(progress.base_index.0.saturating_sub(entry_count as u64));
+        // One read has entries of either the memory or the disk.
+        let checkpoint_index =
+            Some(context.get_log(self.id).get_checkpoint_index()).filter(|index| *index < progress.base_index);
+        let first_index = previous_index
+            .max(checkpoint_index.unwrap_or_default())
+            .max(self.replica.get_replicated_index())
+            .get_next();
+        let mut entries = Vec::new();
+        match context.storage.read_entries(self.id, first_index, 2 * PART_BYTES, &mut entries) {
+            Ok(Lookup::Pending(read_id)) => context.catch_up.backfills.start_read(read_id),
+            result => self.send_backfill_part(context, result.map(|_| entries)),
+        }
+    }
+
+    pub(crate) fn send_backfill_part(&mut self, context: &mut ShardContext, result: Result<Vec<Entry>, StorageError>) {
+        let now = context.now.monotonic;
+        let Some(progress) = self.find_incomplete_tail(context) else { return };
+        let mut entries = result.unwrap_or_default();
+        entries.retain(|entry| entry.index <= progress.base_index);
+        if entries.is_empty() {
+            return context.catch_up.backfills.record_failure(now);
+        }
+        let byte_count: usize = entries.iter().map(count_entry_bytes).sum();
+        let duration = Duration::from_secs_f64(byte_count as f64 / context.config.catch_up_bytes_per_second as f64);
+        context.catch_up.backfills.delay_next_part(now, duration);
+        let (base_index, entry_count) = (entries[0].index.get_previous(), entries.len());
+        match self.replica.build_tail_backfill(entries.into()) {
+            Ok(request) => {
+                self.tail.backfill_entry_count = Some(entry_count * PART_BYTES / byte_count);
+                context.counters.tail_backfill_bytes += byte_count as u64;
+                context.catch_up.backfills.await_base(now, progress.base_index);
+                self.send_to_holder(context, progress.holder.replica_id, request);
+            }
+            // The read has ended before the base.
+            Err(_) => self.tail.backfill_entry_count = Some((progress.base_index.0 - base_index.0) as usize / 2),
+        }
+    }
+}
+
+fn count_entry_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len(),
+        EntryPayload::EpochStart(_) => ENTRY_OVERHEAD_BYTES,
+    }
+}
