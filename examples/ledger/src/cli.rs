@@ -1,9 +1,11 @@
 //! The command line of the example.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use twinlog_client::{Client, ClientConfig, Network, TlsOptions};
 
-use crate::{Ledger, Transfer, TransferResult};
+use crate::{Capture, Ledger, Order, Transfer, TransferResult};
 
 /// An example ledger on twinlog. Deposit money with a transfer from the account `external`
 #[derive(clap::Parser)]
@@ -24,9 +26,50 @@ enum Command {
     Transfer(Transfer),
     /// Print the balance of an account
     Balance { account: String },
-    /// Complete the transfers that a crash has interrupted
-    Recover,
-    /// Check that all balances and the money in transit sum to 0. Run it while no transfer runs
+    /// Reserve an amount of the payer
+    Authorize {
+        #[command(flatten)]
+        order: Order,
+        /// The amount in minor units
+        #[arg(long, allow_negative_numbers = true)]
+        amount: i64,
+        /// The seconds after which the amount returns to the payer
+        #[arg(long, default_value_t = 7 * 24 * 60 * 60)]
+        timeout_s: u64,
+    },
+    /// Pay a merchant from an authorization, less a fee of 1%, and release the rest
+    Capture {
+        #[command(flatten)]
+        order: Order,
+        #[command(flatten)]
+        capture: Capture,
+    },
+    /// Release an authorization
+    Void(Order),
+    /// Return a part or all of a captured payment
+    Refund {
+        #[command(flatten)]
+        order: Order,
+        /// The idempotency key, unique among the refunds to the payer
+        #[arg(long)]
+        id: String,
+        /// The amount in minor units
+        #[arg(long, allow_negative_numbers = true)]
+        amount: i64,
+    },
+    /// Move a merchant's money out of the ledger
+    Settle {
+        /// The idempotency key, unique among the settlements of the merchant
+        #[arg(long)]
+        id: String,
+        /// The merchant's account
+        #[arg(long)]
+        merchant: String,
+        /// The amount in minor units
+        #[arg(long, allow_negative_numbers = true)]
+        amount: i64,
+    },
+    /// Check that all balances, holds and credits in transit sum to 0, while payments go on
     Audit,
 }
 
@@ -35,20 +78,23 @@ impl CommandLine {
     pub async fn run(self) -> anyhow::Result<String> {
         let config = ClientConfig { network: Network::new(&self.tls)?, ..ClientConfig::default() };
         let ledger = Ledger::new(Client::connect(&self.endpoints, config).await?);
-        match self.command {
-            Command::Transfer(transfer) => {
-                let result = ledger.execute_transfer(&transfer).await?;
-                ensure!(result == TransferResult::Completed, "rejected: {} had insufficient funds", transfer.from);
-                Ok("completed".to_owned())
+        let result = match self.command {
+            Command::Transfer(transfer) => ledger.execute_transfer(&transfer).await?,
+            Command::Authorize { order, amount, timeout_s } => {
+                ledger.authorize_payment(&order, amount, Duration::from_secs(timeout_s)).await?
             }
-            Command::Balance { account } => Ok(ledger.get_balance(&account).await?.to_string()),
-            Command::Recover => Ok(format!("completed {} transfers", ledger.recover_transfers().await?)),
+            Command::Capture { order, capture } => ledger.capture_payment(&order, &capture).await?,
+            Command::Void(order) => ledger.void_payment(&order).await?,
+            Command::Refund { order, id, amount } => ledger.refund_payment(&order, &id, amount).await?,
+            Command::Settle { id, merchant, amount } => ledger.settle_merchant(&id, &merchant, amount).await?,
+            Command::Balance { account } => return Ok(ledger.get_balance(&account).await?.to_string()),
             Command::Audit => {
-                let audit = ledger.run_audit().await?;
-                let (account_count, total) = (audit.balances.len(), audit.compute_total());
-                ensure!(total == 0, "the balances and the money in transit sum to {total}, expected 0");
-                Ok(format!("{account_count} accounts, {} in transit, total 0", audit.amount_in_transit))
+                let trial_balance = ledger.read_snapshot().await?.compute_trial_balance();
+                ensure!(trial_balance.compute_total() == 0, "{trial_balance}, expected 0");
+                return Ok(trial_balance.to_string());
             }
-        }
+        };
+        ensure!(result == TransferResult::Completed, "rejected: that amount is not available");
+        Ok("completed".to_owned())
     }
 }

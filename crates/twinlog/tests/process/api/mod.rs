@@ -17,6 +17,7 @@ mod retries;
 mod scans;
 mod shell;
 mod subscriptions;
+mod transfers;
 
 use std::fmt::Debug;
 

@@ -10,4 +10,5 @@ mod processes;
 mod relays;
 mod scenario;
 mod tools;
+mod transfers;
 mod witness;

@@ -1,0 +1,168 @@
+//! Transfers, holds and snapshots, through generated stubs, the Rust client and the command line.
+
+use std::time::Duration;
+
+use twinlog_tools::wait::wait_until;
+
+use crate::api::shell::Shell;
+use crate::api::*;
+
+const WAIT_MS: u32 = 50_000;
+
+async fn get_balance(client: &Client, group: u32, key: &'static str) -> Option<i64> {
+    let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new([key]) }).await.unwrap();
+    reply.results[0].record.as_ref()?.parse_balance()
+}
+
+/// Returns a transfer from the external account of group 0.
+fn create_deposit(idempotency_key: impl ToString, credits: impl IntoIterator<Item = Credit>) -> AppendRequest {
+    let request = AppendRequest::new_transfer(Payer::new_external("bank"), credits);
+    AppendRequest {
+        group: Some(0),
+        credit_wait_ms: WAIT_MS,
+        ..request.with_idempotency_key(idempotency_key.to_string())
+    }
+}
+
+#[tokio::test]
+async fn generated_stub_of_any_node_credits_every_group_once() {
+    let cluster = start_without_failover(4, 8, &[]).await;
+    let client = cluster.connect_client().await;
+    for (index, node_id) in [0, 1, 2, 3, 3, 2, 1, 0].into_iter().enumerate() {
+        let mut stub = connect_stub(&cluster, node_id);
+        let credits = (0..8).map(|group| Credit::new("shop", 5).with_group(group).with_header("order", "17"));
+        let mut request = tonic::Request::new(create_deposit(index % 4, credits));
+        request.set_timeout(CONDITION_TIMEOUT);
+        let reply = stub.append(request).await.unwrap().into_inner();
+        assert_eq!(Vec::from_iter(reply.credit_states()), [CreditState::Applied; 8]);
+        assert_eq!((reply.deduplicated, reply.payer_balance), (index >= 4, Some(-40 * (index as i64 % 4 + 1))));
+        let list = stub.list_credits(ListCreditsRequest::default()).await.unwrap().into_inner();
+        let seal = stub.seal(SealRequest { logical_time: list.logical_time, ..Default::default() }).await.unwrap();
+        assert!(seal.into_inner().end_offset >= list.end_offset);
+    }
+    for group in 0..8 {
+        assert_eq!(get_balance(&client, group, "shop").await, Some(20));
+        let credit = read_log(&client, group).await.into_iter().find(|record| record.key == "shop").unwrap();
+        assert_eq!((credit.source_group, credit.delta, &credit.headers[0].value[..]), (Some(0), Some(5), &b"17"[..]));
+    }
+}
+
+#[tokio::test]
+async fn unavailable_group_delays_only_its_own_credits() {
+    let cluster = TestCluster::start(4, 8).await;
+    let client = cluster.connect_client().await;
+    let metadata = client.get_metadata();
+    let list_node_ids = |group: u32| metadata.groups[group as usize].list_node_ids();
+    let count_shared_nodes =
+        |group| list_node_ids(group).filter(|id| list_node_ids(0).any(|other| other == *id)).count();
+    let stopped_group = (1..8).find(|group| count_shared_nodes(*group) == 0).unwrap();
+    let running_group = (1..8).find(|group| count_shared_nodes(*group) == 2).unwrap();
+    for node_id in list_node_ids(stopped_group) {
+        cluster.inject(&format!("pause --target node:{node_id}")).await;
+    }
+
+    let credits = [stopped_group, running_group].map(|group| Credit::new("shop", 5).with_group(group));
+    let request = create_deposit("both", credits.clone());
+    let reply = client.append(AppendRequest { credit_wait_ms: 100, ..request.clone() }).await.unwrap();
+    assert_eq!(reply.credit_states().next(), Some(CreditState::Pending));
+    let reply = client.append(create_deposit("one", [credits[1].clone()])).await.unwrap();
+    assert_eq!(Vec::from_iter(reply.credit_states()), [CreditState::Applied]);
+    assert_eq!(get_balance(&client, running_group, "shop").await, Some(10));
+    let is_one_credit_old = |status: &twinlog_cluster::ClusterStatus| {
+        status.transfers.pending_credit_count == 1 && status.transfers.oldest_pending_credit_age_ms >= 100
+    };
+    cluster.wait_for_status("one pending credit", is_one_credit_old).await;
+    let metrics = cluster.fetch_monitoring_page(find_leader(&client).await as usize, "/metrics").await;
+    assert!(metrics.contains("\ntwinlog_pending_credits 1"), "{metrics}");
+    let output = convert_to_text(&cluster.run_command(&["credits", "pending", "--group", "0"]).stdout);
+    assert!(output.contains(&format!("5 to shop in group {stopped_group}\n")), "{output}");
+
+    cluster.heal_faults().await.unwrap();
+    assert_eq!(Vec::from_iter(client.append(request).await.unwrap().credit_states()), [CreditState::Applied; 2]);
+    assert_eq!(get_balance(&client, stopped_group, "shop").await, Some(5));
+}
+
+#[tokio::test]
+async fn hold_expires_once_after_its_leader_has_crashed() {
+    let cluster = TestCluster::start(2, 1).await;
+    let client = cluster.connect_client().await;
+    client.transfer("deposit", Payer::new_external("bank"), [Credit::new("alice", 100)]).await.unwrap();
+    let hold = NewHold::new("order", 30, Duration::from_secs(1));
+    let reply = client.create_hold("authorize", Payer::new("alice"), hold).await.unwrap();
+    assert_eq!(reply.payer_balance, Some(70));
+    cluster.inject(&format!("kill --target node:{}", reply.header.unwrap().leader_node_id)).await;
+    let has_expired = async || client.get_hold(0, "order").await.unwrap().is_none();
+    wait_until("the expiry", CONDITION_TIMEOUT, has_expired).await.unwrap();
+    assert_refused(client.capture_hold("capture", 0, "order", [Credit::new("bob", 30)]).await, ErrorCode::HoldNotOpen);
+    assert_refused(client.void_hold("void", 0, "order").await, ErrorCode::HoldNotOpen);
+    assert_eq!(get_balance(&client, 0, "alice").await, Some(100));
+}
+
+#[tokio::test]
+async fn commands_move_money_and_refuse_bad_input_without_a_change() {
+    let shell = Shell::new(start_without_failover(2, 4, &[]).await);
+    let assert_prints = |arguments: &str, expected_text: &str| {
+        let text = shell.get_text(arguments);
+        assert!(text.contains(expected_text), "{arguments}: {text}");
+    };
+    for (arguments, expected_text) in [
+        ("transfer --from bank --external --to alice --amount 100 --idempotency-key 1 --wait 50s", ": applied"),
+        ("transfer --from alice --to bob --amount 30 --idempotency-key 2", "payer's balance 70\n30 to bob in group"),
+        ("transfer --from alice --to bob --amount 30 --idempotency-key 2 --wait 50s", "70 (the result of an earlier"),
+        ("hold create a --from alice --amount 40 --expires-in 1h --idempotency-key 3", "payer's balance 30"),
+        ("hold create b --from alice --amount 5 --expires-in 1h --idempotency-key 4", "payer's balance 25"),
+        ("hold void b --from alice --idempotency-key 5", "copies 2"),
+        (
+            "hold capture a --from alice --to bob --amount 10 --keep 20 --expires-in 1h --idempotency-key 6 --wait 50s",
+            "applied",
+        ),
+        ("hold get a --from alice", "a: 20 of alice until 2"),
+        (
+            "transfer --from alice --to nobody --amount 7 --require-existing --idempotency-key 7 --wait 50s",
+            ": rejected",
+        ),
+        ("cluster status", "1 rejected"),
+    ] {
+        assert_prints(arguments, expected_text);
+    }
+    let nine_credits = " --to bob --amount 1".repeat(9);
+    for (index, (arguments, expected_text)) in [
+        ("transfer --from alice --to bob --amount 0", "expected a whole number from 1"),
+        ("transfer --from alice --to bob --amount -1", "expected a whole number from 1"),
+        ("transfer --from alice --to bob --amount 1.50", "expected a whole number from 1"),
+        ("transfer --from alice --to bob --amount 9223372036854775808", "expected a whole number from 1"),
+        ("transfer --from alice --to bob --amount 9223372036854775807 --to fee --amount 1", "the sum of the amounts"),
+        ("transfer --from bank --external --to bob --amount 9223372036854775807", "BALANCE_OVERFLOW"),
+        ("transfer --from alice --to bob --to fee --amount 1", "one --amount for each --to"),
+        (&format!("transfer --from alice{nine_credits}"), "the credit count is 9"),
+        ("transfer --from alice --to bob --amount 1 --to-group 4", "group 4 does not exist"),
+        ("transfer --from alice --to bob --amount 34", "OVERDRAFT"),
+        ("hold create a --from alice --amount 1 --expires-in 1h", "HOLD_EXISTS"),
+        ("hold create c --from alice --amount 1 --expires-in 0s", "timeout_ms is 0"),
+        ("hold capture a --from alice --to bob --amount 21", "HOLD_EXCEEDED"),
+        ("hold capture b --from alice --to bob --amount 1", "HOLD_NOT_OPEN"),
+        ("hold void unknown --from alice", "HOLD_NOT_OPEN"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        shell.assert_fails(&format!("{arguments} --idempotency-key bad-{index}"), expected_text);
+    }
+    shell.assert_fails("transfer --from alice --to bob --amount 31 --idempotency-key 2", "IDEMPOTENCY_MISMATCH");
+    shell.assert_fails("transfer --from alice --to bob --amount 1 --idempotency-key=", "idempotency_key is empty");
+    assert_prints("scan --all", "-27 in 3 accounts + 20 held + 7 rejected + 0 in transit = 0\n");
+    assert_eq!(shell.get_text("hold list").lines().count(), 2);
+
+    let rejected = shell.get_json("credits rejected");
+    let refund =
+        format!("credits refund {} --group {} --to alice", rejected["id"].as_str().unwrap(), rejected["group"]);
+    assert_prints(&refund, "7 to alice");
+    shell.assert_fails(&refund, "already refunded");
+    wait_until("the refund", CONDITION_TIMEOUT, async || shell.get_text("get alice") == "40\n").await.unwrap();
+    let sums = shell.get_json("scan --all --summary");
+    assert_eq!([&sums["balance_sum"], &sums["rejected_sum"], &sums["total"]], [-20, 0, 0]);
+
+    let group = &shell.get_json("locate alice")["group"];
+    shell.get_text(&format!("export --group {group} --output export.jsonl"));
+    shell.assert_fails(&format!("append --group {group} --records-file export.jsonl"), "would lose the money in holds");
+}
