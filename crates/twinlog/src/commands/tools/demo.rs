@@ -10,7 +10,7 @@ use crate::arguments::OutputArguments;
 
 const WORKLOAD: &str = include_str!("../../../../../workloads/demo.toml");
 
-/// Start a small local cluster, run payments through a rack cut, verify the history and clean up
+/// Start a small local cluster, run transfers through a rack cut, verify the history and clean up
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -21,10 +21,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workload = Workload::parse_toml(WORKLOAD)?;
     let (shape, load) = (&workload.cluster, &workload.load);
     eprintln!(
-        "Starting {} nodes in two racks and a witness, with {} groups. Clients send {} payments and reads per second.\n\
-         Each payment checks a balance and has an idempotency key, and some are repeated by another client.\n\
+        "Starting {} nodes in two racks and a witness, with {} groups. Clients send {} calls per second.\n\
+         Most move money between accounts of any two groups, directly or through a hold. Another client repeats some.\n\
          The rack link will drop: one replica of each group then wins a CAS at the witness and commits alone.\n\
-         After the heal the other replica catches up, and every acknowledged record is verified on both copies.\n",
+         After the heal the other replica catches up, and every acknowledged record is verified on both copies.\n\
+         A trial balance before, during and after the cut must be exactly 0.\n",
         shape.nodes, shape.groups, load.rate
     );
     let cluster_options = ClusterOptions::for_current_binary(shape.clone(), ClusterSetup::default())?;

@@ -71,6 +71,12 @@ fn demo_verifies_its_history_and_leaves_no_file() {
     for pointer in ["/verified_repeats", "/operations/payment/succeeded", "/operations/payment/conflicts"] {
         assert!(report.pointer(pointer).and_then(Value::as_u64) > Some(0), "{pointer} in {report}");
     }
+    assert!(
+        report["verified_snapshots"].as_u64() > Some(1)
+            && report["operations"]["remote_transfer"]["succeeded"].as_u64() > Some(0),
+        "{report}"
+    );
+    assert_eq!(report["transfers"]["trial_balances"].as_array().unwrap().last().unwrap()["total"], 0);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
