@@ -3,46 +3,68 @@
 import argparse
 import asyncio
 import collections
+import functools
+import gc
 import random
 import statistics
 import time
 import uuid
 
-from twinlog_client import AsyncClient, NewRecord
+from twinlog_client import AppendReply, AsyncClient, NewRecord, TwinlogError
 
 ACCOUNT_COUNT = 10_000
 WARMUP_S = 1
 
 
-async def measure_payments(endpoints: list[str], rate: int, duration_s: int, record_bytes: int) -> None:
+async def measure_payments(
+    endpoints: list[str], rate: int, duration_s: int, record_bytes: int, uses_tasks: bool
+) -> None:
     client = await AsyncClient.connect(endpoints)
     run_id = uuid.uuid4().hex[:8]
     receipt = random.randbytes(record_bytes)
-    expected_balances: collections.Counter[str] = collections.Counter()
     latencies_s: list[float] = []
-    start_time = time.monotonic()
+    payment_count = rate * (WARMUP_S + duration_s)
+    errors: list[TwinlogError] = []
 
-    async def send_payment(payment_id: str, scheduled_time: float) -> None:
-        account = f"{run_id}/{random.randrange(ACCOUNT_COUNT)}"
-        expected_balances[account] += 1
-        records = [NewRecord.add_to_balance(account, 1, minimum=0), NewRecord.put(payment_id, receipt, expires=True)]
-        await client.append(records, group=client.find_group(account), idempotency_key=payment_id)
-        if scheduled_time >= start_time + WARMUP_S:
-            latencies_s.append(time.monotonic() - scheduled_time)
+    def record_result(scheduled_time: float, result: AppendReply | TwinlogError) -> None:
+        latencies_s.append(time.monotonic() - scheduled_time)
+        if isinstance(result, TwinlogError):
+            errors.append(result)
 
-    scheduled_time = start_time
-    async with asyncio.TaskGroup() as payments:
-        for index in range(rate * (WARMUP_S + duration_s)):
+    async def await_payment(records: list[NewRecord], group: int, payment_id: str, scheduled_time: float) -> None:
+        record_result(scheduled_time, await client.append(records, group=group, idempotency_key=payment_id))
+
+    accounts = random.choices([f"{run_id}/{number}" for number in range(ACCOUNT_COUNT)], k=payment_count)
+    expected_balances = collections.Counter(accounts)
+    # Otherwise a full collection would visit the benchmark's own lists, which takes tens of milliseconds.
+    gc.freeze()
+    scheduled_time, start_cpu_s = time.monotonic(), time.thread_time()
+    async with asyncio.TaskGroup() as tasks:
+        for index, account in enumerate(accounts):
             scheduled_time += random.expovariate(rate)
             delay_s = scheduled_time - time.monotonic()
-            if delay_s > 0 or index % 256 == 0:
+            if delay_s > 0 or index % 64 == 0:
                 await asyncio.sleep(delay_s)
-            payments.create_task(send_payment(f"{run_id}-{index}", scheduled_time))
+            group, payment_id = client.find_group(account), f"{run_id}-{index}"
+            records = [
+                NewRecord.add_to_balance(account, 1, minimum=0),
+                NewRecord.put(payment_id, receipt, expires=True),
+            ]
+            if uses_tasks:
+                tasks.create_task(await_payment(records, group, payment_id, scheduled_time))
+            else:
+                callback = functools.partial(record_result, scheduled_time)
+                client.submit_append(records, callback, group=group, idempotency_key=payment_id)
+    while len(latencies_s) < payment_count:
+        await asyncio.sleep(0.01)
+    cpu_us = (time.thread_time() - start_cpu_s) / payment_count * 1e6
+    assert not errors, f"{len(errors)} payments have failed, the first with {errors[0]}"
     for account, expected_balance in expected_balances.items():
         [record] = (await client.get([account])).records
         assert record is not None and record.balance == expected_balance, f"{record}, expected {expected_balance}"
-    percentiles = statistics.quantiles(latencies_s, n=100)
-    print(f"{rate} payments/s: p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms")
+    percentiles = statistics.quantiles(latencies_s[rate * WARMUP_S :], n=100)
+    latencies = f"p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms"
+    print(f"{rate} payments/s: {latencies}, {cpu_us:.1f} us of the interpreter's thread for each")
 
 
 if __name__ == "__main__":
@@ -51,6 +73,9 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=int, default=50_000)
     parser.add_argument("--duration-s", type=int, default=5)
     parser.add_argument("--record-bytes", type=int, default=200)
+    parser.add_argument("--tasks", action="store_true", help="await `append` in a task, instead of `submit_append`")
     arguments = parser.parse_args()
     endpoints = arguments.endpoints.split(",")
-    asyncio.run(measure_payments(endpoints, arguments.rate, arguments.duration_s, arguments.record_bytes))
+    asyncio.run(
+        measure_payments(endpoints, arguments.rate, arguments.duration_s, arguments.record_bytes, arguments.tasks)
+    )

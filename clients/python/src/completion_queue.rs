@@ -5,29 +5,37 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use pyo3::exceptions::PyException;
 use pyo3::intern;
 use pyo3::prelude::*;
 
 /// A result, whose conversion to Python waits for a thread that has the interpreter's lock.
 pub type Completion = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
-/// The results that wait for their futures. Its file descriptor is readable while there are any.
+/// What gets a result.
+pub enum Recipient {
+    Future(Py<PyAny>),
+    /// Its argument is the reply or the exception.
+    Callback(Py<PyAny>),
+}
+
+/// The results that wait for their recipients. Its file descriptor is readable while there are any.
 #[pyclass(frozen, weakref)]
 pub struct CompletionQueue(Arc<SharedQueue>);
 
 struct SharedQueue {
-    completions: Mutex<Vec<(Py<PyAny>, Completion)>>,
+    completions: Mutex<Vec<(Recipient, Completion)>>,
     reader: UnixStream,
     writer: UnixStream,
 }
 
 impl CompletionQueue {
-    /// Returns the function that queues the result of `future`, on any thread.
-    pub fn create_callback(&self, future: Py<PyAny>) -> impl FnOnce(Completion) + Send + use<> {
+    /// Returns the function that queues the result for `recipient`, on any thread.
+    pub fn create_callback(&self, recipient: Recipient) -> impl FnOnce(Completion) + Send + use<> {
         let queue = self.0.clone();
         move |result| {
             let mut completions = queue.completions.lock().unwrap_or_else(PoisonError::into_inner);
-            completions.push((future, result));
+            completions.push((recipient, result));
             let is_first = completions.len() == 1;
             drop(completions);
             if is_first {
@@ -58,11 +66,24 @@ impl CompletionQueue {
         let completions = std::mem::take(&mut *self.0.completions.lock().unwrap_or_else(PoisonError::into_inner));
         // A signal handler can raise inside any of these calls, and the other futures still need their results.
         let mut first_result = Ok(());
-        for (future, result) in completions {
-            first_result = first_result.and(complete_future(future.into_bound(python), result));
+        for (recipient, result) in completions {
+            first_result = first_result.and(deliver_result(python, recipient, result));
         }
         first_result
     }
+}
+
+fn deliver_result(python: Python<'_>, recipient: Recipient, completion: Completion) -> PyResult<()> {
+    let callback = match recipient {
+        Recipient::Future(future) => return complete_future(future.into_bound(python), completion),
+        Recipient::Callback(callback) => callback.into_bound(python),
+    };
+    match callback.call1((completion(python).unwrap_or_else(|error| error.into_value(python).into_any()),)) {
+        // Only one exception of a batch could be raised.
+        Err(error) if error.is_instance_of::<PyException>(python) => error.write_unraisable(python, Some(&callback)),
+        result => drop(result?),
+    }
+    Ok(())
 }
 
 fn complete_future(future: Bound<'_, PyAny>, completion: Completion) -> PyResult<()> {

@@ -4,16 +4,20 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::stream;
+use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use twinlog_client::{self as api, CallResult, Client, ClientConfig, Network, TlsOptions};
 
-use crate::completion_queue::{Completion, CompletionQueue};
+use crate::completion_queue::{Completion, CompletionQueue, Recipient};
 use crate::operation::Operation;
-use crate::replies::{convert_error, convert_result};
+use crate::replies::{Record, convert_error, convert_result};
 use crate::reply_stream::ReplyStream;
-use crate::requests::{ByteString, Request, convert_seconds};
+use crate::requests::Request;
 use crate::runtime::{ProcessLocal, ProcessRuntime};
+use crate::snapshots::convert_snapshot;
+use crate::transfers::Hold;
+use crate::values::{ByteString, MAX_CALL_SECONDS, convert_seconds};
 
 #[pyclass(frozen)]
 pub struct Connection(ProcessLocal<Client>);
@@ -33,16 +37,11 @@ impl Connection {
         let network = Network::new(&tls).map_err(|error| PyValueError::new_err(error.to_string()))?;
         let mut config = ClientConfig { network, ..ClientConfig::default() };
         if let Some(timeout) = timeout {
-            config.timeout = convert_seconds("timeout", timeout)?;
+            config.timeout = convert_seconds("timeout", timeout, MAX_CALL_SECONDS)?;
         }
         let runtime = ProcessRuntime::get_or_start()?;
-        Ok(Operation::new(runtime, async move {
-            let result =
-                Client::connect(&endpoints, config).await.map(|client| Self(ProcessLocal::new(runtime, client)));
-            Box::new(|python: Python<'_>| {
-                Ok(Py::new(python, result.map_err(|error| convert_error(python, error))?)?.into_any())
-            }) as Completion
-        }))
+        let connect = async move { Ok(Self(ProcessLocal::new(runtime, Client::connect(&endpoints, config).await?))) };
+        Ok(create_operation(runtime, connect, |python, connection| connection.into_py_any(python)))
     }
 
     fn get_group_count(&self) -> PyResult<usize> {
@@ -60,13 +59,37 @@ impl Connection {
         convert_result(python, result, None)
     }
 
-    fn submit_request(&self, request: &Request, queue: &CompletionQueue, future: Py<PyAny>) -> PyResult<()> {
+    /// `recipient` is a future or a callback.
+    fn submit_request(&self, request: &Request, queue: &CompletionQueue, recipient: Bound<'_, PyAny>) -> PyResult<()> {
         let (client, _) = self.0.get_with_runtime()?;
-        let callback = queue.create_callback(future);
+        // No coroutine waits for a callback, so the call itself keeps the connections open after `close`.
+        let owner = recipient.is_callable().then(|| client.clone());
+        let wrap_recipient = if owner.is_some() { Recipient::Callback } else { Recipient::Future };
+        let callback = queue.create_callback(wrap_recipient(recipient.unbind()));
         client.submit(request.message.clone(), get_timeout(client, request), move |result| {
             callback(Box::new(|python| convert_result(python, result, None)));
+            drop(owner);
         });
         Ok(())
+    }
+
+    fn get_hold(&self, group: u32, hold_id: ByteString) -> PyResult<Operation> {
+        let read = |client: Client| async move { client.get_hold(group, hold_id.0).await };
+        self.create_read(read, |python, hold| hold.map(Hold).into_py_any(python))
+    }
+
+    fn list_holds(&self, group: u32, id_prefix: ByteString) -> PyResult<Operation> {
+        let read = |client: Client| async move { client.list_holds(group, id_prefix.0).await };
+        self.create_read(read, |python, holds| Vec::from_iter(holds.into_iter().map(Hold)).into_py_any(python))
+    }
+
+    fn list_pending_credits(&self, group: u32) -> PyResult<Operation> {
+        let read = |client: Client| async move { client.list_pending_credits(group).await };
+        self.create_read(read, |python, list| Vec::from_iter(list.records.into_iter().map(Record)).into_py_any(python))
+    }
+
+    fn read_snapshot(&self, prefix: ByteString) -> PyResult<Operation> {
+        self.create_read(|client: Client| async move { client.read_snapshot(prefix.0).await }, convert_snapshot)
     }
 
     /// After an error the stream repeats the failed read, because its end would look like the end of the log.
@@ -98,10 +121,32 @@ impl Connection {
     }
 }
 
-fn get_timeout(client: &Client, request: &Request) -> Duration {
-    let timeout = request.timeout.unwrap_or(client.get_config().timeout);
-    match &request.message {
-        api::Request::Read(read) => timeout + Duration::from_millis(read.wait_ms.into()),
-        _ => timeout,
+/// Converts the result of an operation, on a thread that has the interpreter's lock.
+type Conversion<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
+
+impl Connection {
+    fn create_read<T: Send + 'static, F: Future<Output = Result<T, api::Error>> + Send + 'static>(
+        &self,
+        read: impl FnOnce(Client) -> F,
+        convert_value: Conversion<T>,
+    ) -> PyResult<Operation> {
+        let (client, runtime) = self.0.get_with_runtime()?;
+        Ok(create_operation(runtime, read(client.clone()), convert_value))
     }
+}
+
+fn create_operation<T: Send + 'static>(
+    runtime: ProcessRuntime,
+    future: impl Future<Output = Result<T, api::Error>> + Send + 'static,
+    convert_value: Conversion<T>,
+) -> Operation {
+    Operation::new(runtime, async move {
+        let result = future.await;
+        Box::new(move |python: Python<'_>| convert_value(python, result.map_err(|error| convert_error(python, error))?))
+            as Completion
+    })
+}
+
+fn get_timeout(client: &Client, request: &Request) -> Duration {
+    request.timeout.unwrap_or(client.get_config().timeout) + request.message.get_wait_time()
 }

@@ -9,6 +9,9 @@ mod replies;
 mod reply_stream;
 mod requests;
 mod runtime;
+mod snapshots;
+mod transfers;
+mod values;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {
@@ -20,5 +23,7 @@ mod native {
         replies::{AppendReply, GetReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
         reply_stream::ReplyStream,
         requests::{Condition, NewRecord, Request},
+        snapshots::{GroupSnapshot, Snapshot, TrialBalance},
+        transfers::{Credit, Hold, Transfer},
     };
 }

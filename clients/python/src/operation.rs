@@ -5,7 +5,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, watch};
 
-use crate::completion_queue::{Completion, CompletionQueue};
+use crate::completion_queue::{Completion, CompletionQueue, Recipient};
 use crate::runtime::{ProcessLocal, ProcessRuntime};
 
 /// Runs once. Its drop cancels it.
@@ -41,7 +41,7 @@ impl Operation {
     fn start_task(&self, queue: &CompletionQueue, future: Py<PyAny>) -> PyResult<()> {
         let (state, runtime) = self.0.get_with_runtime()?;
         let (task, mut drop_receiver) = (state.take_future()?, state.drop_sender.subscribe());
-        let callback = queue.create_callback(future);
+        let callback = queue.create_callback(Recipient::Future(future));
         runtime.spawn_task(async move {
             tokio::select! {
                 // A stream must advance even if each of its waits is cancelled at once.

@@ -1,18 +1,18 @@
 //! Converts replies to Python objects, and errors to exceptions.
 
-use std::borrow::Cow;
-
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use twinlog_client::{self as api, CallResult};
+use twinlog_client::{self as api, CallResult, SystemRow};
 
 use crate::pickling::{define_message_methods, define_reply_class};
 use crate::record_list::{DiscardHandler, RecordList};
+use crate::transfers::{Credit, Hold};
+use crate::values::list_headers;
 
 #[pyclass(frozen, eq, module = "twinlog_client")]
 #[derive(PartialEq)]
-pub struct Record(api::Record);
+pub struct Record(pub api::Record);
 
 define_message_methods!(Record {
     #[getter]
@@ -51,8 +51,8 @@ define_message_methods!(Record {
     }
 
     #[getter]
-    fn get_headers(&self) -> Vec<(&str, Cow<'_, [u8]>)> {
-        self.0.headers.iter().map(|header| (header.key.as_str(), Cow::from(&header.value[..]))).collect()
+    fn get_headers(&self) -> Vec<(&str, &[u8])> {
+        list_headers(&self.0.headers)
     }
 
     #[getter]
@@ -74,6 +74,45 @@ define_message_methods!(Record {
     fn get_last_in_append(&self) -> bool {
         self.0.last_in_append
     }
+
+    #[getter]
+    fn get_logical_time(&self) -> u64 {
+        self.0.logical_time
+    }
+
+    #[getter]
+    fn get_source_group(&self) -> Option<u32> {
+        self.0.source_group
+    }
+
+    #[getter]
+    fn get_sequence(&self) -> u64 {
+        self.0.sequence
+    }
+
+    #[getter]
+    fn get_system_kind(&self) -> Option<&str> {
+        self.0.system.as_ref().map(|system| match system.row {
+            Some(SystemRow::Hold(_)) => "hold",
+            Some(SystemRow::ClosedHold(_)) => "closed_hold",
+            Some(SystemRow::ExpiredHold(_)) => "expired_hold",
+            Some(SystemRow::Outbox(_)) => "outbox",
+            _ => "internal",
+        })
+    }
+
+    #[getter]
+    fn get_hold(&self) -> Option<Hold> {
+        match self.0.get_system_row()? {
+            SystemRow::Hold(hold) | SystemRow::ClosedHold(hold) | SystemRow::ExpiredHold(hold) => Some(Hold(hold.clone())),
+            _ => None,
+        }
+    }
+
+    #[getter]
+    fn get_credit(&self) -> Option<Credit> {
+        if let SystemRow::Outbox(outbox) = self.0.get_system_row()? { Some(outbox.clone().into()) } else { None }
+    }
 });
 
 define_reply_class!(AppendReply {
@@ -83,6 +122,8 @@ define_reply_class!(AppendReply {
     copies: u32,
     balances: Vec<i64>,
     deduplicated: bool,
+    payer_balance: Option<i64>,
+    credit_states: Vec<String>,
 });
 
 define_reply_class!(GetReply {
@@ -132,8 +173,21 @@ pub fn convert_result(
     };
     match result {
         CallResult::Error(error) => Err(convert_error(python, error)),
-        CallResult::Append(api::AppendReply { first_offset, copies, balances, deduplicated, .. }) => {
-            AppendReply { group, generation, first_offset, copies, balances, deduplicated }.into_py_any(python)
+        CallResult::Append(reply) => {
+            let credit_states =
+                reply.credit_states().map(|state| state.as_str_name().replace("CREDIT_STATE_", "")).collect();
+            let api::AppendReply { first_offset, copies, balances, deduplicated, payer_balance, .. } = reply;
+            AppendReply {
+                group,
+                generation,
+                first_offset,
+                copies,
+                balances,
+                deduplicated,
+                payer_balance,
+                credit_states,
+            }
+            .into_py_any(python)
         }
         CallResult::Get(api::GetReply { results, end_offset, .. }) => {
             let records = PyList::new(python, results.into_iter().map(|result| result.record.map(Record)))?.unbind();
@@ -163,12 +217,10 @@ pub fn convert_result(
                 ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
             reply.into_py_any(python)
         }
-        CallResult::Seal(reply) => reply.end_offset.into_py_any(python),
-        CallResult::ListCredits(_) | CallResult::Reconcile(_) | CallResult::Deliver(_) => Ok(python.None()),
-        CallResult::GetLeader(reply) => reply.header.map(|header| header.leader_node_id).into_py_any(python),
         CallResult::Trim(reply) => {
             TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)
         }
+        result => unreachable!("no `Request` has the result {result:?}"),
     }
 }
 

@@ -2,44 +2,13 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyString};
 use twinlog_client as api;
 
 use crate::pickling::define_message_methods;
-
-/// The API states a duration as 32 bits of milliseconds.
-const MAX_SECONDS: f64 = (u32::MAX / 1000) as f64;
-
-/// `bytes`, or the UTF-8 encoding of a `str`.
-#[derive(Default)]
-pub struct ByteString(pub Bytes);
-
-impl FromPyObject<'_, '_> for ByteString {
-    type Error = PyErr;
-
-    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
-        if let Ok(text) = object.cast::<PyString>() {
-            return Ok(Self(Bytes::copy_from_slice(text.to_str()?.as_bytes())));
-        }
-        match object.cast::<PyBytes>() {
-            Ok(bytes) => Ok(Self(Bytes::copy_from_slice(bytes.as_bytes()))),
-            Err(_) => Err(PyTypeError::new_err(format!("expected str or bytes, got {}", object.get_type().name()?))),
-        }
-    }
-}
-
-/// Converts the value of the parameter `name`.
-pub fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
-    if !(0.0..=MAX_SECONDS).contains(&seconds) {
-        return Err(PyValueError::new_err(format!("{name} is {seconds}, expected 0 to {MAX_SECONDS} seconds")));
-    }
-    Ok(Duration::from_secs_f64(seconds))
-}
-
-type Headers = Vec<(String, ByteString)>;
+use crate::transfers::Transfer;
+use crate::values::{ByteString, Headers, MAX_CALL_SECONDS, convert_headers, convert_seconds};
 
 #[pyclass(frozen, from_py_object, module = "twinlog_client")]
 #[derive(Clone)]
@@ -47,7 +16,7 @@ pub struct NewRecord(api::NewRecord);
 
 impl NewRecord {
     fn with_headers(record: api::NewRecord, headers: Headers) -> Self {
-        Self(headers.into_iter().fold(record, |record, (key, value)| record.with_header(key, value.0)))
+        Self(api::NewRecord { headers: convert_headers(headers), ..record })
     }
 }
 
@@ -101,7 +70,7 @@ pub struct Request {
 
 impl Request {
     fn new(message: impl Into<api::Request>, timeout: Option<f64>) -> PyResult<Self> {
-        let timeout = timeout.map(|seconds| convert_seconds("timeout", seconds)).transpose()?;
+        let timeout = timeout.map(|seconds| convert_seconds("timeout", seconds, MAX_CALL_SECONDS)).transpose()?;
         Ok(Self { message: message.into(), timeout })
     }
 }
@@ -110,8 +79,10 @@ impl Request {
 impl Request {
     #[staticmethod]
     #[pyo3(signature = (
-        records, *, idempotency_key=None, conditions=Vec::new(), group=None, min_copies=1, generation=0, timeout=None
+        records, *, idempotency_key=None, conditions=Vec::new(), group=None, min_copies=1, generation=0, transfer=None,
+        credit_wait=0.0, timeout=None
     ))]
+    #[allow(clippy::too_many_arguments, reason = "keyword arguments")]
     fn create_append(
         records: Vec<NewRecord>,
         idempotency_key: Option<ByteString>,
@@ -119,6 +90,8 @@ impl Request {
         group: Option<u32>,
         min_copies: u32,
         generation: u64,
+        transfer: Option<Transfer>,
+        credit_wait: f64,
         timeout: Option<f64>,
     ) -> PyResult<Self> {
         // In the message, an empty key means none, so a repeat would apply again.
@@ -131,6 +104,8 @@ impl Request {
             group,
             min_copies,
             generation,
+            transfer: transfer.map(|transfer| transfer.0),
+            credit_wait_ms: convert_seconds("credit_wait", credit_wait, MAX_CALL_SECONDS)?.as_millis() as u32,
             ..api::AppendRequest::new(records.into_iter().map(|record| record.0))
         };
         Self::new(message, timeout)
@@ -153,7 +128,7 @@ impl Request {
         wait: f64,
         timeout: Option<f64>,
     ) -> PyResult<Self> {
-        let wait_ms = convert_seconds("wait", wait)?.as_millis() as u32;
+        let wait_ms = convert_seconds("wait", wait, MAX_CALL_SECONDS)?.as_millis() as u32;
         let message =
             api::ReadRequest { group, from_offset, max_records, max_bytes, generation, wait_ms, ..Default::default() };
         Self::new(message, timeout)

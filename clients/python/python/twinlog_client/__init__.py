@@ -3,18 +3,39 @@
 from ._async_client import AsyncClient
 from ._client import Client
 from ._error import TwinlogError
-from ._native import AppendReply, Condition, GetReply, NewRecord, ReadReply, Record, ScanReply, TrimReply
+from ._native import (
+    AppendReply,
+    Condition,
+    Credit,
+    GetReply,
+    GroupSnapshot,
+    Hold,
+    NewRecord,
+    ReadReply,
+    Record,
+    ScanReply,
+    Snapshot,
+    Transfer,
+    TrialBalance,
+    TrimReply,
+)
 
 __all__ = [
     "AppendReply",
     "AsyncClient",
     "Client",
     "Condition",
+    "Credit",
     "GetReply",
+    "GroupSnapshot",
+    "Hold",
     "NewRecord",
     "ReadReply",
     "Record",
     "ScanReply",
+    "Snapshot",
+    "Transfer",
+    "TrialBalance",
     "TrimReply",
     "TwinlogError",
 ]

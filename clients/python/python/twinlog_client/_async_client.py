@@ -1,23 +1,28 @@
 import asyncio
 import weakref
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self, TypeVar, Unpack
 
 from ._client import BaseClient
+from ._error import TwinlogError
 from ._native import (
     AppendReply,
     CompletionQueue,
     Connection,
     GetReply,
+    Hold,
     NewRecord,
     Operation,
     ReadReply,
+    Record,
     ReplyStream,
     Request,
     ScanReply,
+    Snapshot,
+    Transfer,
     TrimReply,
 )
-from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
+from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions, WriteOptions
 
 Reply = TypeVar("Reply")
 
@@ -48,6 +53,24 @@ class AsyncClient(BaseClient):
         """See `Client.append`."""
         return await self._execute_request(Request.create_append(records, **options))
 
+    def submit_append(
+        self,
+        records: Sequence[NewRecord],
+        callback: Callable[[AppendReply | TwinlogError], object],
+        **options: Unpack[AppendOptions],
+    ) -> None:
+        """Like `append`, without the cost of a task. The running event loop calls `callback` once, with the result."""
+        if not callable(callback):
+            raise TypeError(f"callback is {callback!r}, expected a callable")
+        queue = _get_completion_queue(asyncio.get_running_loop())
+        self._get_connection().submit_request(Request.create_append(records, **options), queue, callback)
+
+    async def transfer(
+        self, transfer: Transfer, *, idempotency_key: str | bytes, **options: Unpack[WriteOptions]
+    ) -> AppendReply:
+        """See `Client.transfer`."""
+        return await self.append([], transfer=transfer, idempotency_key=idempotency_key, **options)
+
     async def get(self, keys: Sequence[str | bytes], **options: Unpack[GetOptions]) -> GetReply:
         """See `Client.get`."""
         return await self._execute_request(Request.create_get(keys, **options))
@@ -67,6 +90,22 @@ class AsyncClient(BaseClient):
     def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> AsyncIterator[ReadReply]:
         """See `Client.subscribe`. After a cancelled wait, the iterator continues without a gap."""
         return _AsyncReplyIterator(self._get_connection().create_subscription(group, from_offset, generation))
+
+    async def get_hold(self, group: int, hold_id: str | bytes) -> Hold | None:
+        """See `Client.get_hold`."""
+        return await _run_operation(self._get_connection().get_hold(group, hold_id))
+
+    async def list_holds(self, group: int, *, id_prefix: str | bytes = "") -> list[Hold]:
+        """See `Client.list_holds`."""
+        return await _run_operation(self._get_connection().list_holds(group, id_prefix))
+
+    async def list_pending_credits(self, group: int) -> list[Record]:
+        """See `Client.list_pending_credits`."""
+        return await _run_operation(self._get_connection().list_pending_credits(group))
+
+    async def read_snapshot(self, *, prefix: str | bytes = "") -> Snapshot:
+        """See `Client.read_snapshot`."""
+        return await _run_operation(self._get_connection().read_snapshot(prefix))
 
     async def _execute_request(self, request: "Request[Reply]") -> Reply:
         loop = asyncio.get_running_loop()

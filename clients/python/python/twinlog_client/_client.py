@@ -6,15 +6,19 @@ from ._native import (
     AppendReply,
     Connection,
     GetReply,
+    Hold,
     NewRecord,
     Operation,
     ReadReply,
+    Record,
     ReplyStream,
     Request,
     ScanReply,
+    Snapshot,
+    Transfer,
     TrimReply,
 )
-from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
+from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions, WriteOptions
 
 Reply = TypeVar("Reply")
 
@@ -55,6 +59,12 @@ class Client(BaseClient):
         """Atomically appends `records` to one group, and waits until they are durable."""
         return self._execute_request(Request.create_append(records, **options))
 
+    def transfer(
+        self, transfer: Transfer, *, idempotency_key: str | bytes, **options: Unpack[WriteOptions]
+    ) -> AppendReply:
+        """Waits until the debit of `transfer` is durable. Its credits then follow exactly once."""
+        return self.append([], transfer=transfer, idempotency_key=idempotency_key, **options)
+
     def get(self, keys: Sequence[str | bytes], **options: Unpack[GetOptions]) -> GetReply:
         """Returns the latest record of each of `keys`, which are in one group, at one point in time."""
         return self._execute_request(Request.create_get(keys, **options))
@@ -74,6 +84,22 @@ class Client(BaseClient):
     def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> Iterator[ReadReply]:
         """Follows the committed records of `group` from `from_offset`, across failovers, without a gap or a repeat."""
         return _ReplyIterator(self._get_connection().create_subscription(group, from_offset, generation))
+
+    def get_hold(self, group: int, hold_id: str | bytes) -> Hold | None:
+        """Returns the hold `hold_id` of `group` if it is open."""
+        return _run_operation(self._get_connection().get_hold(group, hold_id))
+
+    def list_holds(self, group: int, *, id_prefix: str | bytes = "") -> list[Hold]:
+        """Scans `group` for its open holds. The `id_prefix` "rejected/" selects the rejected credits."""
+        return _run_operation(self._get_connection().list_holds(group, id_prefix))
+
+    def list_pending_credits(self, group: int) -> list[Record]:
+        """Returns the outbox records of the credits that `group` has debited, and whose outcome it does not know."""
+        return _run_operation(self._get_connection().list_pending_credits(group))
+
+    def read_snapshot(self, *, prefix: str | bytes = "") -> Snapshot:
+        """Returns all keys with `prefix` at one logical time. With TLS, this needs the role `operator`."""
+        return _run_operation(self._get_connection().read_snapshot(prefix))
 
     def _execute_request(self, request: "Request[Reply]") -> Reply:
         connection = self._get_connection()

@@ -1,8 +1,9 @@
 import asyncio
 import concurrent.futures
-from collections.abc import Sequence
-from typing import Final, Generic, TypeAlias, TypeVar, Unpack, final
+from collections.abc import Callable, Sequence
+from typing import Final, Generic, Literal, TypeAlias, TypeVar, Unpack, final
 
+from ._error import TwinlogError
 from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
 
 _Reply = TypeVar("_Reply")
@@ -37,6 +38,50 @@ class Condition:
     def require_next_offset(next_offset: int) -> Condition: ...
 
 @final
+class Credit:
+    """An amount that a transfer pays to one account."""
+
+    @staticmethod
+    def to_account(
+        key: str | bytes,
+        amount: int,
+        *,
+        group: int | None = None,
+        require_existing: bool = False,
+        headers: _Headers = (),
+    ) -> Credit:
+        """With `require_existing`, an absent `key` rejects the credit, which then becomes a hold in its group."""
+
+    group: Final[int | None]
+    key: Final[bytes]
+    amount: Final[int]
+    headers: Final[list[tuple[str, bytes]]]
+
+@final
+class Transfer:
+    """Moves money out of one account or hold."""
+
+    @staticmethod
+    def from_account(key: str | bytes, credits: Sequence[Credit] = (), *, minimum: int | None = 0) -> Transfer:
+        """Debits `key`. A resulting balance below `minimum` refuses the transfer."""
+    @staticmethod
+    def from_hold(hold_id: str | bytes, credits: Sequence[Credit] = ()) -> Transfer:
+        """Closes a hold, pays `credits` from it, and returns the rest to its payer. The call needs `group`."""
+    def with_hold(self, hold_id: str | bytes, amount: int, timeout: float) -> Transfer:
+        """Returns a copy that also reserves `amount` in the payer's group, for `timeout` seconds."""
+
+@final
+class Hold:
+    """A reserved amount, or a rejected credit."""
+
+    id: Final[bytes]
+    key: Final[bytes]
+    amount: Final[int]
+    deadline_ms: Final[int]
+    """Unix time, or 0 for a rejected credit."""
+    headers: Final[list[tuple[str, bytes]]]
+
+@final
 class Record:
     """A committed record."""
 
@@ -54,6 +99,15 @@ class Record:
     tombstone: Final[bool]
     expires: Final[bool]
     last_in_append: Final[bool]
+    logical_time: Final[int]
+    source_group: Final[int | None]
+    """For a credit, the group of its debit."""
+    sequence: Final[int]
+    system_kind: Final[Literal["hold", "closed_hold", "expired_hold", "outbox", "internal"] | None]
+    """Set for a record that transfers log for themselves, which has no key."""
+    hold: Final[Hold | None]
+    credit: Final[Credit | None]
+    """Set for an outbox record."""
 
 @final
 class AppendReply:
@@ -66,6 +120,8 @@ class AppendReply:
     balances: Final[list[int]]
     """The result of each `add_to_balance`, in request order."""
     deduplicated: Final[bool]
+    payer_balance: Final[int | None]
+    credit_states: Final[list[Literal["PENDING", "APPLIED", "REJECTED"]]]
 
 @final
 class GetReply:
@@ -113,6 +169,35 @@ class TrimReply:
     start_offset: Final[int]
 
 @final
+class TrialBalance:
+    """The sums of a snapshot. `total` is 0 if only transfers have changed the balances."""
+
+    account_count: Final[int]
+    balance_sum: Final[int]
+    held_sum: Final[int]
+    rejected_sum: Final[int]
+    in_transit_sum: Final[int]
+    total: Final[int]
+
+@final
+class GroupSnapshot:
+    """One group's part of a snapshot. A subscription from `end_offset` continues it."""
+
+    generation: Final[int]
+    end_offset: Final[int]
+    records: Final[list[Record]]
+    holds: Final[list[Hold]]
+    credits_in_transit: Final[list[Credit]]
+
+@final
+class Snapshot:
+    """The state of all groups at one logical time."""
+
+    logical_time: Final[int]
+    groups: Final[list[GroupSnapshot]]
+    trial_balance: Final[TrialBalance]
+
+@final
 class Request(Generic[_Reply]):
     @staticmethod
     def create_append(records: Sequence[NewRecord], **options: Unpack[AppendOptions]) -> Request[AppendReply]: ...
@@ -147,6 +232,15 @@ class Connection:
     def get_group_count(self) -> int: ...
     def find_group(self, key: str | bytes) -> int: ...
     def execute_request(self, request: Request[_Reply]) -> _Reply: ...
-    def submit_request(self, request: Request[_Reply], queue: CompletionQueue, future: _Future[_Reply]) -> None: ...
+    def submit_request(
+        self,
+        request: Request[_Reply],
+        queue: CompletionQueue,
+        recipient: _Future[_Reply] | Callable[[_Reply | TwinlogError], object],
+    ) -> None: ...
     def create_subscription(self, group: int, from_offset: int, generation: int) -> ReplyStream[ReadReply]: ...
     def create_scan(self, request: Request[ScanReply]) -> ReplyStream[ScanReply]: ...
+    def get_hold(self, group: int, hold_id: str | bytes) -> Operation[Hold | None]: ...
+    def list_holds(self, group: int, id_prefix: str | bytes) -> Operation[list[Hold]]: ...
+    def list_pending_credits(self, group: int) -> Operation[list[Record]]: ...
+    def read_snapshot(self, prefix: str | bytes) -> Operation[Snapshot]: ...

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from os import PathLike
 from typing import TypedDict
 
-from ._native import Condition
+from ._native import Condition, Transfer
 
 
 class CallOptions(TypedDict, total=False):
@@ -21,11 +21,16 @@ class GetOptions(CallOptions, total=False):
     group: int | None
 
 
-class AppendOptions(GetOptions, total=False):
-    idempotency_key: str | bytes | None
+class WriteOptions(GetOptions, total=False):
     conditions: Sequence[Condition]
     min_copies: int
     generation: int
+    credit_wait: float
+
+
+class AppendOptions(WriteOptions, total=False):
+    idempotency_key: str | bytes | None
+    transfer: Transfer | None
 
 
 class PageOptions(CallOptions, total=False):
