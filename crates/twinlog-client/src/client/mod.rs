@@ -235,7 +235,7 @@ impl Client {
     fn submit_or_refuse(&self, submission: Submission) {
         let driver = &self.owner.0;
         match driver.capacity.try_acquire_many(submission.reserved_bytes) {
-            Ok(permit) => driver.submit(submission, permit),
+            Ok(permit) => driver.queue_submission(submission, permit),
             Err(_) => (submission.callback)(self.create_overload_result()),
         }
     }

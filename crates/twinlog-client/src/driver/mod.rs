@@ -24,8 +24,11 @@ pub struct Driver {
     pub config: ClientConfig,
     /// One permit for each unused byte of `max_pending_bytes`.
     pub capacity: Semaphore,
-    /// Callers and connection tasks lock this directly, so a call needs no hand-off to a central task.
+    /// Waiting callers and connection tasks lock this directly, so their calls need no hand-off to a central task.
     dispatcher: Mutex<Dispatcher>,
+    /// Calls of threads that must not wait for `dispatcher`, which a connection holds for a whole batch of replies.
+    queued_submissions: Mutex<Vec<Submission>>,
+    submissions_queued: Notify,
     /// The established connections, by node ID.
     connections: Mutex<HashMap<u32, Arc<Connection>>>,
     /// The origin of the dispatcher's clock.
@@ -50,6 +53,8 @@ impl Driver {
         let driver = Arc::new(Self {
             capacity: Semaphore::new(config.max_pending_bytes as usize),
             dispatcher: Mutex::new(dispatcher),
+            queued_submissions: Mutex::default(),
+            submissions_queued: Notify::new(),
             config,
             connections: Mutex::default(),
             start_time: Instant::now(),
@@ -61,6 +66,7 @@ impl Driver {
             shutdown: CancellationToken::new(),
         });
         driver.spawn_task(driver.clone().run_timers());
+        driver.spawn_task(driver.clone().run_submissions());
         driver.spawn_task(metadata::refresh_metadata(driver.clone()));
         driver.spawn_task(metadata::resolve_node_addresses(driver.clone()));
         driver
@@ -79,13 +85,44 @@ impl Driver {
     /// Submits a call. The permits return to `capacity` when it completes.
     pub fn submit(self: &Arc<Self>, submission: Submission, permit: SemaphorePermit<'_>) {
         permit.forget();
-        self.update_dispatcher(|dispatcher| dispatcher.submit(submission));
+        self.update_dispatcher(|dispatcher| {
+            self.submit_queued_calls(dispatcher);
+            dispatcher.submit(submission);
+        });
+    }
+
+    /// Like [`Driver::submit`], but a task does the work.
+    pub fn queue_submission(&self, submission: Submission, permit: SemaphorePermit<'_>) {
+        permit.forget();
+        let mut submissions = self.queued_submissions.lock().unwrap_or_else(PoisonError::into_inner);
+        submissions.push(submission);
+        let is_first = submissions.len() == 1;
+        drop(submissions);
+        if is_first {
+            self.submissions_queued.notify_one();
+        }
+    }
+
+    /// The lock of `dispatcher` keeps the calls in order.
+    fn submit_queued_calls(&self, dispatcher: &mut Dispatcher) {
+        let submissions = std::mem::take(&mut *self.queued_submissions.lock().unwrap_or_else(PoisonError::into_inner));
+        submissions.into_iter().for_each(|submission| dispatcher.submit(submission));
+    }
+
+    async fn run_submissions(self: Arc<Self>) {
+        loop {
+            self.submissions_queued.notified().await;
+            self.update_dispatcher(|dispatcher| self.submit_queued_calls(dispatcher));
+        }
     }
 
     /// Ends the tasks and fails the pending calls.
     pub fn shut_down(self: &Arc<Self>) {
         self.shutdown.cancel();
-        self.update_dispatcher(Dispatcher::fail_all_calls);
+        self.update_dispatcher(|dispatcher| {
+            self.submit_queued_calls(dispatcher);
+            dispatcher.fail_all_calls();
+        });
     }
 
     /// Calls `update` under the lock, then performs the resulting effects without the lock.
