@@ -1,6 +1,7 @@
 //! Starts requests, scans and subscriptions.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream;
@@ -20,7 +21,11 @@ use crate::transfers::Hold;
 use crate::values::{ByteString, MAX_CALL_SECONDS, convert_seconds};
 
 #[pyclass(frozen)]
-pub struct Connection(ProcessLocal<Client>);
+pub struct Connection {
+    client: ProcessLocal<Client>,
+    /// The groups and their hash ranges never change, and the current metadata is behind a busy lock.
+    initial_metadata: Arc<api::ClusterMetadata>,
+}
 
 #[pymethods]
 impl Connection {
@@ -40,28 +45,31 @@ impl Connection {
             config.timeout = convert_seconds("timeout", timeout, MAX_CALL_SECONDS)?;
         }
         let runtime = ProcessRuntime::get_or_start()?;
-        let connect = async move { Ok(Self(ProcessLocal::new(runtime, Client::connect(&endpoints, config).await?))) };
+        let connect = async move {
+            let client = Client::connect(&endpoints, config).await?;
+            Ok(Self { initial_metadata: client.get_metadata(), client: ProcessLocal::new(runtime, client) })
+        };
         Ok(create_operation(runtime, connect, |python, connection| connection.into_py_any(python)))
     }
 
-    fn get_group_count(&self) -> PyResult<usize> {
-        Ok(self.0.get_with_runtime()?.0.get_metadata().groups.len())
+    fn get_group_count(&self) -> usize {
+        self.initial_metadata.get_group_count()
     }
 
     fn find_group(&self, key: ByteString) -> PyResult<u32> {
-        let metadata = self.0.get_with_runtime()?.0.get_metadata();
-        metadata.find_group(&key.0).ok_or_else(|| PyValueError::new_err("the cluster metadata maps no group to key"))
+        let group = self.initial_metadata.find_group(&key.0);
+        group.ok_or_else(|| PyValueError::new_err("the cluster metadata maps no group to key"))
     }
 
     fn execute_request(&self, python: Python<'_>, request: &Request) -> PyResult<Py<PyAny>> {
-        let (client, runtime) = self.0.get_with_runtime()?;
+        let (client, runtime) = self.client.get_with_runtime()?;
         let result = runtime.block_on(python, client.execute(request.message.clone(), get_timeout(client, request)))?;
         convert_result(python, result, None)
     }
 
     /// `recipient` is a future or a callback.
     fn submit_request(&self, request: &Request, queue: &CompletionQueue, recipient: Bound<'_, PyAny>) -> PyResult<()> {
-        let (client, _) = self.0.get_with_runtime()?;
+        let (client, _) = self.client.get_with_runtime()?;
         // No coroutine waits for a callback, so the call itself keeps the connections open after `close`.
         let owner = recipient.is_callable().then(|| client.clone());
         let wrap_recipient = if owner.is_some() { Recipient::Callback } else { Recipient::Future };
@@ -94,7 +102,7 @@ impl Connection {
 
     /// After an error the stream repeats the failed read, because its end would look like the end of the log.
     fn create_subscription(&self, group: u32, from_offset: u64, generation: u64) -> PyResult<ReplyStream> {
-        let (client, runtime) = self.0.get_with_runtime()?;
+        let (client, runtime) = self.client.get_with_runtime()?;
         let request = api::SubscribeRequest { group, from_offset, generation, ..Default::default() };
         let source = stream::unfold(client.subscribe(request), |mut subscription| async move {
             subscription.clear_error();
@@ -106,7 +114,7 @@ impl Connection {
 
     /// Starts with the page of `request`. After an error the stream repeats the failed page.
     fn create_scan(&self, request: &Request) -> PyResult<ReplyStream> {
-        let (client, runtime) = self.0.get_with_runtime()?;
+        let (client, runtime) = self.client.get_with_runtime()?;
         let timeout = get_timeout(client, request);
         let source = stream::unfold(Some((client.clone(), request.message.clone())), move |state| async move {
             let (client, mut request) = state?;
@@ -130,7 +138,7 @@ impl Connection {
         read: impl FnOnce(Client) -> F,
         convert_value: Conversion<T>,
     ) -> PyResult<Operation> {
-        let (client, runtime) = self.0.get_with_runtime()?;
+        let (client, runtime) = self.client.get_with_runtime()?;
         Ok(create_operation(runtime, read(client.clone()), convert_value))
     }
 }

@@ -124,6 +124,8 @@ define_reply_class!(AppendReply {
     deduplicated: bool,
     payer_balance: Option<i64>,
     credit_states: Vec<String>,
+    credit_sequences: Vec<u64>,
+    tail_protected: bool,
 });
 
 define_reply_class!(GetReply {
@@ -173,22 +175,22 @@ pub fn convert_result(
     };
     match result {
         CallResult::Error(error) => Err(convert_error(python, error)),
-        CallResult::Append(reply) => {
-            let credit_states =
-                reply.credit_states().map(|state| state.as_str_name().replace("CREDIT_STATE_", "")).collect();
-            let api::AppendReply { first_offset, copies, balances, deduplicated, payer_balance, .. } = reply;
-            AppendReply {
-                group,
-                generation,
-                first_offset,
-                copies,
-                balances,
-                deduplicated,
-                payer_balance,
-                credit_states,
-            }
-            .into_py_any(python)
+        CallResult::Append(reply) => AppendReply {
+            group,
+            generation,
+            credit_states: reply
+                .credit_states()
+                .map(|state| state.as_str_name().replace("CREDIT_STATE_", ""))
+                .collect(),
+            first_offset: reply.first_offset,
+            copies: reply.copies,
+            balances: reply.balances,
+            deduplicated: reply.deduplicated,
+            payer_balance: reply.payer_balance,
+            credit_sequences: reply.credit_sequences,
+            tail_protected: reply.tail_protected,
         }
+        .into_py_any(python),
         CallResult::Get(api::GetReply { results, end_offset, .. }) => {
             let records = PyList::new(python, results.into_iter().map(|result| result.record.map(Record)))?.unbind();
             GetReply { group, generation, records, end_offset }.into_py_any(python)

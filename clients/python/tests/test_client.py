@@ -10,21 +10,16 @@ import pickle
 import signal
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from unittest import mock
 
-from twinlog_client import AsyncClient, Client, Condition, NewRecord, TwinlogError
+from local_cluster import ENDPOINTS, OPTIONS, run_local_command, start_cluster
+from twinlog_client import AppendReply, AsyncClient, Client, Condition, NewRecord, TwinlogError
 from twinlog_client._native import CompletionQueue, Request
-from twinlog_client._options import ConnectOptions
 
-DIRECTORY = tempfile.TemporaryDirectory()
-ENDPOINTS: list[str] = []
-OPTIONS: ConnectOptions = {"timeout": 60}
 GREENLET_PROGRAM = """
 import json, sys, threading
 from twinlog_client import Client, NewRecord
@@ -63,23 +58,8 @@ print(socket_counts[-1] - socket_counts[0])
 """
 
 
-def run_local_command(*arguments: str) -> None:
-    command = [os.environ["TWINLOG"], "local", arguments[0], "--dir", DIRECTORY.name, *arguments[1:]]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-
-
 def setUpModule() -> None:
-    run_local_command("up", "--nodes", "2", "--groups", "16", "--tls", "--detach")
-    cluster = json.loads(Path(DIRECTORY.name, "cluster.json").read_text())
-    ENDPOINTS.extend(cluster["endpoints"])
-    OPTIONS.update(
-        {"tls_ca": cluster["tls"]["ca"], "tls_cert": cluster["tls"]["cert"], "tls_key": cluster["tls"]["key"]}
-    )
-
-
-def tearDownModule() -> None:
-    run_local_command("down")
-    DIRECTORY.cleanup()
+    start_cluster()
 
 
 class ClientTest(unittest.TestCase):
@@ -272,12 +252,28 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             await wait
         self.assertEqual([record.key async for page in scan for record in page.records], [b"key"])
 
+    async def test_callbacks_get_ordered_results_after_close_and_after_an_exception(self) -> None:
+        results: asyncio.Queue[AppendReply | TwinlogError] = asyncio.Queue()
+        with mock.patch("sys.unraisablehook") as hook:
+            self.client.submit_append([], mock.Mock(side_effect=ValueError))
+            for delta in [100] + [-1] * 101:
+                record = NewRecord.add_to_balance("frank", delta, minimum=0)
+                self.client.submit_append([record], results.put_nowait, group=15)
+            self.client.close()
+            replies = [await results.get() for _ in range(102)]
+        hook.assert_called_once()
+        balances = [reply.balances[0] for reply in replies if isinstance(reply, AppendReply)]
+        self.assertEqual(sorted(balances), list(range(101)))
+        self.assertEqual([reply.code for reply in replies if isinstance(reply, TwinlogError)], ["OVERDRAFT"])
+
     async def test_exception_at_one_future_loses_no_other_result(self) -> None:
-        queue, futures = CompletionQueue(), [mock.Mock(cancelled=lambda: False) for _ in range(3)]
+        queue, futures = CompletionQueue(), [mock.NonCallableMock(cancelled=lambda: False) for _ in range(3)]
         futures[0].set_exception.side_effect = InterruptedError
         for future in futures:
             # The client refuses a get without keys before this call returns.
             self.client._get_connection().submit_request(Request.create_get([]), queue, future)
+        # The results of the invalid requests precede this one.
+        await self.client.get(["key"])
         with self.assertRaises(InterruptedError):
             queue.complete_futures()
         self.assertEqual([future.set_exception.call_count for future in futures], [1, 1, 1])

@@ -24,6 +24,8 @@ pub struct Connection {
     /// `None` after `close`.
     executor: RwLock<Option<CommandExecutor>>,
     receiver: CompletionReceiver,
+    /// The groups and their hash ranges never change, and the current metadata is behind a busy lock.
+    initial_metadata: Arc<ClusterMetadata>,
 }
 
 impl Connection {
@@ -38,10 +40,11 @@ impl Connection {
             ..defaults
         };
         let client = RUNTIME.block_on(Client::connect(&options.endpoints, config))?;
+        let initial_metadata = client.get_metadata();
         let (sender, receiver) = create_channel();
         let executor =
             CommandExecutor { client, sender, cancellation: CancellationToken::new(), subscriptions: Mutex::default() };
-        Ok(Self { executor: RwLock::new(Some(executor)), receiver })
+        Ok(Self { executor: RwLock::new(Some(executor)), receiver, initial_metadata })
     }
 
     /// Returns false if the connection is closed. Otherwise `command` gets exactly one final completion.
@@ -55,9 +58,9 @@ impl Connection {
         self.receiver.receive_batch()
     }
 
-    pub fn get_metadata(&self) -> Option<Arc<ClusterMetadata>> {
-        let executor = self.executor.read().unwrap_or_else(PoisonError::into_inner);
-        executor.as_ref().map(|executor| executor.client.get_metadata())
+    pub fn get_initial_metadata(&self) -> Option<Arc<ClusterMetadata>> {
+        let is_open = self.executor.read().unwrap_or_else(PoisonError::into_inner).is_some();
+        is_open.then(|| self.initial_metadata.clone())
     }
 
     /// Ends all tasks. The drop of their last clone of the client then fails the pending calls.

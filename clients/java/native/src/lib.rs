@@ -16,6 +16,10 @@ use prost::Message;
 
 use crate::connection::Connection;
 
+/// Threads free each other's requests and replies, which contends for the locks of the C library's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Java holds keys of this map and no pointers, so a call that races with `close` is safe.
 static CONNECTIONS: RwLock<BTreeMap<jlong, Arc<Connection>>> = RwLock::new(BTreeMap::new());
 
@@ -85,12 +89,12 @@ fn receive_completions<'local>(env: &mut Env<'local>, _: JClass<'local>, handle:
 
 fn find_group(env: &mut Env<'_>, _: JClass<'_>, handle: jlong, key: JByteArray<'_>) -> Result<jint> {
     let key = env.convert_byte_array(&key)?;
-    let metadata = find_connection(handle).and_then(|connection| connection.get_metadata());
+    let metadata = find_connection(handle).and_then(|connection| connection.get_initial_metadata());
     Ok(metadata.and_then(|metadata| metadata.find_group(&key)).map_or(-1, u32::cast_signed))
 }
 
 fn get_group_count(_: &mut Env<'_>, _: JClass<'_>, handle: jlong) -> Result<jint> {
-    let metadata = find_connection(handle).and_then(|connection| connection.get_metadata());
+    let metadata = find_connection(handle).and_then(|connection| connection.get_initial_metadata());
     Ok(metadata.map_or(-1, |metadata| metadata.get_group_count() as jint))
 }
 

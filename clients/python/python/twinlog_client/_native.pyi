@@ -122,6 +122,9 @@ class AppendReply:
     deduplicated: Final[bool]
     payer_balance: Final[int | None]
     credit_states: Final[list[Literal["PENDING", "APPLIED", "REJECTED"]]]
+    credit_sequences: Final[list[int]]
+    tail_protected: Final[bool]
+    """True if `copies` is 1, and a tail on a third node has what the other replica lacks."""
 
 @final
 class GetReply:
