@@ -7,7 +7,7 @@ use twinlog_proto::limits::REJECTED_CREDIT_PREFIX;
 use twinlog_proto::v1::{self as api, system_record::Row};
 
 use crate::CreditOrigin;
-use crate::command::{iterate_headers, put_headers, read_short_varint};
+use crate::command::{iterate_headers, put_headers, read_group};
 
 // The first byte of a [`RowKey`]. A system record without a key is a credit in the outbox.
 /// The key of a client. It is stored without this byte.
@@ -63,8 +63,15 @@ impl RowKey {
     }
 
     /// The row exists at both ends of a channel if the credit was rejected. Unlike the hold, it is never deleted.
-    pub(crate) fn for_rejection(origin: CreditOrigin) -> Self {
-        Self::new(KIND_REJECTION, &[&origin.source_group.to_le_bytes(), &origin.sequence.to_le_bytes()])
+    pub(crate) fn for_rejection(origin: CreditOrigin, generation: u64) -> Self {
+        Self::new(
+            KIND_REJECTION,
+            &[&origin.source_group.to_le_bytes(), &origin.sequence.to_le_bytes(), &generation.to_le_bytes()],
+        )
+    }
+
+    pub(crate) fn append_suffix(&mut self, suffix: &[u8]) {
+        self.0.extend_from_slice(suffix);
     }
 
     pub(crate) fn is_system(&self) -> bool {
@@ -126,7 +133,7 @@ impl<'a> CreditRef<'a> {
 pub struct ChannelPosition {
     pub sequence: u64,
     /// That of the source at the debit.
-    pub generation: u32,
+    pub generation: u64,
     /// Distinguishes the credits that have had this sequence before and after a loss of entries.
     pub checksum: u32,
 }
@@ -137,16 +144,12 @@ impl ChannelPosition {
 
     pub(crate) fn encode(self, output: &mut Vec<u8>) {
         put_varint(output, self.sequence);
-        put_varint(output, self.generation.into());
+        put_varint(output, self.generation);
         output.put_u32_le(self.checksum);
     }
 
     pub(crate) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
-        Ok(Self {
-            sequence: decoder.read_varint()?,
-            generation: read_short_varint(decoder)?,
-            checksum: decoder.read_u32()?,
-        })
+        Ok(Self { sequence: decoder.read_varint()?, generation: decoder.read_varint()?, checksum: decoder.read_u32()? })
     }
 }
 
@@ -188,7 +191,7 @@ pub enum SystemRecord<'a> {
     /// A debited credit for another group. Its offset is its sequence.
     Outbox {
         destination_group: u32,
-        generation: u32,
+        generation: u64,
         credit: CreditRef<'a>,
     },
     /// Removes the channel's credits up to `position` from the outbox, unless an operator has set the position.
@@ -217,7 +220,11 @@ pub enum SystemRecord<'a> {
         number: u64,
         timer: Option<TimerRef<'a>>,
     },
-    Rejection(CreditOrigin),
+    /// `generation` is that of the debit, or 0 in the log that has the debit.
+    Rejection {
+        origin: CreditOrigin,
+        generation: u64,
+    },
 }
 
 impl<'a> SystemRecord<'a> {
@@ -249,9 +256,10 @@ impl<'a> SystemRecord<'a> {
                 }
                 Self::Timer { delay_ms: key.read_u64()?, number: key.read_u64()?, timer }
             }
-            KIND_REJECTION => {
-                Self::Rejection(CreditOrigin { source_group: key.read_u32()?, sequence: key.read_u64()? })
-            }
+            KIND_REJECTION => Self::Rejection {
+                origin: CreditOrigin { source_group: key.read_u32()?, sequence: key.read_u64()? },
+                generation: key.read_u64()?,
+            },
             _ => return Err(DecodeError("the kind of a system record is unknown")),
         })
     }
@@ -264,7 +272,7 @@ impl<'a> SystemRecord<'a> {
             Self::Received { source_group, .. } => RowKey::for_received_position(source_group),
             Self::Hold { id, .. } | Self::ClosedHold { id, .. } => RowKey::for_hold(id),
             Self::Timer { delay_ms, number, .. } => RowKey::for_timer(delay_ms, number),
-            Self::Rejection(origin) => RowKey::for_rejection(origin),
+            Self::Rejection { origin, generation } => RowKey::for_rejection(origin, generation),
         })
     }
 
@@ -276,7 +284,7 @@ impl<'a> SystemRecord<'a> {
         match *self {
             Self::Outbox { destination_group, generation, credit } => {
                 put_varint(output, destination_group.into());
-                put_varint(output, generation.into());
+                put_varint(output, generation);
                 credit.encode(output);
             }
             Self::Settled { position, is_reconciliation, .. } => {
@@ -294,7 +302,7 @@ impl<'a> SystemRecord<'a> {
                 put_varint(output, timer.hold_offset);
                 output.extend_from_slice(timer.hold_id);
             }
-            Self::Timer { timer: None, .. } | Self::Rejection(_) => {}
+            Self::Timer { timer: None, .. } | Self::Rejection { .. } => {}
         }
     }
 
@@ -324,14 +332,14 @@ impl<'a> SystemRecord<'a> {
             Self::Hold { id, hold } => Row::Hold(convert_hold(id, hold)),
             Self::ClosedHold { id, hold, has_expired: false } => Row::ClosedHold(convert_hold(id, hold)),
             Self::ClosedHold { id, hold, has_expired: true } => Row::ExpiredHold(convert_hold(id, hold)),
-            Self::Settled { .. } | Self::Timer { .. } | Self::Rejection(_) => return None,
+            Self::Settled { .. } | Self::Timer { .. } | Self::Rejection { .. } => return None,
         })
     }
 }
 
 /// Reads the destination and the generation that precede the credit in the value of an outbox record.
-pub(crate) fn read_outbox_prefix(value: &mut Decoder<'_>) -> Result<(u32, u32), DecodeError> {
-    Ok((read_short_varint(value)?, read_short_varint(value)?))
+pub(crate) fn read_outbox_prefix(value: &mut Decoder<'_>) -> Result<(u32, u64), DecodeError> {
+    Ok((read_group(value)?, value.read_varint()?))
 }
 
 /// Converts `headers`, which are a part of `buffer`.

@@ -149,6 +149,9 @@ impl Simulation {
         for _ in 0..burst_size {
             let history = self.checker.get_history(group as usize);
             let mut request = draw_request(&mut self.random, group, history, &self.config);
+            if self.config.transfer_share > 0.0 && self.random.random_bool(self.config.transfer_share) {
+                request = self.draw_ledger_request(group, request);
+            }
             let share = self.config.idempotency_share;
             if let Request::Append(append) = &mut request
                 && share > 0.0

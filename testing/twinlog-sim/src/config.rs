@@ -40,6 +40,10 @@ pub struct SimulationConfig {
     pub scan_share: f64,
     /// The share of the appends with an idempotency key. As many have expiring records, and some repeat older requests.
     pub idempotency_share: f64,
+    /// The share of the requests that use transfers, holds or seals.
+    pub transfer_share: f64,
+    /// The share of the messages with credits that are lost without a fault.
+    pub channel_message_loss: f64,
     /// One value in a hundred is up to 30 times larger, and so exceeds a WAL file or a segment.
     pub max_value_bytes: usize,
     /// The keys of a group, besides a few hot ones. With more than 100, some appends have many records.
@@ -76,6 +80,8 @@ impl SimulationConfig {
             library_share: 0.0,
             scan_share: 0.0,
             idempotency_share: 0.0,
+            transfer_share: 0.0,
+            channel_message_loss: 0.02,
             max_value_bytes: 200,
             cold_key_count: 60,
             allows_lost_records: false,

@@ -48,6 +48,7 @@ impl Simulation {
         }
         self.wait_until_converged()?;
         self.set_request_rate(0.0);
+        self.verify_transfers()?;
         (0..self.config.group_count).try_for_each(|group| self.verify_group(group))?;
         if self.has_limited_disk() {
             // Those requests may have filled a disk again.

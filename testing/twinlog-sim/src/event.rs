@@ -74,6 +74,10 @@ pub(crate) enum Event {
         node_id: u32,
         result: Box<CallResult>,
     },
+    DeliverChannelMessage {
+        node_id: u32,
+        message: bytes::Bytes,
+    },
     Library(LibraryEvent),
     EndFault(FaultId),
     RunController,

@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use tracing::Level;
-use twinlog_sim::{Statistics, run_seed};
+use twinlog_sim::{Statistics, run_seed, run_transfer_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,6 +29,9 @@ struct Arguments {
     /// The number of consecutive seeds
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Add transfers, holds and seals to the load
+    #[arg(long)]
+    transfers: bool,
     /// The number of seeds that run in parallel [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -76,7 +79,7 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
         && index < arguments.count
     {
         let seed = arguments.seed.wrapping_add(index);
-        let result = run_seed(seed);
+        let result = if arguments.transfers { run_transfer_seed(seed) } else { run_seed(seed) };
         let mut totals = totals.lock().expect("no thread panics while it holds the totals");
         totals.seed_count += 1;
         match result {

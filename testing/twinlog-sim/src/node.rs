@@ -23,6 +23,7 @@ use crate::{
     link::ConnectionId,
     records::{DiskBackup, RecordProgress},
     store::StoreCall,
+    transfers::{CHANNEL_CLIENT_ID, check_delivery_replies},
     violation::{require, violation},
 };
 
@@ -378,6 +379,9 @@ impl Simulation {
                 }
             }
         }
+        if self.config.transfer_share > 0.0 {
+            self.checker.check_new_transfers(self.config.allows_lost_records)?;
+        }
         self.update_damaged_groups(key.node_id);
         self.record_restorable_offsets(key.node_id);
         self.observe_rollback_guard(key.node_id)
@@ -388,6 +392,7 @@ impl Simulation {
         let Some(process) = self.find_process(key) else { return Ok(()) };
         match output {
             Output::ReadReply { call_id, reply, .. } => self.send_reply(key, reply.build_call_reply(call_id))?,
+            Output::Replies { client_id: CHANNEL_CLIENT_ID, replies } => check_delivery_replies(&replies)?,
             Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,
             Output::OpenLinks => process.are_links_open = true,
             Output::SetUnreadyReason(reason) => process.unready_reason = reason,
@@ -409,7 +414,9 @@ impl Simulation {
                 self.send_frame(node_id, link_id, frame);
             }
             Output::CloseLink { link_id } => self.close_connection(node_id, link_id),
-            Output::SendChannelMessage { .. } => {}
+            Output::SendChannelMessage { node_id: receiver, message } => {
+                self.send_channel_message(node_id, receiver.0, message)
+            }
             Output::StorageJob(job) => self.start_job(key, job),
             Output::RegisterBatch { batch, call_id } => self.send_store_call(key, StoreCall::Batch(batch, call_id)),
             Output::RecordCall { call_id, request } => self.send_store_call(key, StoreCall::Record(call_id, request)),

@@ -88,17 +88,27 @@ const ACTION_PERCENTAGES: [(Action, u32); 23] = [
 
 /// Runs the cluster and the fault schedule that `seed` determines. A panic is a violation too.
 pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
-    catch_unwind(AssertUnwindSafe(|| run_schedule(seed))).unwrap_or_else(|payload| {
+    catch_panic(|| run_schedule(seed, |_| {}))
+}
+
+/// Like [`run_seed`], with transfers, holds and seals among at least two groups.
+pub fn run_transfer_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_panic(|| run_schedule(seed, SimulationConfig::draw_transfer_load))
+}
+
+fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(violation!(Stability, "panic: {}", message.unwrap_or("no message")))
     })
 }
 
-fn run_schedule(seed: u64) -> Result<RunSummary, Violation> {
+fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig)) -> Result<RunSummary, Violation> {
     // The schedule has its own generator, so that a change to the product leaves a seed's faults as they are.
     let mut random = SmallRng::seed_from_u64(!seed);
     let mut config = SimulationConfig::draw(seed, &mut random);
     config.draw_disk_capacity();
+    edit_config(&mut config);
     let actions = draw_actions(seed, &mut random);
     tracing::info!(?config, ?actions, "the simulation starts");
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));

@@ -216,6 +216,7 @@ impl Simulation {
             Event::RetryOperation { operation_id, attempt_count } => self.retry_operation(operation_id, attempt_count),
             Event::DeliverCall { operation_id, node_id } => self.deliver_call(operation_id, node_id),
             Event::DeliverReply { operation_id, node_id, result } => self.handle_reply(operation_id, node_id, *result),
+            Event::DeliverChannelMessage { node_id, message } => self.deliver_channel_message(node_id, message),
             Event::Library(event) => self.handle_library_event(event)?,
             Event::EndFault(fault_id) => self.end_fault(fault_id),
             Event::RunController => self.run_controller()?,

@@ -13,6 +13,10 @@ pub enum Property {
     Isolation,
     /// R16: a condition, a balance or the single outcome of a request.
     RequestOutcome,
+    /// A credit or a hold has created or destroyed money, or could after the loss of one disk.
+    Conservation,
+    /// The groups are inconsistent at a logical time, or a sealed snapshot has changed.
+    Snapshot,
     /// Something was deleted before its age.
     Retention,
     /// A call stayed unanswered, or the cluster did not recover after the faults.

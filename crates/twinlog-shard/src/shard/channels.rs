@@ -19,6 +19,7 @@ impl Shard {
                 format!("the message is from cluster {cluster_id:016x}, not {:016x}", context.metadata.cluster_id);
             return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
         }
+        tracing::trace!(%sender, ?deliveries, ?replies, "a channel message arrives");
         context.channels.router.record_message(context.now.monotonic, sender);
         for (tag, reply) in &replies {
             let task = context.channels.router.handle_reply(&context.metadata, sender, *tag, reply);

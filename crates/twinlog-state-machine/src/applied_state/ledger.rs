@@ -24,7 +24,7 @@ pub struct OutboxCredit {
     pub timestamp_ms: u64,
     pub logical_time: u64,
     pub destination_group: u32,
-    pub generation: u32,
+    pub generation: u64,
     /// The encoding of a [`CreditRef`].
     pub(crate) body: SmallVec<[u8; 32]>,
 }
@@ -228,7 +228,7 @@ impl LedgerState {
                 put_varint(output, field.wrapping_sub(previous_field));
             }
             put_varint(output, credit.destination_group.into());
-            put_varint(output, credit.generation.into());
+            put_varint(output, credit.generation);
             put_prefixed_bytes(output, &credit.body);
         }
         put_varint(output, self.timer_queues.len() as u64);

@@ -12,7 +12,7 @@ use twinlog_core::{DecodeError, Decoder, StoredVersion, compute_checksum};
 pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
 pub use self::records::{CreditOrigin, LoggedChange, RecordRef, Records};
-pub(crate) use self::records::{iterate_headers, put_headers, read_short_varint};
+pub(crate) use self::records::{iterate_headers, put_headers, read_group};
 use crate::{Fingerprint, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.

@@ -173,7 +173,7 @@ impl<'a> Records<'a> {
         }
         record.is_system = attributes & ATTRIBUTE_IS_SYSTEM != 0;
         if attributes & ATTRIBUTE_HAS_ORIGIN != 0 {
-            let source_group = read_short_varint(&mut self.decoder)?;
+            let source_group = read_group(&mut self.decoder)?;
             record.origin = Some(CreditOrigin { source_group, sequence: self.decoder.read_varint()? });
         }
         Ok(())
@@ -189,9 +189,9 @@ impl<'a> Iterator for Records<'a> {
     }
 }
 
-/// Reads a varint of at most 32 bits.
-pub(crate) fn read_short_varint(decoder: &mut Decoder<'_>) -> Result<u32, DecodeError> {
-    u32::try_from(decoder.read_varint()?).map_err(|_| DecodeError("a group or a generation exceeds 32 bits"))
+/// Reads the varint of a group's number.
+pub(crate) fn read_group(decoder: &mut Decoder<'_>) -> Result<u32, DecodeError> {
+    u32::try_from(decoder.read_varint()?).map_err(|_| DecodeError("the number of a group exceeds 32 bits"))
 }
 
 /// Appends `headers` in the encoding of [`RecordRef::headers`].

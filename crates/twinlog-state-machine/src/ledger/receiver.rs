@@ -96,10 +96,10 @@ impl CreditReceiver {
             visit(RowKey::for_received_position(source_group));
             rows.find_position(&RowKey::for_received_position(source_group))
         });
-        for (ChannelPosition { sequence, .. }, credit) in delivery.iterate_credits() {
+        for (ChannelPosition { sequence, generation, .. }, credit) in delivery.iterate_credits() {
             visit(RowKey::for_balance(credit.key));
             if received.is_some_and(|received| sequence <= received.sequence) {
-                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }));
+                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }, generation));
             }
             if delivery.is_source_recovered {
                 visit(RowKey::for_rejected_hold(CreditOrigin { source_group, sequence }));
@@ -127,34 +127,29 @@ impl CreditReceiver {
         &mut self,
         transaction: &mut Transaction<'_>,
         delivery: &Delivery,
-        new_rejections: &mut Vec<CreditOrigin>,
+        new_rejections: &mut Vec<SystemRecord<'static>>,
     ) -> Acknowledgement {
         let (rows, source_group) = (transaction.rows, delivery.source_group);
         let old_position = self
             .infer_position(delivery)
             .or_else(|| rows.find_position(&RowKey::for_received_position(source_group)))
             .expect("the position of the channel has been looked up");
-        let mut first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
+        let first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
         let (mut received, mut is_match, mut rejected_sequences) = (old_position, false, Vec::new());
         for (index, (position, credit)) in delivery.iterate_credits().enumerate() {
             let origin = CreditOrigin { source_group, sequence: position.sequence };
-            // A source that has lost entries reuses sequences, so a rejection could overwrite an open hold.
-            if delivery.is_source_recovered
-                && index >= first_new_index
-                && rows.find_record(&RowKey::for_rejected_hold(origin)).is_some()
-            {
-                first_new_index = usize::MAX;
-            }
+            let rejection = SystemRecord::Rejection { origin, generation: position.generation };
             let is_rejected = if index >= first_new_index {
                 received = position;
-                let is_applied = transaction.apply_credit(credit, Some(origin));
+                let is_applied = transaction.apply_credit(credit, Some(origin), position.generation);
                 if !is_applied {
-                    transaction.add_system_record(SystemRecord::Rejection(origin));
-                    new_rejections.push(origin);
+                    transaction.add_system_record(rejection);
+                    new_rejections.push(rejection);
                 }
                 !is_applied
             } else {
-                new_rejections.contains(&origin) || rows.find_record(&RowKey::for_rejection(origin)).is_some()
+                new_rejections.contains(&rejection)
+                    || rows.find_record(&RowKey::for_rejection(origin, position.generation)).is_some()
             };
             rejected_sequences.extend(is_rejected.then_some(position.sequence));
             is_match |= position == received;

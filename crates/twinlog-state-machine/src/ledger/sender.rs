@@ -117,9 +117,13 @@ impl CreditSender {
         }
     }
 
-    /// Sets the index up to which entries have two copies, and visits the destinations that now need a delivery of
-    /// [`DeliveryKind::Credits`].
-    pub fn set_protected_index(&mut self, ledger: &LedgerState, index: LogIndex, mut visit: impl FnMut(u32)) {
+    /// Sets the index up to which entries have two copies, and visits each delivery that this schedules.
+    pub fn set_protected_index(
+        &mut self,
+        ledger: &LedgerState,
+        index: LogIndex,
+        mut visit: impl FnMut(u32, DeliveryKind),
+    ) {
         if index < std::mem::replace(&mut self.protected_index, index) {
             self.sendable_end = 0;
         }
@@ -128,19 +132,22 @@ impl CreditSender {
         }
         for credit in ledger.iterate_credits_from(self.sendable_end).take_while(|credit| credit.index <= index) {
             self.sendable_end = credit.sequence + 1;
-            if self.schedule_delivery(credit.destination_group, DeliveryKind::Credits) {
-                visit(credit.destination_group);
-            }
+            self.schedule_deliveries(credit.destination_group, |kind| visit(credit.destination_group, kind));
         }
     }
 
-    /// Returns true if a delivery is needed and was not scheduled. The caller then repeats [`Self::encode_delivery`]
-    /// until that returns `None`, or until it calls [`Self::end_delivery`].
-    pub fn schedule_delivery(&mut self, destination_group: u32, kind: DeliveryKind) -> bool {
-        let Some(channel) = self.channels.get_mut(&destination_group) else { return false };
-        let sequences = channel.pending_sequences.range(channel.select_credits(kind));
-        sequences.take(1).any(|sequence| *sequence < self.sendable_end)
-            && !std::mem::replace(&mut channel.is_scheduled[kind as usize], true)
+    /// Visits each delivery that a channel needs and that was not scheduled. The caller then repeats
+    /// [`Self::encode_delivery`] until that returns `None`, or until it calls [`Self::end_delivery`].
+    pub fn schedule_deliveries(&mut self, destination_group: u32, mut visit: impl FnMut(DeliveryKind)) {
+        let Some(channel) = self.channels.get_mut(&destination_group) else { return };
+        for kind in [DeliveryKind::Credits, DeliveryKind::Confirmation] {
+            let first_sequence = channel.pending_sequences.range(channel.select_credits(kind)).next();
+            if first_sequence.is_some_and(|sequence| *sequence < self.sendable_end)
+                && !std::mem::replace(&mut channel.is_scheduled[kind as usize], true)
+            {
+                visit(kind);
+            }
+        }
     }
 
     pub fn end_delivery(&mut self, destination_group: u32, kind: DeliveryKind) {
@@ -275,7 +282,7 @@ impl CreditSender {
             if let Some(sequence) = self.rejected_sequences.pop_first() {
                 self.last_logged_rejection = self.last_logged_rejection.max(sequence);
                 let origin = CreditOrigin { source_group: transaction.group, sequence };
-                transaction.add_system_record(SystemRecord::Rejection(origin));
+                transaction.add_system_record(SystemRecord::Rejection { origin, generation: 0 });
                 continue;
             }
             let Some(destination_group) = self.unsettled_groups.pop() else { break };

@@ -16,7 +16,6 @@ use crate::{
 
 /// A timeout gets a queue of its own while a group has fewer queues. Others are divided into powers of two.
 const MAX_EXACT_QUEUE_COUNT: usize = 8;
-const MIN_TIMER_DELAY_MS: u64 = 128;
 
 /// What a [`Transaction`] has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -137,8 +136,13 @@ impl<'a> Transaction<'a> {
     }
 
     /// Adds `credit` to its key's balance, or else logs it as a hold without a deadline (X7). Returns whether it is
-    /// applied. Without `origin`, it is the remainder of a hold.
-    pub(super) fn apply_credit(&mut self, credit: CreditRef<'_>, origin: Option<CreditOrigin>) -> bool {
+    /// applied. Without `origin`, it is the remainder of a hold. `generation` is that of another group's debit.
+    pub(super) fn apply_credit(
+        &mut self,
+        credit: CreditRef<'_>,
+        origin: Option<CreditOrigin>,
+        generation: u64,
+    ) -> bool {
         let is_closed = credit.requires_existing && self.key_states[self.find_balance(credit.key)].is_none();
         let record = RecordRef { key: credit.key, headers: credit.headers, origin, ..RecordRef::default() };
         let change = api::BalanceChange { delta: credit.amount, minimum: None };
@@ -146,7 +150,11 @@ impl<'a> Transaction<'a> {
             self.counts.applied_credits += u64::from(origin.is_some());
             return true;
         }
-        let key = RowKey::for_rejected_hold(origin.unwrap_or(self.get_local_origin()));
+        let mut key = RowKey::for_rejected_hold(origin.unwrap_or(self.get_local_origin()));
+        if self.rows.find_record(&key).is_some() || self.rows.is_unreadable(&key) {
+            // The source has lost entries, and has used the sequence again.
+            key.append_suffix(format!("/{generation}").as_bytes());
+        }
         let id = get_hold_id(key.get_record_key()).expect("the key is that of a hold");
         let record = SystemRecord::Hold { id, hold: HoldRef { deadline_ms: 0, credit } };
         self.add_system_record_with(record, RecordRef { origin, ..RecordRef::default() });
@@ -175,9 +183,9 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Logs a timer whose delay is the largest power of two up to `remaining_ms`, and at least [`MIN_TIMER_DELAY_MS`].
+    /// Logs a timer whose delay is the largest power of two up to `remaining_ms`.
     pub(super) fn add_rounded_timer(&mut self, hold_id: &[u8], hold_offset: u64, remaining_ms: u64) {
-        self.add_timer(hold_id, hold_offset, 1 << remaining_ms.max(MIN_TIMER_DELAY_MS).ilog2());
+        self.add_timer(hold_id, hold_offset, 1 << remaining_ms.max(1).ilog2());
     }
 
     fn add_timer(&mut self, hold_id: &[u8], hold_offset: u64, delay_ms: u64) {
@@ -195,7 +203,7 @@ impl<'a> Transaction<'a> {
         let change = LoggedChange { delta: -hold.credit.amount, previous_offset: Some(hold_offset) };
         self.add_system_record_with(record, RecordRef { change: Some(change), ..RecordRef::default() });
         if captured_amount < hold.credit.amount {
-            self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None);
+            self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None, 0);
         }
     }
 }

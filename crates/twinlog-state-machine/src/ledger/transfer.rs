@@ -12,7 +12,7 @@ use crate::{CreditOrigin, CreditRef, LedgerState, RecordRef, Refusal, RowKey, Sy
 /// A validated transfer out of `group`.
 pub struct Transfer<'a> {
     group: u32,
-    generation: u32,
+    generation: u64,
     request: &'a api::Transfer,
     /// The group of each credit.
     destination_groups: SmallVec<[u32; 8]>,
@@ -50,7 +50,7 @@ impl<'a> Transfer<'a> {
     ) -> Self {
         let resolve_group = |credit: &api::Credit| credit.resolve_group(metadata).expect("a valid credit has a group");
         let destination_groups = request.credits.iter().map(resolve_group).collect();
-        Self { group, generation: generation.0 as u32, request, destination_groups }
+        Self { group, generation: generation.0, request, destination_groups }
     }
 
     /// Iterates over the index and the group of each credit for another group.
@@ -125,7 +125,7 @@ impl<'a> Transfer<'a> {
                 });
                 transaction.counts.sent_credits += 1;
                 CreditState::Pending
-            } else if transaction.apply_credit(credit, Some(origin)) {
+            } else if transaction.apply_credit(credit, Some(origin), self.generation) {
                 CreditState::Applied
             } else {
                 CreditState::Rejected
@@ -159,7 +159,7 @@ impl<'a> Transfer<'a> {
             if *state != CreditState::Pending as i32 || ledger.find_credit(sequence).is_some() {
                 continue;
             }
-            let key = RowKey::for_rejection(CreditOrigin { source_group: self.group, sequence });
+            let key = RowKey::for_rejection(CreditOrigin { source_group: self.group, sequence }, 0);
             if !rows.contains_key(&key) {
                 visit_missing_key(key);
             } else if rows.find_record(&key).is_some() {

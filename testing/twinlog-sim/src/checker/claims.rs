@@ -33,6 +33,7 @@ impl Checker {
             let call = self.operations.get(*call_id).map(|operation| &operation.request);
             matches!(call, Some(Request::Append(submitted)) if submitted.group == append.group
                 && submitted.records == append.records
+&& submitted.transfer == append.transfer
                 && submitted.conditions == append.conditions
                 && submitted.idempotency_key == append.idempotency_key
                 && [0, append.generation].contains(&submitted.generation)
@@ -64,6 +65,8 @@ impl Checker {
             (Request::Get(_), CallResult::Get(_))
             | (Request::Read(_), CallResult::Read(_))
             | (Request::Scan(_), CallResult::Scan(_))
+            | (Request::ListCredits(_), CallResult::ListCredits(_))
+            | (Request::Seal(_), CallResult::Seal(_) | CallResult::Error(_))
             | (Request::Trim(_), CallResult::Trim(_) | CallResult::Error(_)) => Ok(()),
             (_, CallResult::Error(error)) if error.is_not_applied() => Ok(()),
             _ => Err(violation!(RequestOutcome, "no such result is possible for the request")),

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId, TailBinding, TailId, TailKey};
 use twinlog_proto::v1::Record;
 use twinlog_proto::v1::{AppendRequest, call::Request};
-use twinlog_state_machine::{Command, ProducerId, iterate_records};
+use twinlog_state_machine::{Command, CommandHeader, ProducerId, iterate_records};
 use twinlog_storage::{GroupLog, Storage, WriteSequence};
 
 use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, read_operation_id};
@@ -239,10 +239,15 @@ impl GroupModel {
     }
 }
 
+/// Returns whether an append applies credits, settles them or expires holds.
+fn is_leaders_own_append(header: &CommandHeader) -> bool {
+    header.has_system_records && header.result.is_none()
+}
+
 /// Returns the request that `command` belongs to, if it is an append.
 fn find_operation<'a>(command: &Command, operations: &'a mut [Operation]) -> Option<&'a mut Operation> {
-    let Command::Append { mut records, .. } = *command else { return None };
-    let (_, first_record) = records.next()?;
+    let Command::Append { header, mut records } = *command else { return None };
+    let (_, first_record) = records.next().filter(|_| !is_leaders_own_append(&header))?;
     operations.get_mut(read_operation_id(first_record.value)?)
 }
 
@@ -254,6 +259,9 @@ fn check_append(
     operations: &mut [Operation],
 ) -> Result<(), Violation> {
     let Command::Append { header, .. } = *command else { return Ok(()) };
+    if is_leaders_own_append(&header) {
+        return Ok(());
+    }
     let offset = history.get_end_offset();
     let operation = find_operation(command, operations);
     let Some(operation @ Operation { request: Request::Append(_), .. }) = operation else {
@@ -288,7 +296,7 @@ fn check_append(
         RequestOutcome,
         "the append at offset {offset} is not for generation {generation}, or precedes its after_sequence: {sent_requests:?}"
     );
-    let mut expected = history.evaluate_append(request, history.get_state_before(offset));
+    let mut expected = history.evaluate_with_transfer(request, history.get_state_before(offset), header.timestamp_ms);
     for record in expected.iter_mut().flatten() {
         (record.timestamp, record.logical_time) = (header.timestamp_ms, header.get_logical_time());
     }

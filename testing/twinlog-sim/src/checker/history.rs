@@ -8,6 +8,7 @@ use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, cond
 use twinlog_state_machine::{Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, iterate_records};
 
 use super::idempotency::KeyBindings;
+use super::transfer_model::{ExpectedRecords, LedgerIndex, SystemKey};
 use crate::{Violation, violation::require};
 
 /// Identifies an entry, and therefore every entry before it.
@@ -38,6 +39,7 @@ pub(crate) struct History {
     /// The ascending offsets of each key's records.
     offsets_by_key: BTreeMap<Bytes, Vec<u64>>,
     pub idempotency_keys: KeyBindings,
+    pub ledger: LedgerIndex,
     /// The state after each trim.
     trims: Vec<LogState>,
     /// The timestamp of the last request of format version 2.
@@ -60,6 +62,7 @@ pub(crate) struct LogState {
 pub(crate) enum Refusal {
     Condition(u32),
     Overdraft(u32),
+    Hold(ErrorCode),
 }
 
 impl Refusal {
@@ -67,6 +70,7 @@ impl Refusal {
         match error.code() {
             ErrorCode::ConditionFailed => Some(Self::Condition(error.failed_index)),
             ErrorCode::Overdraft => Some(Self::Overdraft(error.failed_index)),
+            code @ (ErrorCode::HoldExists | ErrorCode::HoldNotOpen | ErrorCode::HoldExceeded) => Some(Self::Hold(code)),
             _ => None,
         }
     }
@@ -90,6 +94,15 @@ impl History {
         let offsets = self.offsets_by_key.get(key)?;
         let offset = offsets[..offsets.partition_point(|offset| *offset < end_offset)].last()?;
         Some(&self.records[*offset as usize]).filter(|record| !record.tombstone)
+    }
+
+    /// Returns whether `record` is the latest of its key below `end_offset`, and does not delete it.
+    pub fn is_latest_record(&self, record: &Record, end_offset: u64) -> bool {
+        let latest = match SystemKey::from_record(record) {
+            Some(key) => self.ledger.find_record(&self.records, &key, end_offset),
+            None => self.find_latest_record(&record.key, end_offset),
+        };
+        latest == Some(record)
     }
 
     /// Iterates over the states in which the log has ended at `end_offset`, in order. Trims tell them apart.
@@ -165,6 +178,26 @@ impl History {
         Ok(records)
     }
 
+    /// Like [`Self::evaluate_append`], with the records of the request's transfer at `timestamp_ms`.
+    pub fn evaluate_with_transfer(
+        &self,
+        request: &AppendRequest,
+        state: LogState,
+        timestamp_ms: u64,
+    ) -> Result<Vec<Record>, Refusal> {
+        let (records, group) = (self.evaluate_append(request, state)?, request.group());
+        let find_earlier_record = &|key: &[u8]| self.find_live_record(key, state).cloned();
+        let mut expected = ExpectedRecords { group, first_offset: state.end_offset, find_earlier_record, records };
+        let open_holds = self.ledger.list_open_holds(&self.records, state.end_offset);
+        expected.add_transfer(request, &open_holds, timestamp_ms).map_err(|code| match code {
+            ErrorCode::Overdraft => Refusal::Overdraft(0),
+            code => Refusal::Hold(code),
+        })?;
+        let end_offset = state.end_offset + expected.records.len() as u64;
+        expected.records.iter_mut().for_each(|record| record.last_in_append = record.offset + 1 == end_offset);
+        Ok(expected.records)
+    }
+
     fn is_satisfied(&self, condition: &Condition, state: LogState) -> bool {
         match &condition.kind {
             Some(Kind::KeyVersion(expected)) => {
@@ -186,10 +219,12 @@ impl History {
                 for record in iterate_records(entry, 0) {
                     let (offset, end_offset) = (record.offset, self.get_end_offset());
                     require!(offset == end_offset, CommitOrder, "entry {index} has offset {offset}, not {end_offset}");
-                    if !record.key.is_empty() {
+                    if !record.key.is_empty() && !record.attributes.is_system {
                         self.offsets_by_key.entry(record.key.clone()).or_default().push(offset);
                     }
-                    self.records.push(record.into());
+                    let api_record = record.clone().into();
+                    self.ledger.add_record(&record, &api_record);
+                    self.records.push(api_record);
                 }
                 self.apply_header(index, &header, state)?;
             }

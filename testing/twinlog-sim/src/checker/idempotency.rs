@@ -17,6 +17,7 @@ struct Binding {
     fingerprint: Option<Fingerprint>,
     /// The state before the entry.
     state: LogState,
+    timestamp_ms: u64,
     /// 0 for a refusal.
     record_count: u64,
 }
@@ -52,7 +53,14 @@ impl KeyBindings {
             bindings.last().map(|binding| binding.expiry_index).filter(|index| *index >= self.start_index);
         require!(bound_index.is_none(), RequestOutcome, "entry {index} uses the idempotency key of {bound_index:?}");
         let fingerprint = header.result.and_then(|result| result.fingerprint);
-        bindings.push(Binding { index, expiry_index: index, fingerprint, state, record_count });
+        bindings.push(Binding {
+            index,
+            expiry_index: index,
+            fingerprint,
+            state,
+            timestamp_ms: header.timestamp_ms,
+            record_count,
+        });
         Ok(())
     }
 
@@ -123,7 +131,7 @@ impl History {
                     error.logged
                         && is_own(binding, error.deduplicated)
                         && binding.record_count == 0
-                        && self.evaluate_append(request, binding.state) == Err(refusal)
+                        && self.evaluate_with_transfer(request, binding.state, binding.timestamp_ms) == Err(refusal)
                 }),
                 None => !error.logged,
             },

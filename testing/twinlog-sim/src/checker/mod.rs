@@ -2,15 +2,17 @@
 //!
 //! After each step of a node, `commit` compares its logs with one reference history per group, and
 //! `reply` compares each reply with that history. The commit order is known, so no search is needed.
-//! `claims` compares the results of the client library with both.
+//! `claims` compares the results of the client library with both, and `ledger` the groups with each other.
 
 mod ages;
 mod claims;
 mod commit;
 mod history;
 mod idempotency;
+mod ledger;
 mod reply;
 mod scan;
+mod transfer_model;
 
 use std::collections::BTreeMap;
 
@@ -31,6 +33,7 @@ pub(crate) struct Checker {
     operations: Vec<Operation>,
     /// For each library client, group and generation, the first offset of each successful append.
     acknowledged_offsets: BTreeMap<(usize, usize, u64), BTreeMap<OperationId, u64>>,
+    ledger: ledger::LedgerChecks,
 }
 
 struct GroupModel {
@@ -110,6 +113,7 @@ impl Checker {
             groups: (0..group_count).map(create_group).collect(),
             operations: Vec::new(),
             acknowledged_offsets: BTreeMap::new(),
+            ledger: Default::default(),
         }
     }
 

@@ -11,6 +11,7 @@ use twinlog_state_machine::ProducerId;
 
 use super::idempotency::KeyBounds;
 use super::scan::{check_scan, is_cursor_out_of_range};
+use super::transfer_model::SystemKey;
 use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
 use crate::{
     Violation,
@@ -76,13 +77,16 @@ impl Checker {
             }
             _ => check_success(group, operation, attempt, result, contact),
         };
-        verdict.and_then(|()| check_idempotency_key(group, &operation.request, attempt, result)).map_err(
-            |Violation { property, message }| {
-                let mut context = format!("{result:?} answers {:?}", operation.request);
-                context.truncate(context.floor_char_boundary(1500));
-                Violation { property, message: format!("group {}: {message}; {context}", operation.group) }
-            },
-        )
+        let verdict = verdict.and_then(|()| check_idempotency_key(group, &operation.request, attempt, result));
+        let seal = verdict
+            .and_then(|()| self.check_ledger_reply(operation.group as u32, &operation.request, result))
+            .map_err(|Violation { property, message }| {
+            let mut context = format!("{result:?} answers {:?}", operation.request);
+            context.truncate(context.floor_char_boundary(1500));
+            Violation { property, message: format!("group {}: {message}; {context}", operation.group) }
+        })?;
+        self.record_seal(seal);
+        Ok(())
     }
 }
 
@@ -142,6 +146,8 @@ fn check_success(
             require!(has_contact, Isolation, "the node had no contact since the leader query arrived");
             Ok(())
         }
+        (Request::Seal(_), CallResult::Seal(_)) | (Request::Reconcile(_), CallResult::Reconcile(_)) => Ok(()),
+        (Request::ListCredits(_), CallResult::ListCredits(reply)) => check_end_offset(reply.end_offset),
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;
             check_get(history, request, reply, min_start_offset)
@@ -205,7 +211,17 @@ fn check_get(
     min_start_offset: u64,
 ) -> Result<(), Violation> {
     let states = history.list_states(reply.end_offset).filter(|state| state.start_offset >= min_start_offset);
-    let find_records = |state| request.keys.iter().map(|key| history.find_live_record(key, state)).collect::<Vec<_>>();
+    let hold_keys = request.hold_ids.iter().cloned().map(SystemKey::Hold);
+    let system_keys = hold_keys.chain(request.source_groups.iter().copied().map(SystemKey::Received));
+    let system_records = system_keys.map(|key| history.ledger.find_record(&history.records, &key, reply.end_offset));
+    let find_records = |state| {
+        request
+            .keys
+            .iter()
+            .map(|key| history.find_live_record(key, state))
+            .chain(system_records.clone())
+            .collect::<Vec<_>>()
+    };
     let expected: Vec<_> = states.map(find_records).collect();
     let records = reply.results.iter().map(|result| result.record.as_ref()).collect();
     require!(expected.contains(&records), Linearizability, "the latest records at end_offset are one of {expected:?}");
@@ -272,6 +288,12 @@ fn check_error(
     );
     let (generation, history) = group.get_newest_history();
     let is_justified = match (error.code(), request) {
+        // The leader's clock may be hours behind.
+        (ErrorCode::InvalidArgument, Request::Seal(seal)) if generation == attempt.generation => history.records
+            [..attempt.end_offset as usize]
+            .last()
+            .is_none_or(|record| record.logical_time < seal.logical_time),
+        (ErrorCode::InvalidArgument, Request::Seal(_)) => true,
         (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
         (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use twinlog_proto::v1::{Record, ScanCursor, ScanReply, ScanRequest};
+use twinlog_proto::v1::{Record, ScanCursor, ScanReply, ScanRequest, ScanScope};
 
 use super::History;
+use super::transfer_model::SystemKey;
 use crate::{Violation, violation::require};
 
 /// Checks `reply`, which must describe a time at which the end of the log was in `log_end_offsets`.
@@ -29,7 +30,7 @@ pub(super) fn check_scan(
     let is_within_limit = request.max_records == 0 || reply.records.len() <= request.max_records as usize;
     require!(is_within_limit, Linearizability, "the reply exceeds max_records");
 
-    let last_records = list_last_records(history, &request.prefix, offsets);
+    let last_records = list_last_records(history, request, offsets);
     if cursor.catching_up {
         require!(reply.end_offset == cursor.end_offset, Linearizability, "the end of the scan has moved");
         require!(reply.records.iter().eq(last_records), Linearizability, "the changes differ from the committed ones");
@@ -41,7 +42,7 @@ pub(super) fn check_scan(
     let is_exact = possible_ends.any(|end_offset| {
         let is_latest = |record: &&Record| {
             let has_expired = record.expires && record.offset < reply.start_offset;
-            !has_expired && history.find_latest_record(&record.key, end_offset) == Some(*record)
+            !has_expired && history.is_latest_record(record, end_offset)
         };
         reply.records.iter().eq(last_records.iter().copied().filter(is_latest))
     });
@@ -55,11 +56,16 @@ pub(super) fn is_cursor_out_of_range(history: &History, cursor: ScanCursor, min_
     required_offset < history.start_offset || cursor.end_offset > min_end_offset
 }
 
-/// Returns the last record in `offsets` of each key with `prefix`, in offset order.
-fn list_last_records<'a>(history: &'a History, prefix: &[u8], offsets: Range<u64>) -> Vec<&'a Record> {
+/// Returns the last record in `offsets` of each key that `request` selects, in offset order.
+fn list_last_records<'a>(history: &'a History, request: &ScanRequest, offsets: Range<u64>) -> Vec<&'a Record> {
     let records = history.records.get(offsets.start as usize..offsets.end as usize).unwrap_or_default();
-    let matching_records = records.iter().filter(|record| !record.key.is_empty() && record.key.starts_with(prefix));
-    let records_by_key: BTreeMap<_, _> = matching_records.map(|record| (&record.key, record)).collect();
+    let matching_records = records.iter().filter(|record| match (SystemKey::from_record(record), request.scope()) {
+        (Some(SystemKey::Hold(_)), ScanScope::Snapshot) => true,
+        (Some(SystemKey::Hold(id)), ScanScope::Holds) => id.starts_with(&request.prefix),
+        (_, scope) => scope != ScanScope::Holds && !record.key.is_empty() && record.key.starts_with(&request.prefix),
+    });
+    let records_by_key: BTreeMap<_, _> =
+        matching_records.map(|record| ((&record.key, SystemKey::from_record(record)), record)).collect();
     let mut last_records: Vec<_> = records_by_key.into_values().collect();
     last_records.sort_unstable_by_key(|record| record.offset);
     last_records

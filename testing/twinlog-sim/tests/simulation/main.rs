@@ -19,4 +19,5 @@ mod seeds;
 mod support;
 mod tails;
 mod takeover;
+mod transfers;
 mod upgrade;

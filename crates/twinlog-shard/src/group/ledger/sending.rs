@@ -22,12 +22,10 @@ const BACKLOG_AGE: Duration = Duration::from_secs(2);
 impl LedgerLeader {
     /// Queues the deliveries that the channel to `destination_group` needs and does not have in progress.
     fn schedule_deliveries(&mut self, context: &mut ShardContext, destination_group: GroupId) {
-        for kind in [DeliveryKind::Credits, DeliveryKind::Confirmation] {
-            if self.sender.schedule_delivery(destination_group.0, kind) {
-                let task = DeliveryTask { source: self.handle, destination_group, kind };
-                context.channels.router.add_task(&context.metadata, task);
-            }
-        }
+        self.sender.schedule_deliveries(destination_group.0, |kind| {
+            let task = DeliveryTask { source: self.handle, destination_group, kind };
+            context.channels.router.add_task(&context.metadata, task);
+        });
     }
 }
 
@@ -96,8 +94,8 @@ impl Group {
         let entry = EntryLocation { is_new: true, ..replication.get_protected_index().into() };
         let protected_index = if replication.is_protected(entry) { entry.index } else { LogIndex(0) };
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };
-        let (source, kind) = (ledger.handle, DeliveryKind::Credits);
-        ledger.sender.set_protected_index(leader.state.get_ledger(), protected_index, |group| {
+        let source = ledger.handle;
+        ledger.sender.set_protected_index(leader.state.get_ledger(), protected_index, |group, kind| {
             let task = DeliveryTask { source, destination_group: GroupId(group), kind };
             context.channels.router.add_task(&context.metadata, task);
         });

@@ -1,0 +1,227 @@
+//! Compares the two ends of each channel, and checks the entries that no client has requested.
+
+use twinlog_proto::v1::{Credit, Header, Record, system_record::Row};
+
+use crate::checker::transfer_model::{ExpectedRecords, get_debited_credit, get_open_hold};
+use crate::checker::{Checker, GroupModel, History};
+use crate::{
+    Violation,
+    violation::{require, violation},
+};
+
+/// Returns what identifies the credit that `record` debits, applies or rejects.
+pub(super) fn get_credit_id(record: &Record) -> &[Header] {
+    let hold_headers = get_open_hold(record).map(|hold| &hold.headers);
+    get_debited_credit(record).map(|credit| &credit.headers).or(hold_headers).unwrap_or(&record.headers)
+}
+
+impl History {
+    pub(crate) fn list_debits(&self, destination: u32) -> Vec<&Record> {
+        self.ledger
+            .debits
+            .get(&destination)
+            .into_iter()
+            .flatten()
+            .map(|offset| &self.records[*offset as usize])
+            .collect()
+    }
+
+    pub(crate) fn list_outcomes(&self, source: u32) -> Vec<&Record> {
+        self.ledger.outcomes.get(&source).into_iter().flatten().map(|offset| &self.records[*offset as usize]).collect()
+    }
+}
+
+impl GroupModel {
+    /// Returns whether the entry at `index` of `history` is or was durable on two nodes, as a replica or in a tail.
+    pub(super) fn has_two_copies(&self, history: &History, index: usize) -> bool {
+        let entry_id = history.entry_ids[index - 1];
+        let is_in_tail =
+            |((_, tail_id), end_index): (&(_, twinlog_consensus::TailId), &twinlog_consensus::LogIndex)| {
+                (tail_id.generation, tail_id.epoch) >= (entry_id.generation, entry_id.epoch)
+                    && *end_index >= entry_id.index
+            };
+        self.proposals[&entry_id].durable_node_ids.len() > 1 || self.durable_tail_ends.iter().any(is_in_tail)
+    }
+
+    pub(super) fn has_two_record_copies(&self, history: &History, record: &Record) -> bool {
+        let (_, index) = history.append_indexes.range(..=record.offset).next_back().expect("a record has an append");
+        self.has_two_copies(history, index.0 as usize)
+    }
+}
+
+impl Checker {
+    /// Checks the records that have been committed since the last call.
+    pub fn check_new_transfers(&mut self, may_have_lost_keys: bool) -> Result<(), Violation> {
+        self.ledger.checked_ends.resize(self.groups.len(), (twinlog_consensus::Generation(1), 0));
+        self.ledger.may_have_lost_keys |= may_have_lost_keys;
+        for group in 0..self.groups.len() as u32 {
+            let model = &self.groups[group as usize];
+            let (generation, history) = model.get_newest_history();
+            let new_end = (generation, history.get_end_offset());
+            let (checked_generation, mut offset) =
+                std::mem::replace(&mut self.ledger.checked_ends[group as usize], new_end);
+            if generation != checked_generation {
+                let earlier = &model.histories[&checked_generation];
+                let lost_entry = earlier.entry_ids.iter().find(|entry_id| !history.contains(**entry_id));
+                let is_loss =
+                    lost_entry.is_some_and(|entry_id| model.has_two_copies(earlier, entry_id.index.0 as usize));
+                self.ledger.groups_with_loss.extend(is_loss.then_some(group));
+                offset = 0;
+            }
+            for record in &history.records[offset as usize..] {
+                self.check_record(group, history, record).map_err(|Violation { property, message }| Violation {
+                    property,
+                    message: format!("group {group}, generation {generation}: {message}; the record is {record:?}"),
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_record(&self, group: u32, history: &History, record: &Record) -> Result<(), Violation> {
+        let previous_time =
+            record.offset.checked_sub(1).map_or(0, |offset| history.records[offset as usize].logical_time);
+        require!(record.logical_time >= previous_time.max(record.timestamp), Snapshot, "the logical time is too low");
+        if let Some(source) = record.source_group.filter(|source| *source != group) {
+            let credit = self.check_outcome((source, group), history, record)?;
+            self.check_credit_record(group, history, record, |expected, is_key_lost| {
+                expected.add_credit(credit, Some((source, record.sequence)), is_key_lost);
+            })?;
+        }
+        if let Some(&(destination, sequence)) = history.ledger.settlements.get(&record.offset)
+            && !self.ledger.reconciled_channels.contains(&(group, destination))
+        {
+            self.find_final_outcome(group, &history.records[sequence as usize], record.logical_time)?;
+        }
+        if let Some(Row::ExpiredHold(hold)) = record.get_system_row() {
+            let is_open = history.ledger.list_open_holds(&history.records, record.offset).contains(&hold);
+            require!(is_open, Conservation, "a hold expires that is not open");
+            require!((1..=record.timestamp).contains(&hold.deadline_ms), Conservation, "a hold expires early");
+            require!(!record.last_in_append, Conservation, "the amount of an expired hold does not return");
+            self.check_credit_record(
+                group,
+                history,
+                &history.records[record.offset as usize + 1],
+                |expected, is_key_lost| {
+                    expected.add_remainder(hold, hold.amount, is_key_lost);
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Requires that `record` is the one that `add_record` expects at its offset.
+    fn check_credit_record(
+        &self,
+        group: u32,
+        history: &History,
+        record: &Record,
+        add_record: impl FnOnce(&mut ExpectedRecords<'_>, bool),
+    ) -> Result<(), Violation> {
+        let find_earlier_record = &|key: &[u8]| history.find_latest_record(key, record.offset).cloned();
+        let mut expected =
+            ExpectedRecords { group, first_offset: record.offset, find_earlier_record, records: Vec::new() };
+        add_record(&mut expected, self.ledger.may_have_lost_keys && record.system.is_some());
+        let Record { timestamp, logical_time, last_in_append, .. } = *record;
+        let mut expected = Record { timestamp, logical_time, last_in_append, ..expected.records.remove(0) };
+        if let (Some(hold), Some(Row::Hold(expected_hold))) =
+            (get_open_hold(record), expected.system.as_mut().and_then(|system| system.row.as_mut()))
+        {
+            let open_holds = history.ledger.list_open_holds(&history.records, record.offset);
+            let is_open = |id| open_holds.iter().any(|other| other.id == id);
+            require!(!is_open(hold.id.clone()), Conservation, "a rejected credit replaces an open hold");
+            if (is_open(expected_hold.id.clone()) || self.ledger.may_have_lost_keys)
+                && hold.id.starts_with(&expected_hold.id)
+            {
+                expected_hold.id = hold.id.clone();
+            }
+        }
+        require!(*record == expected, Conservation, "expected {expected:?}");
+        Ok(())
+    }
+
+    /// Checks that `record` is the outcome of the next credit of its channel, and returns that credit.
+    fn check_outcome(&self, channel: (u32, u32), history: &History, record: &Record) -> Result<&Credit, Violation> {
+        let (source, destination) = (&self.groups[channel.0 as usize], channel.1);
+        let previous_outcome = history.list_outcomes(channel.0).into_iter().rfind(|other| other.offset < record.offset);
+        let mut result = Err(violation!(Conservation, "no committed debit has the credit"));
+        for source_history in source.histories.values() {
+            let debits = source_history.list_debits(destination);
+            let is_debit =
+                |debit: &&Record| debit.offset == record.sequence && get_credit_id(debit) == get_credit_id(record);
+            let Some(index) = debits.iter().position(is_debit) else { continue };
+            let previous_debit = debits[..index].last().map(|debit| (debit.offset, get_credit_id(debit)));
+            let is_next = previous_debit == previous_outcome.map(|outcome| (outcome.sequence, get_credit_id(outcome)));
+            result = if !is_next && !self.ledger.reconciled_channels.contains(&channel) {
+                Err(violation!(Conservation, "the credit follows {previous_outcome:?}, expected {previous_debit:?}"))
+            } else if !source.has_two_record_copies(source_history, debits[index]) {
+                Err(violation!(Conservation, "the debit has one copy"))
+            } else if record.logical_time < debits[index].logical_time {
+                Err(violation!(Snapshot, "the debit has the logical time {}", debits[index].logical_time))
+            } else {
+                return Ok(get_debited_credit(debits[index]).expect("a debit has a credit"));
+            };
+        }
+        result
+    }
+
+    /// Returns the outcomes with two copies of the credit that `debit` logs in `source`. There must be one at or below
+    /// `logical_time`.
+    pub(super) fn find_final_outcome(
+        &self,
+        source: u32,
+        debit: &Record,
+        logical_time: u64,
+    ) -> Result<Vec<&Record>, Violation> {
+        let credit = get_debited_credit(debit).ok_or_else(|| violation!(Conservation, "{debit:?} is no debit"))?;
+        let destination = &self.groups[credit.group() as usize];
+        let is_final = |history, outcome: &Record| {
+            (outcome.sequence, get_credit_id(outcome)) == (debit.offset, get_credit_id(debit))
+                && destination.has_two_record_copies(history, outcome)
+        };
+        let histories = destination.histories.values();
+        let outcomes: Vec<_> = histories
+            .flat_map(|history| {
+                history.list_outcomes(source).into_iter().filter(move |outcome| is_final(history, outcome))
+            })
+            .collect();
+        require!(!outcomes.is_empty(), Conservation, "no outcome with two copies exists for {debit:?}");
+        let is_in_snapshot = outcomes.iter().any(|outcome| outcome.logical_time <= logical_time);
+        require!(is_in_snapshot, Snapshot, "the outcome {outcomes:?} is after the logical time {logical_time}");
+        Ok(outcomes)
+    }
+
+    /// Returns whether a fault beyond the promises may have stopped a channel (X11).
+    pub fn may_have_stopped(&self, (source, destination): (u32, u32)) -> bool {
+        self.ledger.may_have_lost_keys
+            || [source, destination].iter().any(|group| self.ledger.groups_with_loss.contains(group))
+    }
+
+    pub fn count_groups_with_loss(&self) -> usize {
+        self.ledger.groups_with_loss.len()
+    }
+
+    pub fn record_reconciliation(&mut self, channel: (u32, u32)) {
+        self.ledger.reconciled_channels.insert(channel);
+    }
+
+    /// Requires that every debited credit has exactly one outcome, unless its channel has lost entries with two copies.
+    pub fn check_drained_channels(&self) -> Result<(), Violation> {
+        let groups = || (0..self.groups.len() as u32).filter(|group| !self.ledger.groups_with_loss.contains(group));
+        for (source, destination) in groups().flat_map(|source| groups().map(move |other| (source, other))) {
+            if source == destination || self.ledger.reconciled_channels.contains(&(source, destination)) {
+                continue;
+            }
+            let debits = self.get_history(source as usize).1.list_debits(destination);
+            let outcomes = self.get_history(destination as usize).1.list_outcomes(source);
+            require!(
+                debits.iter().copied().map(get_credit_id).eq(outcomes.iter().copied().map(get_credit_id)),
+                Conservation,
+                "group {source} has debited {} credits for group {destination}, which has {} other outcomes",
+                debits.len(),
+                outcomes.len()
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,26 @@
+//! Checks transfers, holds and snapshots (X1 to X19 of `docs/internals/transfers.md`).
+//!
+//! Every credit of the load has a header with a unique number, by which it is found at both ends of its channel.
+
+mod channels;
+mod replies;
+
+use std::collections::BTreeSet;
+
+use twinlog_consensus::Generation;
+
+pub(super) use self::replies::Seal;
+
+/// What has been checked of the histories, and which faults excuse a violation.
+#[derive(Default)]
+pub(super) struct LedgerChecks {
+    /// For each group, the generation and the offset up to which its records have been checked.
+    checked_ends: Vec<(Generation, u64)>,
+    /// The groups in which a forced recovery has lost an entry that had two copies.
+    groups_with_loss: BTreeSet<u32>,
+    /// The source and the destination of each channel that the operator has tried to reconcile.
+    reconciled_channels: BTreeSet<(u32, u32)>,
+    seals: Vec<Seal>,
+    /// Set once corruption may have made a key unreadable.
+    may_have_lost_keys: bool,
+}

@@ -1,0 +1,196 @@
+//! The reference model of the transfers and holds in one history.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use twinlog_proto::v1::{
+    AppendRequest, Credit, ErrorCode, Hold, OutboxCredit, Record, SystemRecord, system_record::Row, transfer::Funding,
+};
+
+/// The key of a system record that a client can read.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SystemKey {
+    Hold(Bytes),
+    Received(u32),
+}
+
+impl SystemKey {
+    pub fn from_record(record: &Record) -> Option<Self> {
+        match record.get_system_row()? {
+            Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold) => Some(Self::Hold(hold.id.clone())),
+            Row::Received(position) => Some(Self::Received(position.group)),
+            Row::Outbox(_) => None,
+        }
+    }
+}
+
+/// The offsets of a history's records of transfers, each list in ascending order.
+#[derive(Default)]
+pub(crate) struct LedgerIndex {
+    offsets_by_key: BTreeMap<SystemKey, Vec<u64>>,
+    /// The outbox records, by destination.
+    pub debits: BTreeMap<u32, Vec<u64>>,
+    /// The records that apply or reject a credit, by its source.
+    pub outcomes: BTreeMap<u32, Vec<u64>>,
+    /// The destination and the last sequence that the record at an offset removes from the outbox.
+    pub settlements: BTreeMap<u64, (u32, u64)>,
+}
+
+impl LedgerIndex {
+    pub fn add_record(&mut self, stored: &twinlog_state_machine::Record, record: &Record) {
+        use twinlog_state_machine::SystemRecord as Stored;
+        if let Some(key) = SystemKey::from_record(record) {
+            self.offsets_by_key.entry(key).or_default().push(record.offset);
+        }
+        if let Some(credit) = get_debited_credit(record) {
+            self.debits.entry(credit.group()).or_default().push(record.offset);
+        }
+        if let Some(source_group) = record.source_group {
+            self.outcomes.entry(source_group).or_default().push(record.offset);
+        }
+        if stored.attributes.is_system
+            && let Ok(Stored::Settled { destination_group, position, is_reconciliation: false }) =
+                Stored::parse(&stored.key, &stored.value, false)
+        {
+            self.settlements.insert(record.offset, (destination_group, position.sequence));
+        }
+    }
+
+    /// Returns the latest of `records` with `key` below `end_offset`, unless that closes a hold.
+    pub fn find_record<'a>(&self, records: &'a [Record], key: &SystemKey, end_offset: u64) -> Option<&'a Record> {
+        let offset = self.offsets_by_key.get(key)?.iter().rfind(|offset| **offset < end_offset)?;
+        Some(&records[*offset as usize])
+            .filter(|record| matches!(record.get_system_row(), Some(Row::Hold(_) | Row::Received(_))))
+    }
+
+    pub fn list_open_holds<'a>(&self, records: &'a [Record], end_offset: u64) -> Vec<&'a Hold> {
+        let latest_records = self.offsets_by_key.keys().filter_map(|key| self.find_record(records, key, end_offset));
+        latest_records.filter_map(get_open_hold).collect()
+    }
+}
+
+pub(crate) fn get_debited_credit(record: &Record) -> Option<&Credit> {
+    if let Row::Outbox(outbox) = record.get_system_row()? { outbox.credit.as_ref() } else { None }
+}
+
+pub(crate) fn get_open_hold(record: &Record) -> Option<&Hold> {
+    if let Row::Hold(hold) = record.get_system_row()? { Some(hold) } else { None }
+}
+
+/// Builds the records that an append must have, without their times and `last_in_append`.
+pub(crate) struct ExpectedRecords<'a> {
+    pub group: u32,
+    pub first_offset: u64,
+    /// Returns the latest record of a key before the append.
+    pub find_earlier_record: &'a dyn Fn(&[u8]) -> Option<Record>,
+    pub records: Vec<Record>,
+}
+
+impl ExpectedRecords<'_> {
+    fn get_next_offset(&self) -> u64 {
+        self.first_offset + self.records.len() as u64
+    }
+
+    fn add_record(&mut self, record: Record) {
+        self.records.push(Record { offset: self.get_next_offset(), ..record });
+    }
+
+    fn add_row(&mut self, row: Option<Row>, record: Record) {
+        self.add_record(Record { system: Some(Box::new(SystemRecord { row })), ..record });
+    }
+
+    fn find_latest_record(&self, key: &[u8]) -> Option<Record> {
+        let record = self.records.iter().rfind(|record| record.key == key).cloned();
+        record.or_else(|| (self.find_earlier_record)(key)).filter(|record| !record.tombstone)
+    }
+
+    /// Adds `delta` to the balance of the key of `record`, and returns the result.
+    fn change_balance(&mut self, record: Record, delta: i64) -> i64 {
+        let previous = self.find_latest_record(&record.key);
+        let balance = previous.as_ref().and_then(Record::parse_balance).unwrap_or(0) + delta;
+        let previous_offset = previous.map(|previous| previous.offset);
+        self.add_record(Record { value: balance.to_string().into(), delta: Some(delta), previous_offset, ..record });
+        balance
+    }
+
+    /// `origin` has the source group and the sequence of `credit`, unless that is the remainder of a hold.
+    pub fn add_credit(&mut self, credit: &Credit, origin: Option<(u32, u64)>, is_key_lost: bool) {
+        let (source_group, sequence) = origin.unzip();
+        let record = Record { source_group, sequence: sequence.unwrap_or(0), ..Record::default() };
+        let (key, headers) = (credit.key.clone(), credit.headers.clone());
+        if is_key_lost || (credit.require_existing && self.find_latest_record(&key).is_none()) {
+            let (source_group, sequence) = origin.unwrap_or((self.group, self.get_next_offset()));
+            let id = format!("rejected/{source_group}/{sequence}").into();
+            self.add_row(Some(Row::Hold(Hold { id, key, amount: credit.amount, deadline_ms: 0, headers })), record);
+        } else {
+            self.change_balance(Record { key, headers, ..record }, credit.amount as i64);
+        }
+    }
+
+    /// Returns `amount` of `hold` to its key.
+    pub fn add_remainder(&mut self, hold: &Hold, amount: u64, is_key_lost: bool) {
+        // The load names the header of a credit after its flag, which a hold does not show.
+        let require_existing = hold.headers.first().is_none_or(|header| header.key == "true");
+        let credit =
+            Credit { require_existing, headers: hold.headers.clone(), ..Credit::new(hold.key.clone(), amount) };
+        if amount > 0 {
+            self.add_credit(&credit, None, is_key_lost);
+        }
+    }
+
+    /// Adds the records of the request's transfer, or returns the code of its rejection.
+    pub fn add_transfer(
+        &mut self,
+        request: &AppendRequest,
+        open_holds: &[&Hold],
+        timestamp_ms: u64,
+    ) -> Result<(), ErrorCode> {
+        let Some(transfer) = &request.transfer else { return Ok(()) };
+        let find_hold = |id: &Bytes| open_holds.iter().copied().find(|hold| hold.id == id);
+        if let Some(new_hold) = &transfer.new_hold
+            && find_hold(&new_hold.id).is_some()
+            && transfer.funding != Some(Funding::HoldId(new_hold.id.clone()))
+        {
+            return Err(ErrorCode::HoldExists);
+        }
+        let debit = transfer.compute_debit() as u64;
+        let key = match transfer.funding.as_ref().expect("the load funds every transfer") {
+            Funding::Payer(payer) => {
+                if self.change_balance(Record { key: payer.key.clone(), ..Record::default() }, -(debit as i64))
+                    < payer.minimum
+                {
+                    return Err(ErrorCode::Overdraft);
+                }
+                payer.key.clone()
+            }
+            Funding::HoldId(id) => {
+                let hold = find_hold(id).filter(|hold| hold.deadline_ms == 0 || timestamp_ms < hold.deadline_ms);
+                let hold = hold.ok_or(ErrorCode::HoldNotOpen)?;
+                self.add_row(Some(Row::ClosedHold(hold.clone())), Record::default());
+                self.add_remainder(hold, hold.amount.checked_sub(debit).ok_or(ErrorCode::HoldExceeded)?, false);
+                hold.key.clone()
+            }
+        };
+        if let Some(new_hold) = &transfer.new_hold {
+            let (id, amount, deadline_ms) = (new_hold.id.clone(), new_hold.amount, timestamp_ms + new_hold.timeout_ms);
+            self.add_row(
+                Some(Row::Hold(Hold { id, key, amount, deadline_ms, headers: Vec::new() })),
+                Record::default(),
+            );
+            // The timer.
+            self.add_row(None, Record::default());
+        }
+        for credit in &transfer.credits {
+            let sequence = self.get_next_offset();
+            if credit.group == Some(self.group) {
+                self.add_credit(credit, Some((self.group, sequence)), false);
+            } else {
+                self.add_row(
+                    Some(Row::Outbox(OutboxCredit { sequence, credit: Some(credit.clone()) })),
+                    Record::default(),
+                );
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! Transfers, holds and snapshots under random and scripted faults.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use twinlog_proto::v1::{
+    AppendRequest, Credit, CreditState, ErrorCode, NewRecord, Payer, call::Request, call_reply::Result as CallResult,
+};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Violation, run_transfer_seed};
+
+use crate::support::{NODE_A, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
+
+fn run_seeds(seeds: Range<u64>) {
+    let mut totals = Statistics::default();
+    for seed in seeds {
+        let summary = run_transfer_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        summary.statistics.counts.iter().for_each(|(name, count)| totals.add_count(name, *count));
+    }
+    for name in ["remote_credits", "rejected_credits", "closed_holds", "expired_holds", "balanced_snapshots"] {
+        assert!(totals.get_count(name) > 100, "{name} is {}", totals.get_count(name));
+    }
+}
+
+// Three tests, so that the seeds run in parallel.
+#[test]
+fn first_seeds_conserve_money() {
+    run_seeds(0..80);
+}
+
+#[test]
+fn second_seeds_conserve_money() {
+    run_seeds(80..160);
+}
+
+#[test]
+fn third_seeds_conserve_money() {
+    run_seeds(160..240);
+}
+
+#[test]
+fn one_seed_reproduces_a_run_with_transfers() {
+    for seed in 0..10 {
+        assert_eq!(run_transfer_seed(seed), run_transfer_seed(seed), "seed {seed}");
+    }
+}
+
+fn create_config(seed: u64, node_count: u32, group_count: u32, request_rate: f64) -> SimulationConfig {
+    let config = SimulationConfig::new(seed, node_count, group_count);
+    SimulationConfig { transfer_share: 1.0, channel_message_loss: 0.0, request_rate, ..config }
+}
+
+/// Transfers 1 between two groups, and returns the state of the credit after up to 300 ms.
+fn execute_transfer(
+    simulation: &mut Simulation,
+    source: u32,
+    destination: u32,
+) -> Result<Result<CreditState, ErrorCode>, Violation> {
+    let id = format!("{:?}", simulation.get_time());
+    let credit = Credit::new("account-0", 1).with_group(destination).with_header("false", id.clone());
+    let request =
+        AppendRequest::new_transfer(Payer::new_external("account-external"), [credit]).with_idempotency_key(id);
+    let request =
+        AppendRequest { group: Some(source), records: vec![NewRecord::put("", "")], credit_wait_ms: 300, ..request };
+    Ok(match simulation.execute_request(source, Request::Append(request))? {
+        Some(CallResult::Append(reply)) => Ok(reply.credit_states().next().expect("the transfer has a credit")),
+        Some(CallResult::Error(error)) => Err(error.code()),
+        result => panic!("the result of a transfer is {result:?}"),
+    })
+}
+
+#[test]
+fn unavailable_group_fills_only_its_own_channel_and_shows_in_the_status() -> TestResult {
+    let mut config = create_config(0, 4, 4, 0.0);
+    config.shard.max_credits_per_channel = 8;
+    let mut simulation = start_cluster(config)?;
+    let failed_node_ids = simulation.find_pair(0).unwrap();
+    let is_intact = |group: &u32| simulation.find_pair(*group).unwrap().iter().all(|id| !failed_node_ids.contains(id));
+    let source = (1..4).find(is_intact).expect("a group is on the other two nodes");
+    let faults = failed_node_ids.map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+    for _ in 0..8 {
+        assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
+    }
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Err(ErrorCode::OutboxFull));
+    assert!(execute_transfer(&mut simulation, source, source % 3 + 1)?.is_ok());
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.count_credits_in_transit(), 8);
+    let statuses = simulation.list_transfer_statuses()?;
+    assert!(
+        statuses.iter().any(|status| status.pending_credit_count >= 8 && status.oldest_pending_credit_age_ms > 3000)
+    );
+
+    // One delivery in 500 ms tests the group.
+    let previous_count = simulation.sum_metric("channel_messages")?;
+    simulation.run_for(5 * SECOND)?;
+    assert!(simulation.sum_metric("channel_messages")? - previous_count <= 30);
+    faults.into_iter().for_each(|fault| simulation.end_fault(fault));
+    simulation.finish()
+}
+
+#[test]
+fn forced_recovery_from_the_fenced_replica_loses_no_money() -> TestResult {
+    for seed in 0..4 {
+        let mut simulation = start_cluster(create_config(seed, 2, 3, 200.0))?;
+        let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
+        simulation.run_for(2 * SECOND)?;
+        assert!(simulation.count_credits_in_transit() > 20, "seed {seed}");
+        simulation.inject_fault(Fault::Wipe { node_id: NODE_A }, Duration::ZERO);
+        simulation.end_fault(kill);
+        simulation.finish()?;
+        let statistics = simulation.take_statistics();
+        let counts = ["forced_recoveries", "groups_with_two_copy_loss"].map(|name| statistics.get_count(name));
+        assert_eq!(counts, [3, 0], "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn loss_of_both_copies_stops_the_channels_of_a_group_until_they_are_reconciled() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let lost_node_ids = simulation.find_pair(0).unwrap();
+    let is_intact = |group: &u32| simulation.find_pair(*group).unwrap().iter().all(|id| !lost_node_ids.contains(id));
+    let other = (1..4).find(is_intact).expect("a group is on the other two nodes");
+    let is_lost = |group: &u32| simulation.find_pair(*group).unwrap().iter().all(|id| lost_node_ids.contains(id));
+    let lost_groups: Vec<_> = (0..4).filter(is_lost).collect();
+    let channels = [(0, other), (other, 0)];
+    for (source, destination) in channels {
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+    }
+    simulation.run_for(3 * SECOND)?;
+    for node_id in lost_node_ids {
+        simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
+    }
+    simulation.run_for(3 * SECOND)?;
+    for group in lost_groups {
+        assert!(simulation.recover_group(group, lost_node_ids[0], None)?);
+    }
+    wait_until_paired(&mut simulation)?;
+
+    for (source, destination) in channels {
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Pending));
+    }
+    simulation.run_until("both channels are stopped", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.list_transfer_statuses()?.iter().map(|status| status.stopped_channel_count).sum::<u64>() == 2)
+    })?;
+    simulation.finish()?;
+    assert_eq!(simulation.take_statistics().get_count("reconciliations"), 2);
+    for (source, destination) in channels {
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+    }
+    Ok(())
+}
