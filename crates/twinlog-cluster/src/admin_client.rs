@@ -11,9 +11,10 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
     CheckStoreRequest, ClusterMetadata, DeleteArchivesRequest, GetMetadataRequest, GetNodeInfoRequest,
-    GetNodeStatusRequest, NodeDescriptor, NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub,
+    GetNodeStatusRequest, MetadataDelta, NodeDescriptor, NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub,
     log_client::LogClient,
 };
 
@@ -305,15 +306,36 @@ impl AdminClient {
         metadata: &ClusterMetadata,
         is_selected: impl Fn(u32) -> bool,
     ) -> Vec<ClusterError> {
+        let last_edit = metadata.create_delta(metadata.version.saturating_sub(1), metadata.compute_checksum());
         let updates: Vec<_> = (metadata.nodes.iter().filter(|node| is_selected(node.node_id)))
-            .map(|node| {
-                self.change_node(&node.client_address, |mut stub| async move {
-                    stub.update_metadata(metadata.clone()).await
-                })
-            })
+            .map(|node| self.send_metadata(&node.client_address, metadata, &last_edit))
             .collect();
         let results: Vec<_> = futures::stream::iter(updates).buffer_unordered(MAX_CONCURRENT_UPDATES).collect().await;
         results.into_iter().filter_map(Result::err).collect()
+    }
+
+    /// Sends `last_edit`, or else the delta from the node's version, or else the whole `metadata`.
+    async fn send_metadata(
+        &self,
+        address: &str,
+        metadata: &ClusterMetadata,
+        last_edit: &MetadataDelta,
+    ) -> Result<(), ClusterError> {
+        if metadata.allows_format_version(ClusterVersion::V5) {
+            let send_delta = |delta: MetadataDelta| {
+                self.change_node(address, |mut stub| async move { stub.apply_metadata_delta(delta).await })
+            };
+            let mut reply = send_delta(last_edit.clone()).await?;
+            if !reply.applied && (1..last_edit.base_version).contains(&reply.metadata_version) {
+                reply = send_delta(metadata.create_delta(reply.metadata_version, last_edit.checksum)).await?;
+            }
+            if reply.applied {
+                return Ok(());
+            }
+        }
+        self.change_node(address, |mut stub| async move { stub.update_metadata(metadata.clone()).await })
+            .await
+            .map(drop)
     }
 
     /// Deletes the archived replicas of a group on the node at `address`.

@@ -33,8 +33,15 @@ impl Admin for AdminService {
 
     async fn update_metadata(&self, request: Request<api::ClusterMetadata>) -> Reply<api::NodeInfo> {
         require_permission(&request, Permission::UpdateMetadata)?;
-        self.metadata.adopt_pushed_metadata(request.into_inner()).await?;
+        self.metadata.adopt_pushed_metadata(request.get_ref().compute_checksum(), request.into_inner()).await?;
         Ok(self.status.get_node_info().into())
+    }
+
+    async fn apply_metadata_delta(&self, request: Request<api::MetadataDelta>) -> Reply<api::ApplyMetadataDeltaReply> {
+        require_permission(&request, Permission::UpdateMetadata)?;
+        let applied = self.metadata.adopt_pushed_delta(request.get_ref()).await?;
+        let metadata_version = self.status.get_node_info().metadata_version;
+        Ok(api::ApplyMetadataDeltaReply { applied, metadata_version }.into())
     }
 
     async fn get_cached_metadata(&self, _request: Request<api::GetMetadataRequest>) -> Reply<api::ClusterMetadata> {

@@ -117,7 +117,7 @@ mod tests {
             metadata = successor;
         }
         base_versions.dedup();
-        assert!(matches!(base_versions[..], [1, 5, _]), "{base_versions:?}");
+        assert!(matches!(base_versions[..], [1, 5, _, _]), "{base_versions:?}");
     }
 
     #[test]

@@ -17,7 +17,7 @@ use tokio::{
 };
 use twinlog_cluster::{ClusterError, is_cached_form, merge_metadata, record_recoveries, update_metadata};
 use twinlog_consensus::StoreId;
-use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MountDigest, NodeInfo, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MetadataDelta, MountDigest, NodeInfo, RetentionPolicy};
 use twinlog_shard::MetadataPollStatus;
 use twinlog_storage::NodeFile;
 use twinlog_witness::Witness;
@@ -117,8 +117,18 @@ impl MetadataSync {
         self.refresh_request.notify_one();
     }
 
+    /// Like [`Self::adopt_pushed_metadata`]. Returns false if `delta` does not apply to this node's metadata.
+    pub async fn adopt_pushed_delta(&self, delta: &MetadataDelta) -> Result<bool, Error> {
+        let Some(current) = self.cache.get_current() else { return Ok(false) };
+        if current.supersedes_delta(delta) || self.cache.get_checksum(&current) == delta.checksum {
+            return Ok(true);
+        }
+        let Some(metadata) = current.apply_delta(delta) else { return Ok(false) };
+        self.adopt_pushed_metadata(delta.checksum, metadata).await.map(|()| true)
+    }
+
     /// Adopts `metadata` from an operator's command, whose witness settings may name another store than this node's.
-    pub async fn adopt_pushed_metadata(&self, metadata: ClusterMetadata) -> Result<(), Error> {
+    pub async fn adopt_pushed_metadata(&self, pushed_checksum: u64, metadata: ClusterMetadata) -> Result<(), Error> {
         let current = self.cache.get_current();
         if current.as_ref().is_none_or(|current| current.store_id != metadata.store_id) {
             let is_acceptable =
@@ -143,7 +153,7 @@ impl MetadataSync {
             if let Ok(Ok(Some((summary, checksum)))) =
                 timeout(STORE_CHECK_TIMEOUT, self.witness.get_metadata_checksum()).await
                 && summary.cluster_id == current.cluster_id
-                && checksum != metadata.compute_checksum()
+                && checksum != pushed_checksum
             {
                 return self.adopt_stored_successor(metadata).await;
             }

@@ -215,7 +215,9 @@ async fn newer_metadata_does_not_lower_the_format_version() {
     let metadata = ClusterMetadata { version: 9, format_version: 2, ..cluster.metadata.clone() };
     store_metadata(&connect_store(&cluster), &metadata).await;
     let info = AdminClient::new(channel.clone()).update_metadata(metadata).await.unwrap().into_inner();
-    assert_eq!((info.metadata_version, info.format_version), (9, cluster.metadata.format_version));
+    assert_eq!((info.metadata_version, info.format_version), (10, cluster.metadata.format_version));
+    let stored = connect_store(&cluster).get_metadata().await.unwrap().unwrap().metadata;
+    assert_eq!((stored.version, stored.format_version), (10, cluster.metadata.format_version));
     let mut stub = twinlog_proto::v1::log_client::LogClient::new(channel);
     let published = stub.get_metadata(twinlog_proto::v1::GetMetadataRequest {}).await.unwrap().into_inner();
     assert_eq!(published.format_version, cluster.metadata.format_version);
