@@ -24,8 +24,8 @@ use twinlog_proto::{
 use super::Submitter;
 use crate::lock_mutex;
 
-/// A further call waits for up to half of its timeout, and is then refused.
-const MAX_CALLS_IN_PROGRESS: usize = 128;
+/// Covers the calls of one thread during a failover. A further call waits for up to half of its timeout, and is then refused.
+const MAX_CALLS_IN_PROGRESS: usize = 2048;
 /// The timeout of an attempt doubles from the first value to the second.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,12 +33,14 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKOFF_UNIT: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
-/// Knows the addresses of the nodes, and nothing about groups or leaders.
+/// Knows the addresses of the nodes, and of leaders only the hints of errors.
 pub struct UnaryClient {
     network: Network,
     addresses: Vec<String>,
     /// Modulo the address count, the node that gets the first attempts. A failure without a hint advances it.
     rotation: AtomicUsize,
+    /// By group, the usable hint of its last failure, or an empty string.
+    leader_addresses: Mutex<HashMap<u32, String>>,
     channels: Mutex<HashMap<String, Channel>>,
     call_permits: Semaphore,
 }
@@ -51,6 +53,7 @@ impl UnaryClient {
             network,
             addresses,
             rotation: first_rotation.into(),
+            leader_addresses: Mutex::default(),
             channels: Mutex::default(),
             call_permits: Semaphore::new(MAX_CALLS_IN_PROGRESS),
         })
@@ -63,10 +66,12 @@ impl UnaryClient {
             let message = format!("the call waited for {max_wait:?} behind {MAX_CALLS_IN_PROGRESS} calls in progress");
             return CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message));
         };
-        let mut leader_address = String::new();
+        let group = get_group(&request);
+        let mut leader_address =
+            group.and_then(|group| lock_mutex(&self.leader_addresses).get(&group).cloned()).unwrap_or_default();
         let mut has_unknown_attempt = false;
         let mut attempt_index: u32 = 0;
-        let mut rotation = 0;
+        let mut rotation = self.rotation.load(Ordering::Relaxed);
         loop {
             if leader_address.is_empty() {
                 rotation = self.rotation.load(Ordering::Relaxed);
@@ -86,6 +91,9 @@ impl UnaryClient {
             let is_final = is_final_error(&error);
             if !is_final && error.leader_address.is_empty() {
                 self.rotation.fetch_max(rotation + 1, Ordering::Relaxed);
+            }
+            if let Some(group) = group.filter(|_| !is_final) {
+                lock_mutex(&self.leader_addresses).insert(group, error.leader_address.clone());
             }
             let max_backoff = BACKOFF_UNIT.saturating_mul(attempt_index.saturating_pow(2)).min(MAX_BACKOFF);
             let retry_time = Instant::now() + max_backoff.mul_f64(rand::random());
@@ -147,6 +155,15 @@ impl Submitter for Arc<UnaryClient> {
         }
         let (client, deadline) = (self.clone(), Instant::now() + timeout);
         tokio::spawn(async move { callback(client.execute_with_retries(request, deadline).await) });
+    }
+}
+
+fn get_group(request: &Request) -> Option<u32> {
+    match request {
+        Request::Append(append) => append.group,
+        Request::Get(get) => get.group,
+        Request::Read(read) => Some(read.group),
+        _ => None,
     }
 }
 

@@ -20,6 +20,11 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
+        if matches!(self, Self::Bench(_) | Self::Floor(_)) {
+            // A stall of the load generator would count as the cluster's latency.
+            crate::allocator::defer_purging();
+            let _refused = crate::cpu_affinity::avoid_disk_interrupt_cpu();
+        }
         match self {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Local(arguments) => local::run(arguments),
