@@ -1,7 +1,9 @@
 //! One `Batch` stream: admits its calls, passes them to the shard or their leaders, and encodes the replies.
 
 use std::{
+    future::poll_fn,
     pin::pin,
+    task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
 
@@ -13,6 +15,7 @@ use futures::{
 };
 use prost::Message;
 use slab::Slab;
+use tokio::task::coop;
 use tokio_util::sync::CancellationToken;
 use twinlog_consensus::prefetch_value;
 use twinlog_net::NodeIdentity;
@@ -51,6 +54,11 @@ const BALANCE_BYTES: usize = 10;
 const INDIRECT_CALL_BYTES: usize = 3 << 10;
 /// The least time between two reports of progress. It is below the silence after which a forwarding node stops sending.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+/// The most results of `indirect_calls` that share one message.
+const MAX_INDIRECT_RESULTS: usize = 256;
+
+/// Each yields the index of its [`PendingCall`].
+type IndirectCalls<'a> = FuturesUnordered<BoxFuture<'a, (usize, CallResult)>>;
 
 struct PendingCall {
     /// The client's ID of the call. The shard sees the slab index instead, which is unique.
@@ -74,7 +82,7 @@ struct BatchSession<'a> {
     /// Follows `pending_bytes` after each batch of calls or replies, which spares each call the atomic operations.
     pending_charge: Charge,
     /// The calls that do not go straight to the shard: reads of the log, and calls for another leader.
-    indirect_calls: FuturesUnordered<BoxFuture<'a, (usize, CallResult)>>,
+    indirect_calls: IndirectCalls<'a>,
     unsent: BatchReply,
     unsent_bytes: usize,
     /// Its queue is bounded by the caller's budget, to which each message is charged.
@@ -128,6 +136,25 @@ async fn drive_writer(caller: &Caller, writer: &mut MessageWriter) -> Result<(),
     }
 }
 
+/// Returns the results that are ready, up to the first with records, which must be charged before the next is built.
+///
+/// The batch as a whole uses Tokio's cooperative budget. Once that is spent, `FuturesUnordered` would still poll every
+/// ready call in vain, so the time would grow with the square of their number (journal/forwarding-cost.md).
+fn poll_indirect_calls(calls: &mut IndirectCalls<'_>, context: &mut Context<'_>) -> Poll<Vec<(usize, CallResult)>> {
+    if calls.is_empty() {
+        return Poll::Pending;
+    }
+    let (budget, mut results) = (ready!(coop::poll_proceed(context)), Vec::new());
+    while results.len() < MAX_INDIRECT_RESULTS
+        && results.last().is_none_or(|(_, result)| !matches!(result, CallResult::Read(_) | CallResult::Scan(_)))
+        && let Poll::Ready(Some(result)) = pin!(coop::unconstrained(calls.next())).poll(context)
+    {
+        budget.made_progress();
+        results.push(result);
+    }
+    if results.is_empty() { Poll::Pending } else { Poll::Ready(results) }
+}
+
 impl BatchSession<'_> {
     /// Runs until the requests end and every call has its reply. It outlives a disconnected client, so that the
     /// writes that a shard still holds stay charged to that client.
@@ -144,7 +171,10 @@ impl BatchSession<'_> {
                 biased;
                 result = drive_writer(self.caller, &mut self.writer), if !is_closed => is_closed = result.is_err(),
                 replies = self.shard.receive_replies() => self.handle_shard_replies(replies?),
-                Some((index, result)) = self.indirect_calls.next() => self.complete_call(index, result, Instant::now()),
+                results = poll_fn(|context| poll_indirect_calls(&mut self.indirect_calls, context)) => {
+                    let now = Instant::now();
+                    results.into_iter().for_each(|(index, result)| self.complete_call(index, result, now));
+                }
                 () = &mut draining, if end_status.is_none() => end_status = Some(Err(create_stopping_error())),
                 Some(call_batch) = OptionFuture::from(next_call_batch) => end_status = match call_batch {
                     Some(Ok(call_batch)) => self.submit_calls(call_batch).err().map(Err),
