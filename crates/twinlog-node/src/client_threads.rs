@@ -1,14 +1,14 @@
 //! Decides on which thread the gRPC services run.
 //!
-//! Threads of their own take HTTP/2, TLS and protobuf off the shard's thread, but cost two wake-ups per call, which
-//! dominate at a low rate. So their tasks stay on the shard's thread until the process is busy (journal/front-end.md).
+//! Threads of their own take HTTP/2, TLS and protobuf off the shard's thread, but cost wake-ups and cache misses. So
+//! their tasks stay on the shard's thread until that is busy (journal/front-end.md, journal/poll-pacing.md).
 
 use std::{
     future::poll_fn,
     io,
     sync::{
         Arc, Mutex, PoisonError, RwLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::Poll,
     time::{Duration, Instant},
@@ -18,19 +18,19 @@ use futures::{
     FutureExt,
     future::{BoxFuture, RemoteHandle},
 };
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use twinlog_net::BackgroundRuntime;
 
-/// The share of one CPU above which the process accumulates excess time.
-const MAX_IDLE_CPU_SHARE: f64 = 0.4;
-/// A process on a crowded machine is busy with little CPU time. So the wall time of the tasks counts too, which is
-/// normally below the process's CPU time divided by this.
-const POLL_TIME_FACTOR: u32 = 4;
+use crate::runtime::BusyTimer;
+
+/// The share of the time in which the shard's thread may run without accumulating excess time, with the clients' tasks.
+const MAX_SHARED_UTILIZATION: f64 = 0.75;
+/// The same without them. They take up to half of the thread.
+const MAX_DEDICATED_UTILIZATION: f64 = 0.35;
 /// The process is busy from this excess until the excess is 0 again.
 const BUSY_EXCESS: Duration = Duration::from_millis(20);
 /// Bounds how long a process stays busy after its load has ended.
-const MAX_EXCESS: Duration = Duration::from_millis(300);
+const MAX_EXCESS: Duration = Duration::from_millis(100);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Owns the threads. Once it is dropped, no task of its spawner is polled again.
@@ -44,13 +44,14 @@ impl ClientThreads {
     pub fn start(thread_count: usize, poll_interval: Duration) -> io::Result<Self> {
         let runtime =
             (thread_count > 0).then(|| BackgroundRuntime::start("client", thread_count, poll_interval)).transpose()?;
+        let shard_timer = BusyTimer::get_current();
         let placement = Placement {
             shard_runtime: Handle::current(),
             client_runtime: runtime.as_ref().map(|runtime| runtime.get_handle().clone()),
             is_stopped: RwLock::new(false),
             is_busy: AtomicBool::new(false),
-            poll_time_ns: AtomicU64::new(0),
-            load: Mutex::new(LoadMeter::new(Instant::now(), read_cpu_time())),
+            load: Mutex::new(LoadMeter::new(Instant::now(), shard_timer.get_busy_time())),
+            shard_timer,
         };
         Ok(Self { spawner: ClientSpawner(Arc::new(placement)), _runtime: runtime })
     }
@@ -82,8 +83,7 @@ struct Placement {
     /// both runtimes, and Tokio panics if a timer is polled after the shutdown of its runtime.
     is_stopped: RwLock<bool>,
     is_busy: AtomicBool,
-    /// The wall time that the tasks have taken since the last sample.
-    poll_time_ns: AtomicU64,
+    shard_timer: Arc<BusyTimer>,
     load: Mutex<LoadMeter>,
 }
 
@@ -114,13 +114,10 @@ impl Placement {
                 if *is_stopped {
                     return Poll::Ready(false);
                 }
-                let start_time = Instant::now();
-                if self.check_load(start_time) != was_busy {
+                if self.check_load(Instant::now()) != was_busy {
                     return Poll::Ready(true);
                 }
-                let poll = task.poll_unpin(context);
-                self.poll_time_ns.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
-                poll.map(|()| false)
+                task.poll_unpin(context).map(|()| false)
             });
             if must_move.await {
                 self.place_task(task);
@@ -134,8 +131,7 @@ impl Placement {
             && let Ok(mut load) = self.load.try_lock()
             && now >= load.sample_time + SAMPLE_INTERVAL
         {
-            let poll_time = Duration::from_nanos(self.poll_time_ns.swap(0, Relaxed));
-            self.is_busy.store(load.add_sample(now, read_cpu_time(), poll_time), Relaxed);
+            self.is_busy.store(load.add_sample(now, self.shard_timer.get_busy_time()), Relaxed);
         }
         self.is_busy.load(Relaxed)
     }
@@ -143,29 +139,25 @@ impl Placement {
 
 struct LoadMeter {
     sample_time: Instant,
-    cpu_time: Duration,
+    busy_time: Duration,
     excess: Duration,
     is_busy: bool,
 }
 
 impl LoadMeter {
-    fn new(sample_time: Instant, cpu_time: Duration) -> Self {
-        Self { sample_time, cpu_time, excess: Duration::ZERO, is_busy: false }
+    fn new(sample_time: Instant, busy_time: Duration) -> Self {
+        Self { sample_time, busy_time, excess: Duration::ZERO, is_busy: false }
     }
 
     /// Returns whether the process is busy.
-    fn add_sample(&mut self, sample_time: Instant, cpu_time: Duration, poll_time: Duration) -> bool {
-        let used_time = cpu_time.saturating_sub(self.cpu_time).max(poll_time * POLL_TIME_FACTOR);
-        let allowance = (sample_time - self.sample_time).mul_f64(MAX_IDLE_CPU_SHARE);
-        let excess = (self.excess + used_time).saturating_sub(allowance).min(MAX_EXCESS);
+    fn add_sample(&mut self, sample_time: Instant, busy_time: Duration) -> bool {
+        let max_utilization = if self.is_busy { MAX_DEDICATED_UTILIZATION } else { MAX_SHARED_UTILIZATION };
+        let allowance = (sample_time - self.sample_time).mul_f64(max_utilization);
+        let excess = (self.excess + busy_time.saturating_sub(self.busy_time)).saturating_sub(allowance).min(MAX_EXCESS);
         let is_busy = if self.is_busy { !excess.is_zero() } else { excess >= BUSY_EXCESS };
-        *self = Self { sample_time, cpu_time, excess, is_busy };
+        *self = Self { sample_time, busy_time, excess, is_busy };
         is_busy
     }
-}
-
-fn read_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -175,22 +167,22 @@ mod tests {
     #[test]
     fn process_is_busy_soon_after_a_load_starts_and_idle_within_two_seconds_of_its_end() {
         let mut meter = LoadMeter::new(Instant::now(), Duration::ZERO);
-        let mut run_samples = |sample_count, cpu_share| {
+        let mut count_busy_samples = |utilization| {
             let add_sample = |_| {
                 meter.add_sample(
                     meter.sample_time + SAMPLE_INTERVAL,
-                    meter.cpu_time + SAMPLE_INTERVAL.mul_f64(cpu_share),
-                    Duration::ZERO,
+                    meter.busy_time + SAMPLE_INTERVAL.mul_f64(utilization),
                 )
             };
-            (0..sample_count).map(add_sample).filter(|is_busy| *is_busy).count()
+            (0..1000).map(add_sample).filter(|is_busy| *is_busy).count()
         };
-        assert_eq!([run_samples(1000, 0.3), run_samples(1000, 1.0), run_samples(1000, 0.2)], [0, 997, 149]);
+        assert_eq!([0.7, 1.0, 0.5, 0.2].map(&mut count_busy_samples), [0, 993, 1000, 66]);
     }
 
     #[tokio::test]
     async fn task_that_delays_the_shard_moves_to_the_client_thread() {
         let threads = ClientThreads::start(1, Duration::ZERO).unwrap();
+        BusyTimer::get_current().record_unpark();
         let task = threads.get_spawner().spawn_owned_task(async {
             while std::thread::current().name() != Some("client") {
                 std::thread::sleep(Duration::from_millis(1));

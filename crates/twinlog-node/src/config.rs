@@ -56,12 +56,13 @@ pub struct NodeConfig {
     /// The mean time between two checks of the store for newer cluster metadata.
     #[serde(with = "humantime_serde")]
     pub metadata_poll_interval: Duration,
-    /// The threads that serve clients. With 0, the shard's thread does.
+    /// The threads that serve clients while the shard's thread is busy. With 0, the shard's thread always does.
     ///
-    /// One thread lowers p99 by a tenth, and raises the rate that holds 10 ms by a third or more. Its hand-offs cost
-    /// about 40% more CPU, so the default is 0 on a machine with few CPUs (journal/node-speed.md).
+    /// One thread raises the rate that holds 10 ms by a third or more. Its hand-offs cost CPU time, so the default is 0
+    /// on a machine with few CPUs (journal/node-speed.md).
     pub client_threads: u8,
-    /// The least time between two wake-ups of a client thread. It lowers p99 and raises p50 (journal/front-end.md).
+    /// How long a busy thread may leave its sockets unread, so that more messages share a wake-up. A higher value saves
+    /// CPU time and adds latency (journal/poll-pacing.md).
     #[serde(with = "humantime_serde")]
     pub client_poll_interval: Duration,
     pub witness: WitnessConfig,

@@ -1,11 +1,14 @@
 //! Decides when, and on which thread, the event loop runs an iteration.
 //!
 //! A task runs it for queued events and for deadlines. While that task sleeps, a storage thread runs the iteration for
-//! its own result, which saves a wake-up on the commit path (journal/commit-path.md).
+//! its own result, which saves a wake-up on the commit path (journal/commit-path.md). Under load, the task instead runs one
+//! iteration for each WAL flush (journal/poll-pacing.md).
 
 use std::{
+    future::poll_fn,
     pin::pin,
     sync::{Arc, Mutex, PoisonError, Weak},
+    task::Poll,
     time::Duration,
 };
 
@@ -15,6 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use twinlog_shard::{Input, Shard};
+use twinlog_storage::{JobClass, JobResult};
 
 use super::{
     iteration::{EventLoop, ShardIo},
@@ -22,6 +26,7 @@ use super::{
 };
 use crate::{
     NodeError,
+    runtime::PollPacer,
     shard_handle::{Event, EventSender},
 };
 
@@ -29,6 +34,8 @@ use crate::{
 const MAX_EVENTS_PER_ITERATION: usize = 1024;
 /// A task that has run more recently than this is probably awake, and has the shard's state in its CPU's cache.
 const MIN_IDLE_TIME: Duration = Duration::from_micros(100);
+/// With fewer unflushed WAL records, few messages would share a wake-up, and pacing would only add latency.
+const MIN_PACED_RECORD_COUNT: u64 = 4;
 
 struct LoopState {
     event_loop: EventLoop,
@@ -64,11 +71,15 @@ pub(crate) async fn run_event_loop(
     io: ShardIo,
     mut receiver: mpsc::UnboundedReceiver<Event>,
 ) -> Result<(), NodeError> {
+    let pacer = PollPacer::get_current();
     let state = Arc::new_cyclic(|state| {
-        let runner =
-            InlineRunner { state: state.clone(), runtime: Handle::current(), sender: io.channels.events.clone() };
-        let workers =
-            StorageWorkers::new(Arc::new(move |result| runner.handle_input(Input::StorageJobCompleted(result))));
+        let runner = InlineRunner {
+            state: state.clone(),
+            runtime: Handle::current(),
+            sender: io.channels.events.clone(),
+            pacer: pacer.clone(),
+        };
+        let workers = StorageWorkers::new(Arc::new(move |class, result| runner.handle_job_result(class, result)));
         let now = Instant::now();
         Mutex::new(LoopState {
             event_loop: EventLoop::new(shard, io, workers),
@@ -80,17 +91,21 @@ pub(crate) async fn run_event_loop(
     let mut timer = pin!(sleep(Duration::ZERO));
     let mut is_due = true;
     loop {
-        // Tasks that one `epoll` woke run before this one, so an iteration sees all input that was ready.
         tokio::select! {
             biased;
             _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
             () = std::future::ready(()), if is_due => {}
             () = &mut timer => {}
         }
+        // A call passes through the task of its connection and then that of its stream, so it arrives after a frame.
+        run_after_runnable_tasks().await;
+        let free_count = MAX_EVENTS_PER_ITERATION - events.len();
+        events.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(free_count));
         {
             let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
             state.failure.take().map_or(Ok(()), Err)?;
             let deadline = state.event_loop.run_iteration(events.drain(..))?;
+            pacer.set_pacing(state.event_loop.count_unflushed_records() >= MIN_PACED_RECORD_COUNT);
             let now = Instant::now();
             // The timer would round a deadline that has passed up to the next millisecond.
             is_due = deadline <= now;
@@ -107,20 +122,39 @@ pub(crate) async fn run_event_loop(
     }
 }
 
+/// Unlike `yield_now`, this polls no socket.
+async fn run_after_runnable_tasks() {
+    let mut is_queued = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut is_queued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
 /// Runs iterations on threads other than the task's.
 struct InlineRunner {
     state: Weak<Mutex<LoopState>>,
     runtime: Handle,
     sender: EventSender,
+    pacer: Arc<PollPacer>,
 }
 
 impl InlineRunner {
-    /// Runs an iteration for `input` if the task is idle, and otherwise queues it.
-    fn handle_input(&self, input: Input) {
+    /// Runs an iteration for `result` if the task is idle and its sockets are read, and otherwise queues it.
+    fn handle_job_result(&self, class: JobClass, result: JobResult) {
+        let input = Input::StorageJobCompleted(result);
         let Some(state) = self.state.upgrade() else { return };
-        let guard = state.try_lock().ok().filter(|state| state.failure.is_none());
+        let guard = state.try_lock().ok().filter(|state| state.failure.is_none() && !self.pacer.is_pacing());
         let Some(mut state) = guard.filter(|state| state.task_sleep.allows_inline_iteration(Instant::now())) else {
-            return self.sender.send_event(Event::Input(input));
+            self.sender.send_event(Event::Input(input));
+            if class == JobClass::Wal {
+                self.pacer.end_pacing();
+            }
+            return;
         };
         let _runtime = self.runtime.enter();
         match state.event_loop.run_iteration([Event::Input(input)].into_iter()) {

@@ -14,11 +14,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let budget_bytes = config.plan_memory().budget_bytes;
     crate::allocator::start_purging(budget_bytes)?;
     crate::huge_pages::start_populating(budget_bytes)?;
-    // Tokio panics if its last blocking thread has exited, and the process may start no other.
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .thread_keep_alive(std::time::Duration::MAX)
-        .enable_all()
-        .build()?;
+    let runtime = twinlog_node::create_runtime(config.client_poll_interval)?;
     let result = runtime.block_on(async {
         let termination = listen_for_server_signals()?;
         Node::start(config).await?.run_until(termination).await
