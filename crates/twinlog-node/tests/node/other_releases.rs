@@ -75,14 +75,14 @@ async fn admin_service_rejects_only_commands_before_release_0_4() {
 #[tokio::test]
 async fn request_with_an_unknown_field_is_refused() {
     let cluster = TestCluster::start(2, false).await;
-    // Field 15, alone and inside a further element of `AppendRequest.records`.
-    let (field, field_in_record) = ([15 << 3, 1], [2 << 3 | 2, 2, 15 << 3, 1]);
+    // Field 1000, alone and inside a further element of `AppendRequest.records`.
+    let (field, field_in_record) = ([0xc0, 0x3e, 1], [2 << 3 | 2, 3, 0xc0, 0x3e, 1]);
     let append = create_append("").encode_to_vec();
     let cases = [
-        ("Append", [&append[..], &field].concat(), "AppendRequest has the field number 15"),
-        ("Append", [&append[..], &field_in_record].concat(), "NewRecord has the field number 15"),
-        ("Trim", field.to_vec(), "TrimRequest has the field number 15"),
-        ("Subscribe", field.to_vec(), "SubscribeRequest has the field number 15"),
+        ("Append", [&append[..], &field].concat(), "AppendRequest has the field number 1000"),
+        ("Append", [&append[..], &field_in_record].concat(), "NewRecord has the field number 1000"),
+        ("Trim", field.to_vec(), "TrimRequest has the field number 1000"),
+        ("Subscribe", field.to_vec(), "SubscribeRequest has the field number 1000"),
     ];
     for node in &cluster.nodes {
         let mut channel = node.create_channel(&Network::default());
