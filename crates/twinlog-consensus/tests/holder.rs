@@ -20,6 +20,20 @@ fn create_entry(index: u64) -> Entry {
     Entry { index: LogIndex(index), epoch: EPOCH, payload: EntryPayload::Command("command".into()) }
 }
 
+/// Returns an append without entries, which can start a tail at `previous`.
+fn create_append(previous: LogPosition) -> TailAppend {
+    let (commit, entries) = (previous, Entries::new());
+    TailAppend {
+        holder_boot_id: HOLDER_BOOT_ID,
+        previous,
+        previous_checksum: 0,
+        commit,
+        read_round: 0,
+        is_released: false,
+        entries,
+    }
+}
+
 /// A holder whose writes are durable at once, and the leader's end of its tail.
 struct TestHolder {
     holder: Holder,
@@ -69,13 +83,10 @@ impl TestHolder {
     fn try_append(&mut self, entry_count: u64, commit_index: u64) -> bool {
         let TailAcknowledgement { durable_index: LogIndex(last_index), checksum, .. } = self.acknowledgement;
         let append = TailAppend {
-            holder_boot_id: HOLDER_BOOT_ID,
-            previous: create_position(last_index),
             previous_checksum: checksum,
             commit: create_position(commit_index),
-            read_round: 0,
-            is_released: false,
             entries: (last_index + 1..=last_index + entry_count).map(create_entry).collect(),
+            ..create_append(create_position(last_index))
         };
         let reply = self.send_request(LEADER, TailRequestBody::Append(append));
         let Some(TailReplyBody::Acknowledge(acknowledgement)) = reply else { return false };
@@ -172,5 +183,21 @@ fn tail_is_deleted_only_for_a_later_register_of_its_group() {
         let mut holder = TestHolder::start().holder;
         call_with_context(true, false, |context| holder.handle_register(context, group_id, register));
         assert_eq!(holder.iterate_tails().len(), expected_count);
+    }
+}
+
+#[test]
+fn new_tail_adopts_an_earlier_one_only_if_it_continues_that() {
+    let next_epoch = Epoch { term: Term(2), ..EPOCH };
+    let key = TailKey { tail_id: TailId { epoch: next_epoch, ..KEY.tail_id }, ..KEY };
+    let diverged = LogPosition { epoch: next_epoch, index: LogIndex(11) };
+    for (previous, expected_base) in
+        [(create_position(11), create_position(1)), (create_position(9), create_position(9)), (diverged, diverged)]
+    {
+        let mut holder = TestHolder::start().holder;
+        let body = TailRequestBody::Append(TailAppend { is_released: true, ..create_append(previous) });
+        let request = TailRequest { tail_id: key.tail_id, body };
+        call_with_context(true, false, |context| holder.handle_request(context, LEADER, key.group_id, request));
+        assert_eq!(holder.get_tail(key).map(|tail| tail.stored.base), Some(expected_base));
     }
 }

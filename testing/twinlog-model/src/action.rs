@@ -130,6 +130,8 @@ pub enum HolderAction {
     Seal,
     /// Advances the base of every tail, as a full budget does (T8).
     Trim,
+    /// Makes the leader on this node send the committed entries that its peer lacks (T6).
+    Prefill(NodeIndex),
     /// Deletes the tails that the register makes obsolete (T8).
     ReadRegister,
     Restart {
@@ -282,7 +284,7 @@ impl Action {
             Self::Holder(_, HolderAction::BackUpMemory | HolderAction::SwapMemory) => Budget::HolderCopy,
             Self::AllowTakeover(_) => Budget::TakeoverConsent,
             Self::StartClone(_) => Budget::DiskClone,
-            Self::Backfill(_) => Budget::Backfill,
+            Self::Backfill(_) | Self::Holder(_, HolderAction::Prefill(_)) => Budget::Backfill,
             Self::SetHolder { .. } => Budget::HolderChange,
             Self::ReportHolderFailure(_) => Budget::HolderFailure,
             Self::Holder(_, HolderAction::Seal) => Budget::Seal,

@@ -78,16 +78,38 @@ impl HolderNode {
 
     /// Returns the first entry that `read` asks for, durable or not. So each reply to a seal has one entry.
     fn read_entry(&self, read: TailRead) -> Entry {
-        let pending = self.pending_writes.iter().flat_map(|write| match write {
-            TailWrite::Update { key, entries, .. } if *key == read.key => &entries[..],
-            _ => &[],
-        });
-        let mut entries = self.disk.get(&read.key).into_iter().flat_map(|tail| tail.entries.values()).chain(pending);
-        entries
-            .find(|entry| entry.index == read.previous.index.get_next())
-            .expect("the holder has written the entry")
-            .clone()
+        let mut disk = self.disk.clone();
+        self.pending_writes.iter().for_each(|write| drop(apply_write(&mut disk, write.clone())));
+        disk[&read.key].entries[&read.previous.index.get_next()].clone()
     }
+}
+
+/// Returns the key of `write`, or an error if it does not fit `disk`.
+fn apply_write(disk: &mut TailDisk, write: TailWrite) -> Result<TailKey, String> {
+    let (TailWrite::Update { key, .. } | TailWrite::Copy { key, .. } | TailWrite::Delete(key)) = write;
+    match write {
+        TailWrite::Delete(_) => drop(disk.remove(&key)),
+        TailWrite::Copy { source_id, state, .. } => {
+            let source = disk.get(&TailKey { tail_id: source_id, ..key });
+            let mut tail = source.ok_or("interface: a holder copies a missing tail")?.clone();
+            tail.stored.state = state;
+            disk.insert(key, tail);
+        }
+        TailWrite::Update { base, commit, state, entries, .. } => {
+            let create_tail = || DiskTail { stored: StoredTail::new(base, state), entries: BTreeMap::new() };
+            let tail = disk.entry(key).or_insert_with(create_tail);
+            if !tail.stored.apply_update(base, commit, state, &entries) {
+                return Err("interface: a holder's write does not continue its tail".into());
+            }
+            tail.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
+            tail.entries.retain(|index, _| *index > base.index);
+        }
+    }
+    Ok(key)
+}
+
+fn get_prefill_base(replica: &Replica) -> LogIndex {
+    replica.get_replicated_index().max(replica.get_log().get_compacted_index())
 }
 
 impl World {
@@ -166,6 +188,12 @@ impl World {
             .get_holder_progress()
             .is_some_and(|progress| progress.base_index > replica.get_log().get_compacted_index());
         actions.extend(can_backfill.then_some(Action::Backfill(index)));
+        if let Some(current) = replica.get_holder()
+            && get_prefill_base(replica) < replica.get_commit_index()
+        {
+            let others = (FIRST_HOLDER..).zip(&self.holders).filter(|(_, node)| node.process_id != current);
+            actions.extend(others.map(|(holder, _)| Action::Holder(holder, HolderAction::Prefill(index))));
+        }
         if matches!(replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo)) {
             let holders = (FIRST_HOLDER..).take(self.holders.len()).map(Some).chain([None]);
             actions.extend(holders.map(|holder| Action::SetHolder { node: index, holder }));
@@ -222,6 +250,7 @@ impl World {
     pub(crate) fn apply_holder_action(&mut self, index: NodeIndex, action: HolderAction) -> Result<(), String> {
         match action {
             HolderAction::Flush => self.flush_holder(index)?,
+            HolderAction::Prefill(node) => self.send_prefill(node, index)?,
             HolderAction::ResetLink(node) => self.reset_holder_link(node, index)?,
             HolderAction::Seal | HolderAction::Trim => self.call_holder(index, |holder, context| {
                 let call = if action == HolderAction::Seal { Holder::seal_tail } else { Holder::trim_tail };
@@ -285,6 +314,16 @@ impl World {
         let entries = node.disk.get_entry(progress.base_index).cloned().into_iter().collect();
         let request = replica.build_tail_backfill(entries).map_err(|error| format!("interface: {error}"))?;
         self.send_tail_request(index, progress.holder.replica_id, request);
+        Ok(())
+    }
+
+    fn send_prefill(&mut self, index: NodeIndex, holder: NodeIndex) -> Result<(), String> {
+        let node = &self.nodes[index];
+        let replica = node.get_leading_replica().ok_or("the node does not lead")?;
+        let indexes = get_prefill_base(replica).0 + 1..=replica.get_commit_index().0;
+        let entries = indexes.filter_map(|index| node.disk.get_entry(LogIndex(index)).cloned()).collect();
+        let request = replica.build_tail_prefill(entries).map_err(|error| format!("interface: {error}"))?;
+        self.send_payload(index, holder, Payload::TailRequest(request));
         Ok(())
     }
 
@@ -382,22 +421,10 @@ impl World {
     /// Makes the first `write_count` pending writes durable, and drops the others.
     fn store_tail_writes(&mut self, index: NodeIndex, write_count: usize) -> Result<(), String> {
         for write in std::mem::take(&mut self.get_holder_mut(index).pending_writes).into_iter().take(write_count) {
-            let disk = &mut self.get_holder_mut(index).disk;
-            match write {
-                TailWrite::Delete(key) => drop(disk.remove(&key)),
-                TailWrite::Update { key, base, commit, state, entries } => {
-                    let tail = disk
-                        .entry(key)
-                        .or_insert_with(|| DiskTail { stored: StoredTail::new(base, state), entries: BTreeMap::new() });
-                    if !tail.stored.apply_update(base, commit, state, &entries) {
-                        return Err("interface: a holder's write does not continue its tail".into());
-                    }
-                    tail.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
-                    tail.entries.retain(|index, _| *index > base.index);
-                    let last_index = tail.stored.get_last_position().index;
-                    let tail_end = self.get_history_mut().tail_ends.entry(key.tail_id).or_default();
-                    *tail_end = last_index.max(*tail_end);
-                }
+            let key = apply_write(&mut self.get_holder_mut(index).disk, write)?;
+            if let Some(last) = self.get_holder(index).disk.get(&key).map(|tail| tail.stored.get_last_position()) {
+                let tail_end = self.get_history_mut().tail_ends.entry(key.tail_id).or_default();
+                *tail_end = last.index.max(*tail_end);
             }
         }
         Ok(())

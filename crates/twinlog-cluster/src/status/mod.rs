@@ -1,5 +1,6 @@
 //! Combines the reports of the nodes into the state of the cluster.
 
+mod holders;
 pub(crate) mod restarts;
 pub(crate) mod transfers;
 
@@ -42,6 +43,8 @@ pub struct ClusterStatus {
     pub displaced_leader_count: usize,
     /// The committed bytes that exist on one replica only, over all groups.
     pub exposed_bytes: u64,
+    /// The part of them that no tail protects, so that it is lost with one disk.
+    pub unprotected_bytes: u64,
     pub nodes: Vec<NodeSummary>,
     /// The groups that are solo or catching up, those with the most exposed bytes first.
     pub single_copy_groups: Vec<SingleCopyGroup>,
@@ -114,10 +117,14 @@ pub struct NodeSummary {
     pub damaged_replica_count: usize,
     pub replica_count: usize,
     pub leader_count: usize,
-    /// True if every group keeps or regains a leader with intact data without this node. It holds for one node at a time.
+    /// True if every group keeps or regains a leader with intact data without this node, and no write loses the
+    /// protection of a tail. It holds for one node at a time.
     pub is_safe_to_stop: bool,
     /// The groups that would be unavailable, or lack records, while this node is stopped.
     pub dependent_groups: Vec<u32>,
+    /// The nodes that can hold the tails of its groups. Empty unless a tail protects one of them.
+    #[serde(skip)]
+    pub holder_candidate_ids: Vec<u32>,
 }
 
 /// A group that commits on one replica, or has a damaged one.
@@ -128,6 +135,8 @@ pub struct SingleCopyGroup {
     pub is_catching_up: bool,
     /// The node that holds the leader's tail. Without one, each commit waits for a write to the witness.
     pub holder_node_id: Option<u32>,
+    /// True if that tail has everything that the peer lacks.
+    pub is_tail_protected: bool,
     /// The Unix time, by the leader's wall clock, at which the group lost its second copy.
     pub since_unix_ms: u64,
     /// The time since then, which no wall clock affects.
@@ -175,6 +184,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         moving_group_count: 0,
         displaced_leader_count: 0,
         exposed_bytes: 0,
+        unprotected_bytes: 0,
         nodes: Vec::new(),
         single_copy_groups: Vec::new(),
         unavailable_groups: Vec::new(),
@@ -215,6 +225,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
     }
     status.single_copy_groups.sort_by_key(|group| std::cmp::Reverse(group.exposed_bytes));
     status.nodes = nodes.into_values().collect();
+    status.mark_required_holders();
     status
 }
 
@@ -239,6 +250,7 @@ impl ClusterStatus {
         let is_catching_up = leader.state() != GroupState::Solo;
         *(if is_catching_up { &mut self.groups.catching_up } else { &mut self.groups.solo }) += 1;
         self.exposed_bytes += leader.exposed_bytes;
+        self.unprotected_bytes += if leader.tail_protected { 0 } else { leader.exposed_bytes };
         let mut remarks = Vec::new();
         for (node_id, replica) in replicas {
             if replica.register_invalid || replica.role() == ReplicaRole::Stopped {
@@ -253,6 +265,7 @@ impl ClusterStatus {
             leader_node_id,
             is_catching_up,
             holder_node_id: leader.holder_node_id,
+            is_tail_protected: leader.tail_protected,
             since_unix_ms: leader.single_copy_since_ms,
             duration_ms: leader.single_copy_duration_ms(),
             exposed_bytes: leader.exposed_bytes,
@@ -303,6 +316,9 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             leader_count: 0,
             is_safe_to_stop: true,
             dependent_groups: Vec::new(),
+            holder_candidate_ids: status
+                .filter(|status| status.replicas.iter().any(|replica| replica.tail_protected))
+                .map_or_else(Vec::new, |_| metadata.list_holder_candidates(node.node_id)),
         };
         (node.node_id, summary)
     });

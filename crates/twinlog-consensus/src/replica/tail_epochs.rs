@@ -52,6 +52,11 @@ impl TailWriter {
         }
     }
 
+    fn only_moves_indexes(&self, acknowledgement: TailAcknowledgement) -> bool {
+        !acknowledgement.is_released
+            && self.get_checksum(acknowledgement.durable_index) == Some(acknowledgement.checksum)
+    }
+
     fn get_checksum(&self, index: LogIndex) -> Option<u64> {
         self.checksums.get(index.0.checked_sub(self.durable_index.0)? as usize).copied()
     }
@@ -116,7 +121,7 @@ impl Replica {
     }
 
     /// Builds the request that extends the tail backwards by `entries`, which end at `base_index` (T6). The holder ignores
-    /// it unless it retains committed entries. Otherwise `base_index` falls.
+    /// it if it lacks space or has trimmed the tail. Otherwise `base_index` falls.
     pub fn build_tail_backfill(&self, entries: Entries) -> Result<TailRequest, RequestError> {
         let base_index = self.get_tail_writer().ok_or(RequestError::NoHolder)?.base_index;
         let previous_index = LogIndex(base_index.0.saturating_sub(entries.len() as u64));
@@ -132,6 +137,19 @@ impl Replica {
         Ok(TailRequest { tail_id: self.get_own_tail_id(), body: TailRequestBody::Backfill { previous, entries } })
     }
 
+    /// Builds the request that stores `entries` on the holder of the next epoch (T6). They must be committed.
+    pub fn build_tail_prefill(&self, entries: Entries) -> Result<TailRequest, RequestError> {
+        self.get_tail_writer().ok_or(RequestError::NoHolder)?;
+        let next_index = entries.first().map_or(LogIndex(1), |entry| entry.index);
+        let are_committed = |previous: &LogPosition| {
+            Entry::check_sequence(*previous, &entries)
+                .is_ok_and(|last| last.index <= self.commit_index && self.log.contains(last))
+        };
+        let previous = self.log.get_position(next_index.get_previous()).filter(are_committed);
+        let previous = previous.ok_or(RequestError::EntriesNotSendable { next_index })?;
+        Ok(TailRequest { tail_id: self.get_own_tail_id(), body: TailRequestBody::Prefill { previous, entries } })
+    }
+
     /// Returns the end of the log of a tail epoch's leader, if it commits only after [`Self::handle_entries_probed`].
     pub fn get_unprobed_position(&self) -> Option<LogPosition> {
         let probed_index = self.get_tail_writer()?.probed_index;
@@ -141,13 +159,14 @@ impl Replica {
     /// Reports that the witness has answered a probe that was sent after the append of the entry at `position` (T2).
     /// If the probe shows a new version of the store's identity, call [`Self::verify_fence`] first.
     pub fn handle_entries_probed(&mut self, context: &mut Context, position: LogPosition) {
-        self.process_input(context, |replica, context| {
+        let handler = |replica: &mut Self, context: &mut Context| {
             let is_current_epoch = position.epoch == replica.get_epoch();
             if let Some(tail) = replica.get_tail_writer_mut().filter(|_| is_current_epoch) {
                 tail.probed_index = tail.probed_index.max(position.index);
                 replica.advance_leader_commit(context);
             }
-        });
+        };
+        if self.has_committed_alone() { handler(self, context) } else { self.process_input(context, handler) }
     }
 
     /// Makes a solo leader fence a new epoch with `context.holder`, or without a holder if that is `None` (T6).
@@ -179,6 +198,13 @@ impl Replica {
     pub fn handle_tail_reply(&mut self, context: &mut Context, sender: ProcessId, reply: TailReply) {
         let is_own_tail = reply.tail_id == self.get_own_tail_id()
             && self.get_holder().is_some_and(|holder| holder.replica_id == sender.replica_id);
+        if let TailReplyBody::Acknowledge(acknowledgement) = reply.body
+            && is_own_tail
+            && self.has_committed_alone()
+            && self.get_tail_writer().is_some_and(|tail| tail.only_moves_indexes(acknowledgement))
+        {
+            return self.handle_tail_acknowledgement(context, acknowledgement);
+        }
         self.process_input(context, |replica, context| match reply.body {
             TailReplyBody::Sealed(sealed) => {
                 replica.handle_sealed_tail(context, sender.replica_id, reply.tail_id, *sealed);
@@ -260,6 +286,15 @@ impl Replica {
             Some(tail) => tail.release = tail.release.max(Release::Due),
         }
         Ok(())
+    }
+
+    /// Returns whether the current epoch is solo and has committed, so that no further commit changes the status.
+    fn has_committed_alone(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            leadership.mode == CommitMode::Solo
+                && leadership.is_converged()
+                && self.commit_index >= leadership.epoch_start_index
+        })
     }
 
     fn get_own_tail_id(&self) -> TailId {

@@ -1,14 +1,16 @@
 //! The tails that one node holds for the solo leaders of other nodes (T1, T3, T7 to T9).
 
+mod adoption;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 
 use super::message::{
-    SealedTail, TailAcknowledgement, TailAppend, TailId, TailReply, TailReplyBody, TailRequest, TailRequestBody,
+    SealedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
     extend_checksum,
 };
 use super::record_gate::{RecordGate, RecordPurpose};
-use super::stored::{StoredTail, TailKey, TailState, TailWrite};
+use super::stored::{StoredTail, TailId, TailKey, TailState, TailWrite};
 use crate::{BootId, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Register, Verification, WriteId};
 
 /// The environment of one call on a [`Holder`].
@@ -94,6 +96,8 @@ struct Tail {
     /// The last acknowledgement before this process sealed the tail.
     final_acknowledgement: Option<TailAcknowledgement>,
     takeover_record: TakeoverRecord,
+    /// The leader whose prefill has created the tail, which no register names.
+    prefill_sender: Option<ProcessId>,
 }
 
 /// The state of a tail that accepts appends.
@@ -103,8 +107,6 @@ struct Session {
     /// The running checksum up to the last entry.
     checksum: u64,
     acknowledgement: TailAcknowledgement,
-    /// A backfill would only take the space again.
-    is_trimmed: bool,
     gate: Option<Box<RecordGate>>,
 }
 
@@ -175,20 +177,7 @@ impl Holder {
         tails: impl IntoIterator<Item = (TailKey, StoredTail)>,
         disk_verification: Verification,
     ) -> Self {
-        let tails: BTreeMap<_, _> = tails
-            .into_iter()
-            .map(|(key, stored)| {
-                (
-                    key,
-                    Tail {
-                        stored,
-                        session: None,
-                        final_acknowledgement: None,
-                        takeover_record: TakeoverRecord::NotRequested,
-                    },
-                )
-            })
-            .collect();
+        let tails = tails.into_iter().map(|(key, stored)| (key, Tail::new_sealed(stored))).collect();
         let mut holder = Self {
             boot_id,
             disk_verification,
@@ -227,10 +216,9 @@ impl Holder {
 
     /// Advances the base of the tail of `key` to its commit position, which frees its space (T8). This is safe at any time.
     pub fn trim_tail(&mut self, context: &mut HolderContext, key: TailKey) {
-        if let Some(Tail { stored, session, .. }) = self.tails.get_mut(&key)
+        if let Some(Tail { stored, .. }) = self.tails.get(&key)
             && stored.base < stored.commit
         {
-            session.iter_mut().for_each(|session| session.is_trimmed = true);
             let (base, state) = (stored.commit, stored.state);
             self.update_tail(context, key, base, state, Entries::new());
         }
@@ -266,6 +254,9 @@ impl Holder {
             TailRequestBody::Append(append) => self.handle_append(context, sender, key, append),
             TailRequestBody::Seal { after_index, is_takeover } => {
                 self.handle_seal(context, sender, key, SealRequest { after_index, is_takeover })
+            }
+            TailRequestBody::Prefill { previous, entries } => {
+                self.handle_prefill(context, sender, key, previous, entries)
             }
             TailRequestBody::DeleteEarlierTails => self.delete_tails_before(context, key),
             TailRequestBody::Backfill { previous, entries } => {
@@ -403,7 +394,11 @@ impl Holder {
             return session.send_acknowledgement(context, key, stored.state.has_commands);
         }
         session.checksum = entries.iter().fold(session.checksum, extend_checksum);
-        let (base, is_gated) = (stored.base, session.gate.is_some() && state.has_commands != stored.state.has_commands);
+        let (mut base, is_gated) =
+            (stored.base, session.gate.is_some() && state.has_commands != stored.state.has_commands);
+        if is_new {
+            base = self.adopt_earlier_tail(context, key, state, &mut entries).unwrap_or(base);
+        }
         self.update_tail(context, key, base, state, entries);
         // This starts the write of the record, whose stamp then shares the flush of the command.
         if is_gated && let Some(Tail { session: Some(session), .. }) = self.tails.get_mut(&key) {
@@ -425,7 +420,7 @@ impl Holder {
             return;
         }
         let ends_at_base = !entries.is_empty() && Entry::check_sequence(base, &entries) == Ok(stored.base);
-        if (context.has_backfill_space)() && !session.is_trimmed && ends_at_base {
+        if (context.has_backfill_space)() && !stored.is_trimmed && ends_at_base {
             let state = stored.state;
             self.update_tail(context, key, base, state, entries);
         } else {
@@ -516,11 +511,17 @@ impl Tail {
             is_delayed: false,
         };
         let gate = (!first_entries.iter().any(Entry::is_command)).then(|| Box::new(RecordGate::new(acknowledgement)));
+        let stored = StoredTail::new(base, TailState::new(Verification::Verified));
+        Self { session: Some(Session { leader, checksum, acknowledgement, gate }), ..Self::new_sealed(stored) }
+    }
+
+    fn new_sealed(stored: StoredTail) -> Self {
         Self {
-            stored: StoredTail::new(base, TailState::new(Verification::Verified)),
-            session: Some(Session { leader, checksum, acknowledgement, is_trimmed: false, gate }),
+            stored,
+            session: None,
             final_acknowledgement: None,
             takeover_record: TakeoverRecord::NotRequested,
+            prefill_sender: None,
         }
     }
 

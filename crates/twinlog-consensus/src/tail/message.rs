@@ -4,21 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::format::deserialize_entries;
-use crate::{BootId, Entries, Entry, EntryPayload, Epoch, Generation, LogIndex, LogPosition, Register, TailState};
-
-/// Identifies a tail within its group. A register only ever moves to a higher ID.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TailId {
-    pub generation: Generation,
-    pub epoch: Epoch,
-}
-
-impl TailId {
-    /// Returns the ID of the tail that `register` names, if it names a holder.
-    pub fn from_register(register: &Register) -> Self {
-        Self { generation: register.generation, epoch: register.last_epoch }
-    }
-}
+use crate::{BootId, Entries, Entry, EntryPayload, LogIndex, LogPosition, TailId, TailState};
 
 /// A message from a replica to a holder. The transport adds the group, and reports the sender's process.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +27,12 @@ pub enum TailRequestBody {
     DeleteEarlierTails,
     /// Lowers the base to `previous` (T6). `entries` are committed, and end at the current base.
     Backfill {
+        previous: LogPosition,
+        #[serde(deserialize_with = "deserialize_entries")]
+        entries: Entries,
+    },
+    /// Committed `entries` for the holder of the *next* epoch, whose tail adopts them (T6). It gets no reply.
+    Prefill {
         previous: LogPosition,
         #[serde(deserialize_with = "deserialize_entries")]
         entries: Entries,

@@ -9,9 +9,9 @@ mod stored;
 
 pub use holder::{Holder, HolderContext, HolderOutput, TailInfo, TailRead};
 pub use message::{
-    SealedTail, TailAcknowledgement, TailAppend, TailId, TailReply, TailReplyBody, TailRequest, TailRequestBody,
+    SealedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
 };
 pub use record_gate::RecordPurpose;
-pub use stored::{StoredTail, TailKey, TailState, TailWrite};
+pub use stored::{StoredTail, TailId, TailKey, TailState, TailWrite};
 
 pub(crate) use message::extend_checksum;

@@ -2,8 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::message::TailId;
-use crate::{Entries, Entry, GroupId, LogIndex, LogPosition, Verification};
+use crate::{Entries, Entry, Epoch, Generation, GroupId, LogIndex, LogPosition, Register, Verification};
+
+/// Identifies a tail within its group. A register only ever moves to a higher ID.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TailId {
+    pub generation: Generation,
+    pub epoch: Epoch,
+}
+
+impl TailId {
+    /// Returns the ID of the tail that `register` names, if it names a holder.
+    pub fn from_register(register: &Register) -> Self {
+        Self { generation: register.generation, epoch: register.last_epoch }
+    }
+}
 
 /// Identifies a tail on its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +54,12 @@ pub enum TailWrite {
         state: TailState,
         entries: Entries,
     },
+    /// Creates the tail of `key` with `state`, and with the positions and entries of its group's tail `source_id`.
+    Copy {
+        key: TailKey,
+        source_id: TailId,
+        state: TailState,
+    },
     Delete(TailKey),
 }
 
@@ -52,6 +71,8 @@ pub struct StoredTail {
     /// The highest position that the leader has reported as committed, from `base` to the last position.
     pub commit: LogPosition,
     pub state: TailState,
+    /// The base has advanced. It is never lowered afterwards, which would only take the space again.
+    pub is_trimmed: bool,
     last: LogPosition,
     /// The last position of each epoch before that of `last`, from `base` on.
     epoch_ends: Vec<LogPosition>,
@@ -60,7 +81,7 @@ pub struct StoredTail {
 impl StoredTail {
     /// Returns a tail without entries.
     pub fn new(base: LogPosition, state: TailState) -> Self {
-        Self { base, commit: base, state, last: base, epoch_ends: Vec::new() }
+        Self { base, commit: base, state, is_trimmed: false, last: base, epoch_ends: Vec::new() }
     }
 
     /// Returns the position of the last entry, or the base.
@@ -104,6 +125,7 @@ impl StoredTail {
             self.epoch_ends.extend(new_ends);
         }
         if base.index > self.base.index {
+            self.is_trimmed = true;
             self.epoch_ends.retain(|end| end.index >= base.index);
         }
         (self.base, self.commit, self.state, self.last) = (base, commit, state, last);

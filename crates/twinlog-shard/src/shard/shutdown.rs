@@ -29,7 +29,9 @@ impl Shard {
     pub(crate) fn advance_shutdown(&mut self) {
         let now = self.context.now.monotonic;
         match self.context.lifecycle {
-            Lifecycle::Stopping { deadline } if now >= deadline || !self.is_handover_in_progress() => {
+            Lifecycle::Stopping { deadline }
+                if now >= deadline || !(self.is_handover_in_progress() || self.has_tails_in_use()) =>
+            {
                 self.log_groups_without_successor();
                 self.context.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
                 self.context.witness.begin_stop();
@@ -59,6 +61,15 @@ impl Shard {
             let needs_successor = group.replica.is_leader()
                 || (group.reconcile.is_transferring_leadership() && group.replica.get_leader().is_none());
             needs_successor && !is_peer_stopping
+        })
+    }
+
+    /// Returns whether a leader that keeps running has yet to move its tail to another holder (T6).
+    fn has_tails_in_use(&self) -> bool {
+        let peers = &self.context.peers;
+        let mut leaders = self.get_holder().iterate_tails().filter_map(|tail| Some(tail.leader?.replica_id));
+        leaders.any(|leader| {
+            peers.get_healthy_replica(leader.node_id) == Some(leader) && !peers.is_stopping(leader.node_id)
         })
     }
 

@@ -7,15 +7,15 @@ use std::time::Duration;
 use twinlog_consensus::{
     GroupId, LogIndex, MonotonicTime, NodeId, ProcessId, ReplicaId, TailKey, TailReply, TailReplyBody,
 };
-use twinlog_core::{Backoff, ClusterVersion};
-use twinlog_proto::v1::{ClusterMetadata, NodeState};
+use twinlog_core::Backoff;
+use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::WriteSequence;
 
 use crate::interface::LinkId;
 use crate::peers::PeerTable;
 
-/// The second candidate takes over without a new connection.
-const CANDIDATE_COUNT: usize = 2;
+/// The most former candidates to which the node keeps a connection, so that it can move its tails away from them.
+const MAX_RETIRED_COUNT: usize = 2;
 /// A holder is replaced if its acknowledgement is this much later than the leader's own flush. It doubles with each such
 /// replacement, because on overloaded machines the fences would only add to the delays.
 const ACKNOWLEDGEMENT_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(1600));
@@ -29,6 +29,8 @@ const STABLE_DURATION: Duration = Duration::from_secs(60);
 struct HolderLink {
     link_id: LinkId,
     process: ProcessId,
+    /// The holder stops or is no longer a candidate, so it gets no new tail.
+    is_leaving: bool,
 }
 
 /// The one append at a time whose acknowledgement is timed.
@@ -44,16 +46,25 @@ struct TimedAppend {
 
 struct Candidate {
     node_id: NodeId,
-    /// `None` while the node is disconnected, suspected, stopping, full or slow.
+    /// `None` while the node is disconnected, suspected, full or slow.
     link: Option<HolderLink>,
     timed_append: Option<TimedAppend>,
     backoff: Backoff,
     excluded_until: MonotonicTime,
+    /// The node drains, or an added node precedes it.
+    is_retired: bool,
 }
 
 impl Candidate {
     fn new(node_id: NodeId) -> Self {
-        Self { node_id, link: None, timed_append: None, backoff: FAILURE_BACKOFF, excluded_until: MonotonicTime(0) }
+        Self {
+            node_id,
+            link: None,
+            timed_append: None,
+            backoff: FAILURE_BACKOFF,
+            excluded_until: MonotonicTime(0),
+            is_retired: false,
+        }
     }
 
     fn find_link(
@@ -67,8 +78,12 @@ impl Candidate {
         self.timed_append.take_if(|append| append.link_id != link.id);
         let flushed_append = self.timed_append.as_mut().filter(|append| append.sequence <= durable_sequence);
         let is_slow = flushed_append.is_some_and(|append| now >= *append.deadline.get_or_insert(now + timeout));
-        let is_usable = !is_slow && !peers.is_stopping(self.node_id) && !peers.is_disk_full(link.remote.replica_id);
-        is_usable.then_some(HolderLink { link_id: link.id, process: link.remote })
+        let is_usable = !is_slow && !peers.is_disk_full(link.remote.replica_id);
+        is_usable.then_some(HolderLink {
+            link_id: link.id,
+            process: link.remote,
+            is_leaving: self.is_retired || peers.is_stopping(self.node_id),
+        })
     }
 }
 
@@ -88,11 +103,14 @@ pub(crate) struct HolderCandidates {
 impl HolderCandidates {
     pub fn set_metadata(&mut self, metadata: &ClusterMetadata, own_node_id: NodeId) {
         let mut previous = mem::take(&mut self.candidates);
-        for node_id in list_candidate_ids(metadata, own_node_id) {
+        for node_id in metadata.list_holder_candidates(own_node_id.0).into_iter().map(NodeId) {
             let kept = previous.extract_if(.., |candidate| candidate.node_id == node_id).next();
-            self.candidates.push(kept.unwrap_or_else(|| Candidate::new(node_id)));
+            self.candidates.push(Candidate { is_retired: false, ..kept.unwrap_or_else(|| Candidate::new(node_id)) });
         }
         self.has_changed |= !previous.is_empty();
+        let retired = previous.into_iter().filter(|candidate| metadata.find_node(candidate.node_id.0).is_some());
+        self.candidates
+            .extend(retired.take(MAX_RETIRED_COUNT).map(|candidate| Candidate { is_retired: true, ..candidate }));
     }
 
     /// Returns the nodes to which this node keeps a connection, so that a fence waits for none.
@@ -108,6 +126,14 @@ impl HolderCandidates {
     /// Returns false if the leaders must replace `holder`.
     pub fn is_usable(&self, holder: ProcessId) -> bool {
         self.candidates.iter().filter_map(|candidate| candidate.link).any(|link| link.process == holder)
+    }
+
+    /// Returns whether the leaders must move their tails away from `holder`, which still serves them.
+    pub fn is_leaving(&self, holder: ProcessId) -> bool {
+        self.candidates
+            .iter()
+            .filter_map(|candidate| candidate.link)
+            .any(|link| link.is_leaving && link.process == holder)
     }
 
     /// Applies the state of the peers. Returns whether the choice or a connection has changed.
@@ -184,23 +210,10 @@ impl HolderCandidates {
 
     fn find_eligible_holder(&self, now: MonotonicTime) -> Option<ProcessId> {
         let mut eligible = self.candidates.iter().filter(|candidate| now >= candidate.excluded_until);
-        eligible.find_map(|candidate| Some(candidate.link?.process))
+        eligible.find_map(|candidate| Some(candidate.link.filter(|link| !link.is_leaving)?.process))
     }
 
     fn find_candidate(&mut self, node_id: NodeId) -> Option<&mut Candidate> {
         self.candidates.iter_mut().find(|candidate| candidate.node_id == node_id)
     }
-}
-
-/// Returns the active nodes that follow `own_node_id` in the cyclic order of its rack, or none before format version 5.
-fn list_candidate_ids(metadata: &ClusterMetadata, own_node_id: NodeId) -> Vec<NodeId> {
-    let own_node = metadata.find_node(own_node_id.0).filter(|_| metadata.allows_format_version(ClusterVersion::V5));
-    let Some(own_node) = own_node else { return Vec::new() };
-    let nodes = metadata.nodes.iter().filter(|node| {
-        node.rack == own_node.rack && node.node_id != own_node_id.0 && node.state() == NodeState::Active
-    });
-    let mut node_ids: Vec<_> = nodes.map(|node| NodeId(node.node_id)).collect();
-    node_ids.sort_unstable_by_key(|node_id| node_id.0.wrapping_sub(own_node_id.0));
-    node_ids.truncate(CANDIDATE_COUNT);
-    node_ids
 }

@@ -14,6 +14,8 @@ pub(crate) mod read_retry;
 pub(crate) mod reserve_file;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
+pub(crate) mod tail_chain;
+pub(crate) mod tail_format;
 pub(crate) mod trimmed_prefix;
 
 use std::{

@@ -9,9 +9,9 @@ use super::context::Context;
 use super::scheduler::IoClass;
 use super::timers::Timer;
 use crate::codec::decode_entries;
+use crate::disk::tail_chain::ChainReader;
 use crate::disk::{ReadError, ReadErrorKind};
 use crate::tails::EntryLocation;
-use crate::tails::chain::ChainReader;
 use crate::{Event, JobClass, TailEvent, TailReadError};
 
 /// The deletions within this time share one pass over the tails, and one manifest.

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 use twinlog_state_machine::EntrySummary;
 
-use super::chain::Chain;
-use super::encoding::{CheckpointedTail, TailFile};
 use crate::WriteSequence;
 use crate::codec::decode_entries;
 use crate::disk::data_file::DataWriter;
 use crate::disk::segment::SegmentBuilder;
+use crate::disk::tail_chain::Chain;
+use crate::disk::tail_format::{CheckpointedTail, TailFile};
 
 /// Consecutive encoded entries.
 #[derive(Clone, Default)]

@@ -3,9 +3,7 @@
 //! Each change is a WAL record, so a tail shares the flush of the node's replicas. A checkpoint moves the entries of all
 //! tails into one *tail file*. The manifest has the positions of each tail, the head of its chain, and the tail files.
 
-pub(crate) mod chain;
 pub(crate) mod checkpoint;
-pub(crate) mod encoding;
 mod table;
 
 pub(crate) use self::table::{EntryLocation, TailTable};

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use twinlog_consensus::{Entry, GroupId, LogIndex, StoredTail, TailKey, TailState, TailWrite, Verification};
 
-use super::chain::Chain;
 use super::checkpoint::{Chunk, TailCapture, WrittenTails};
-use super::encoding::{CheckpointedTail, TailManifest};
 use crate::WriteSequence;
 use crate::codec::put_entry;
+use crate::disk::tail_chain::Chain;
+use crate::disk::tail_format::{CheckpointedTail, TailManifest};
 
 /// A chunk ends with the entry that reaches this size, so that it rarely outgrows a buffer of 64 KiB.
 const CHUNK_BYTES: usize = 60 << 10;
@@ -26,17 +26,20 @@ pub(crate) enum EntryLocation {
     },
 }
 
+#[derive(Clone)]
 struct Tail {
     stored: StoredTail,
     chain: Option<Chain>,
     /// In the order of their writes.
     chunks: Vec<Chunk>,
     open_chunk: Chunk<Vec<u8>>,
+    /// The index in the last capture of this tail, or of the one that it has been copied from since.
+    capture_index: Option<usize>,
 }
 
 impl Tail {
     fn new(stored: StoredTail, chain: Option<Chain>) -> Self {
-        Self { stored, chain, chunks: Vec::new(), open_chunk: Chunk::default() }
+        Self { stored, chain, chunks: Vec::new(), open_chunk: Chunk::default(), capture_index: None }
     }
 
     /// Returns the size of the encoded entry.
@@ -150,6 +153,18 @@ impl TailTable {
                     self.remove_chunks(key, |chunk| chunk.last_index <= base.index);
                 }
             }
+            TailWrite::Copy { key, source_id, state } => {
+                let source = self.tails.get_mut(&TailKey { tail_id: source_id, ..key });
+                let Some(source) = source.filter(|source| source.stored.state.verification != Verification::RolledBack)
+                else {
+                    return self.record_lost_write(key.group_id);
+                };
+                source.close_chunk();
+                let mut tail = source.clone();
+                tail.stored.state = state;
+                self.memory_bytes += tail.chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
+                self.tails.insert(key, tail);
+            }
             TailWrite::Delete(key) => {
                 self.tails.entry(key).and_modify(Tail::close_chunk);
                 self.remove_chunks(key, |_| true);
@@ -173,7 +188,8 @@ impl TailTable {
 
     /// `sequence` is the last write. The entries stay in memory until [`Self::release_capture`].
     pub fn capture_tails(&mut self, sequence: WriteSequence) -> TailCapture {
-        let tails = self.tails.iter_mut().map(|(&key, tail)| {
+        let tails = self.tails.iter_mut().enumerate().map(|(index, (&key, tail))| {
+            tail.capture_index = Some(index);
             tail.close_chunk();
             (CheckpointedTail { key, stored: tail.stored.clone(), chain: tail.chain }, tail.chunks.clone())
         });
@@ -181,13 +197,15 @@ impl TailTable {
     }
 
     pub fn release_capture(&mut self, WrittenTails { sequence, tails, file }: WrittenTails) {
-        for written in &tails {
-            let Some(tail) = self.tails.get_mut(&written.key) else { continue };
+        for key in self.tails.keys().copied().collect::<Vec<_>>() {
+            let Some(tail) = self.tails.get_mut(&key) else { continue };
+            // A copy must use the new file too, because a recovery copies the chain that the manifest has.
+            let Some(written) = tail.capture_index.take().map(|index| &tails[index]) else { continue };
             let base_index = tail.stored.base.index;
             let is_trimmed = base_index > written.stored.base.index;
             tail.chain =
                 if is_trimmed { written.chain.and_then(|chain| chain.trim(base_index)) } else { written.chain };
-            self.remove_chunks(written.key, |chunk| chunk.sequence <= sequence);
+            self.remove_chunks(key, |chunk| chunk.sequence <= sequence);
         }
         (self.manifest.sequence, self.manifest.tails) = (sequence, Arc::new(tails));
         self.manifest.files.extend(file);

@@ -15,7 +15,7 @@ use crate::codec::{
     put_varint, read_value,
 };
 use crate::disk::manifest::{StoredReplica, v2};
-use crate::tails::encoding::{decode_tail_write, put_tail_write};
+use crate::disk::tail_format::{decode_tail_write, put_tail_write};
 use crate::{DiskStatus, WriteSequence};
 
 pub(crate) const FRAME_HEADER_BYTES: usize = 56;

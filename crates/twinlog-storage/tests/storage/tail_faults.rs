@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use twinlog_consensus::{LogIndex, StoredTail, TailKey, TailWrite, Verification};
+use twinlog_consensus::{LogIndex, StoredTail, TailKey, TailState, TailWrite, Verification};
 use twinlog_storage::{
     Event, FileSystem, JobResult, SimulatedFileSystem, StorageConfig, TailEvent, TailReadError, WriteSequence,
 };
@@ -65,6 +65,7 @@ impl Simulation {
             273 => self.disk.fail_next_flush(),
             274 => self.disk.set_capacity(Some(self.disk.get_used_bytes() + self.random.random_range(0..20_000))),
             275..280 => self.disk.set_capacity(None),
+            280..290 => self.move_tail(key),
             _ => self.run_random_job(),
         }
         if self.disk.is_operation_limit_reached() {
@@ -83,6 +84,19 @@ impl Simulation {
         if let Some(&[_, commit, last]) = self.model.get(&key).filter(|bounds| bounds[1] > INITIAL_BASE_INDEX) {
             self.update_tail(key, [commit, commit, last], []);
         }
+    }
+
+    /// Copies the tail of `source` to the next epoch, and deletes it.
+    fn move_tail(&mut self, source: TailKey) {
+        let mut key = source;
+        key.tail_id.epoch.subterm.0 += 1;
+        if self.model.contains_key(&key) {
+            return self.delete_tail(source);
+        }
+        self.model.insert(key, self.model[&source]);
+        let write = TailWrite::Copy { key, source_id: source.tail_id, state: TailState::new(Verification::Verified) };
+        self.history.push((self.node.storage.write_tail(write), self.model.clone()));
+        self.delete_tail(source);
     }
 
     fn delete_tail(&mut self, key: TailKey) {

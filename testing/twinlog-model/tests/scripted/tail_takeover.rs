@@ -98,6 +98,16 @@ fn backfill_lets_the_peer_take_over_from_a_new_holder() {
 }
 
 #[test]
+fn prefill_lets_the_peer_take_over_from_a_new_holder_without_a_backfill() {
+    let mut group = TestGroup::start_tail_epoch(Takeover);
+    group.run(Action::Holder(SECOND_HOLDER, HolderAction::Prefill(A)));
+    group.run(Action::SetHolder { node: A, holder: Some(SECOND_HOLDER) });
+    group.run(Action::Wipe(A));
+    group.campaign_alone(B);
+    group.assert_solo(B);
+}
+
+#[test]
 fn partly_filled_tail_does_not_elect_the_peer() {
     let mut group = TestGroup::start_tail_epoch(Takeover);
     let to_new_holder = Hold::MessagesBetween { source: A, destination: SECOND_HOLDER };

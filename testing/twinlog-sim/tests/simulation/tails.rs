@@ -133,6 +133,35 @@ fn backfill_extends_the_tail_of_a_new_holder_to_the_log_of_the_peer() {
 }
 
 #[test]
+fn no_write_is_unprotected_after_a_restart_of_the_leader_or_a_planned_change_of_the_holder() {
+    let drain = MetadataChange::DrainNode { node_id: HOLDER };
+    for (fault, expected_holder) in [
+        (Some(Fault::Kill { node_id: NODE_A }), HOLDER),
+        (Some(Fault::Stop { node_id: HOLDER }), SECOND_HOLDER),
+        (None, SECOND_HOLDER),
+    ] {
+        run_protected_script(|simulation| {
+            let first_epoch = simulation.get_replica(NODE_A, 0).map(Replica::get_epoch);
+            match fault {
+                Some(fault) => simulation.inject_fault(fault, SECOND),
+                None => simulation.change_cluster(Some(drain.clone()), MoveGoal::default()),
+            }
+            simulation.run_until("a later epoch commits", SECOND * 3, |simulation| {
+                let replica = simulation.get_replica(NODE_A, 0);
+                let commit = replica.and_then(|replica| replica.get_log().get_position(replica.get_commit_index()));
+                Ok(commit.map(|position| position.epoch) > first_epoch)
+            })?;
+            assert_eq!(
+                (get_holder(simulation), is_tail_complete(simulation)),
+                (Some(expected_holder), true),
+                "{fault:?}"
+            );
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn leader_without_a_holder_falls_back_to_its_record_until_one_returns() {
     run_tail_script(0, |simulation, _| {
         let kill = simulation.start_fault(Fault::Kill { node_id: SECOND_HOLDER });

@@ -9,7 +9,7 @@ use crate::context::ShardContext;
 use crate::group::Group;
 
 /// The size of one part. It prolongs one loop iteration and one flush of the holder.
-const PART_BYTES: usize = 128 << 10;
+pub(super) const PART_BYTES: usize = 128 << 10;
 const FIRST_PART_ENTRY_COUNT: usize = 256;
 /// What an entry counts for, beside its command.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
@@ -34,6 +34,9 @@ impl Group {
 
     /// Reads the entries before the base. A log can be read only forwards, so their number is an estimate.
     pub(crate) fn start_backfill_part(&mut self, context: &mut ShardContext) {
+        if let Some(holder) = self.find_next_holder(context) {
+            return self.start_prefill_part(context, holder);
+        }
         let Some(progress) = self.find_incomplete_tail(context) else {
             return context.catch_up.backfills.remove_current_group();
         };
@@ -46,29 +49,32 @@ impl Group {
             .max(checkpoint_index.unwrap_or_default())
             .max(self.replica.get_replicated_index())
             .get_next();
+        self.read_backfill_part(context, first_index, 2 * PART_BYTES);
+    }
+
+    pub(super) fn read_backfill_part(&mut self, context: &mut ShardContext, first_index: LogIndex, max_bytes: usize) {
         let mut entries = Vec::new();
-        match context.storage.read_entries(self.id, first_index, 2 * PART_BYTES, &mut entries) {
+        match context.storage.read_entries(self.id, first_index, max_bytes, &mut entries) {
             Ok(Lookup::Pending(read_id)) => context.catch_up.backfills.start_read(read_id),
             result => self.send_backfill_part(context, result.map(|_| entries)),
         }
     }
 
     pub(crate) fn send_backfill_part(&mut self, context: &mut ShardContext, result: Result<Vec<Entry>, StorageError>) {
-        let now = context.now.monotonic;
+        let (now, mut entries) = (context.now.monotonic, result.unwrap_or_default());
+        if let Some(holder) = self.find_next_holder(context) {
+            return self.send_prefill_part(context, holder, entries);
+        }
         let Some(progress) = self.find_incomplete_tail(context) else { return };
-        let mut entries = result.unwrap_or_default();
         entries.retain(|entry| entry.index <= progress.base_index);
         if entries.is_empty() {
             return context.catch_up.backfills.record_failure(now);
         }
-        let byte_count: usize = entries.iter().map(count_entry_bytes).sum();
-        let duration = Duration::from_secs_f64(byte_count as f64 / context.config.catch_up_bytes_per_second as f64);
-        context.catch_up.backfills.delay_next_part(now, duration);
+        let byte_count = charge_part(context, &entries);
         let (base_index, entry_count) = (entries[0].index.get_previous(), entries.len());
         match self.replica.build_tail_backfill(entries.into()) {
             Ok(request) => {
                 self.tail.backfill_entry_count = Some(entry_count * PART_BYTES / byte_count);
-                context.counters.tail_backfill_bytes += byte_count as u64;
                 context.catch_up.backfills.await_base(now, progress.base_index);
                 self.send_to_holder(context, progress.holder.replica_id, request);
             }
@@ -76,6 +82,15 @@ impl Group {
             Err(_) => self.tail.backfill_entry_count = Some((progress.base_index.0 - base_index.0) as usize / 2),
         }
     }
+}
+
+/// Delays the next part by the time that `entries` take at the rate limit, and returns their size.
+pub(super) fn charge_part(context: &mut ShardContext, entries: &[Entry]) -> usize {
+    let byte_count: usize = entries.iter().map(count_entry_bytes).sum();
+    let duration = Duration::from_secs_f64(byte_count as f64 / context.config.catch_up_bytes_per_second as f64);
+    context.catch_up.backfills.delay_next_part(context.now.monotonic, duration);
+    context.counters.tail_backfill_bytes += byte_count as u64;
+    byte_count
 }
 
 fn count_entry_bytes(entry: &Entry) -> usize {

@@ -1,15 +1,18 @@
 //! A leader's side of tail replicas: the appends to the holder, and its replacement (T6).
 
 mod backfill;
+mod prefill;
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use twinlog_consensus::{
     Entries, HolderProgress, MonotonicTime, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey, TailRequest,
     TailRequestBody,
 };
 use twinlog_storage::Lookup;
 
+use self::prefill::Prefill;
 use super::Group;
 use super::replication::MAX_MESSAGE_BYTES;
 use crate::context::ShardContext;
@@ -29,9 +32,10 @@ pub(super) struct TailStream {
     link_id: Option<LinkId>,
     replacement: Option<Box<Replacement>>,
     /// Each holder that has tails of this replica, with the latest of them.
-    started_tails: Vec<(ReplicaId, TailId)>,
+    started_tails: SmallVec<[(ReplicaId, TailId); 1]>,
     /// The number of entries in the next part of a backfill.
     backfill_entry_count: Option<usize>,
+    prefill: Option<Box<Prefill>>,
 }
 
 /// A replacement of the holder that has not started yet.
@@ -52,7 +56,7 @@ impl Group {
             let (round, requested_at) = (context.witness.get_waits().get_next_round(), context.now.monotonic);
             let create_replacement = || Box::new(Replacement { round, requested_at, reconnect_deadline: None });
             self.replace_holder(context, replacement.unwrap_or_else(create_replacement));
-        } else if self.find_incomplete_tail(context).is_some() {
+        } else if self.find_incomplete_tail(context).is_some() || self.find_next_holder(context).is_some() {
             context.catch_up.backfills.add_group(self.id);
         }
     }
@@ -155,7 +159,7 @@ impl Group {
 
     /// Saves each connected holder the read that would show that the register has left its tails behind (T8).
     fn request_tail_deletions(&mut self, context: &mut ShardContext) {
-        self.tail.started_tails.retain(|&(holder, started_id)| {
+        self.tail.started_tails.retain(|&mut (holder, started_id)| {
             let Some((store_id, rank)) = self.replica.get_hard_state().newest_register else { return true };
             let tail_id = TailId { generation: rank.generation, epoch: rank.last_epoch };
             let is_due = started_id < tail_id
@@ -173,7 +177,9 @@ impl Group {
         let candidates = &context.holder_candidates;
         match self.replica.get_holder_progress() {
             Some(progress) => {
-                context.lifecycle.is_serving() && (progress.is_rejected || !candidates.is_usable(progress.holder))
+                let leaves_at_once = candidates.is_leaving(progress.holder) && self.find_next_holder(context).is_none();
+                context.lifecycle.is_serving()
+                    && (leaves_at_once || progress.is_rejected || !candidates.is_usable(progress.holder))
             }
             // A leader that has fenced in a lost store has no register, so it could not fence again (R13).
             None => {

@@ -26,7 +26,7 @@ use super::pacing::PacedDisk;
 use super::parse_file_number;
 use crate::codec::decode_value;
 use crate::disk::detached_entries::{DetachedEntries, Fragment, WalRange};
-use crate::tails::encoding::TailManifest;
+use crate::disk::tail_format::TailManifest;
 use crate::{
     DecodeError, DiskStatus, FileSystem, NodeFile, OpenError, OpenMode, PAGE_BYTES, StoredVersion, WriteSequence,
 };

@@ -44,7 +44,7 @@ struct ManifestV1 {
     #[serde(skip)]
     detached_entries: BTreeMap<GroupId, Arc<DetachedEntries>>,
     #[serde(skip)]
-    tails: crate::tails::encoding::TailManifest,
+    tails: crate::disk::tail_format::TailManifest,
 }
 
 #[derive(Deserialize)]

@@ -11,7 +11,7 @@ use super::{ArchivedReplica, Checkpoint, Manifest, StagedData, StoredReplica, Wa
 use crate::codec::{decode_entries, decode_value, encode_value, put_entry};
 use crate::disk::detached_entries::{DetachedEntries, Fragment, FragmentLocation, WalRange};
 use crate::disk::layout::Layout;
-use crate::tails::encoding::TailManifest;
+use crate::disk::tail_format::TailManifest;
 use crate::{DecodeError, WriteSequence};
 
 const MALFORMED: DecodeError = DecodeError("a protobuf message is malformed");

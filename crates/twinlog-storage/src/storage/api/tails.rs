@@ -20,7 +20,7 @@ impl Storage {
     /// Creates, changes or deletes a tail. It needs format version 5. A base that has advanced must not be lowered, and
     /// a deleted tail must not be created again.
     pub fn write_tail(&mut self, write: TailWrite) -> WriteSequence {
-        let (TailWrite::Update { key, .. } | TailWrite::Delete(key)) = write;
+        let (TailWrite::Update { key, .. } | TailWrite::Copy { key, .. } | TailWrite::Delete(key)) = write;
         self.context.replicas.tails.apply_write(&write, self.wal.get_next_sequence());
         self.wal.write_record(&mut self.context, encode_tail_group(key.group_id), &WalRecord::Tail(write))
     }

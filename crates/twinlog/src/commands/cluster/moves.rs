@@ -170,6 +170,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
         wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
+    wait_for_tails(&editor, &procedure.first_changes, options).await?;
     wait_for_moves(&editor, &procedure.goal, options, preview.running_count + preview.waiting_count).await?;
     let metadata = editor.apply_changes(&procedure.last_changes).await?;
     let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
@@ -294,6 +295,29 @@ async fn wait_for_new_nodes(
     };
     wait_for_status(editor, options, |status| new_nodes.iter().find_map(|info| find_problem(&status, info.node_id)))
         .await
+}
+
+/// Waits until no leader has its tail on a node that `changes` drain.
+async fn wait_for_tails(
+    editor: &ClusterEditor,
+    changes: &[MetadataChange],
+    options: &MoveOptions,
+) -> anyhow::Result<()> {
+    for change in changes {
+        let &MetadataChange::DrainNode { node_id } = change else { continue };
+        let find_problem = |status: ClusterStatus| {
+            let groups = status.single_copy_groups.iter().filter(|group| group.holder_node_id == Some(node_id));
+            let groups: Vec<u32> = groups.map(|group| group.group).collect();
+            (!groups.is_empty()).then(|| {
+                format!(
+                    "the tails of the groups {} are still moving away from node {node_id}",
+                    format_group_list(&groups)
+                )
+            })
+        };
+        wait_for_status(editor, options, find_problem).await?;
+    }
+    Ok(())
 }
 
 async fn wait_for_leader(

@@ -20,7 +20,7 @@ pub struct Arguments {
     /// Print every node and every group that is not paired
     #[arg(long)]
     all: bool,
-    /// Fail unless every group stays available and complete while these nodes are stopped; their peers ask the witness store now
+    /// Fail unless every group stays available, complete and protected while these nodes are stopped; their peers ask the witness store now
     #[arg(long, value_name = "NODE|RACK,...", value_delimiter = ',')]
     safe_to_stop: Vec<String>,
     /// Wait until every group is paired and the nodes of --safe-to-stop are safe, and fail if that takes longer than this
@@ -34,10 +34,9 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     let endpoints = arguments.cluster.resolve_endpoints()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let start_time = Instant::now();
-    let is_ready = |(status, dependent_groups): &(ClusterStatus, Vec<u32>)| {
-        status.is_fully_paired() && dependent_groups.is_empty()
-    };
-    let (status, dependent_groups) = loop {
+    let is_ready =
+        |(status, obstacles): &(ClusterStatus, Vec<String>)| status.is_fully_paired() && obstacles.is_empty();
+    let (status, obstacles) = loop {
         let result = fetch_status(&admin, &endpoints, &arguments.safe_to_stop).await;
         if result.as_ref().is_ok_and(is_ready) || start_time.elapsed() >= arguments.wait_paired.unwrap_or_default() {
             break result?;
@@ -60,12 +59,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         [node_id] if node_id.parse::<u32>().is_ok() => format!("node {node_id} is"),
         selectors => format!("the nodes {} are", selectors.join(",")),
     };
-    ensure!(
-        dependent_groups.is_empty(),
-        "{subject} not safe to stop: {} groups would be unavailable or lack records ({})",
-        dependent_groups.len(),
-        format_group_list(&dependent_groups)
-    );
+    ensure!(obstacles.is_empty(), "{subject} not safe to stop: {}", obstacles.join("; "));
     if !output.json {
         print_line(format_args!("\n{subject} safe to stop"))?;
     }
@@ -84,19 +78,28 @@ fn check_store_capacity(status: &ClusterStatus) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the status, and the groups that depend on the nodes which `selectors` name.
+/// Returns the status, and why the nodes that `selectors` name must not stop.
 async fn fetch_status(
     admin: &AdminClient,
     endpoints: &[String],
     selectors: &[String],
-) -> Result<(ClusterStatus, Vec<u32>), ClusterError> {
+) -> Result<(ClusterStatus, Vec<String>), ClusterError> {
     if selectors.is_empty() {
         return Ok((admin.get_cluster_status(endpoints).await?, Vec::new()));
     }
     let node_ids = select_nodes(&admin.fetch_metadata(endpoints).await?, selectors)?;
     let status = admin.get_status_before_stop(endpoints, &node_ids).await?;
-    let dependent_groups = status.find_dependent_groups(&node_ids);
-    Ok((status, dependent_groups))
+    let effects = [
+        (status.find_dependent_groups(&node_ids), "would be unavailable or lack records"),
+        (
+            status.find_groups_losing_protection(&node_ids),
+            "have one copy, and would lose the protection of their tail; `twinlog cluster drain-node` moves it if the rack has a third node",
+        ),
+    ];
+    let obstacles = effects.iter().filter(|(groups, _)| !groups.is_empty());
+    let obstacles =
+        obstacles.map(|(groups, effect)| format!("{} groups {effect} ({})", groups.len(), format_group_list(groups)));
+    Ok((status, obstacles.collect()))
 }
 
 /// Prints nothing for a cluster without pending credits and holds.
@@ -136,7 +139,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
          format:  version {}{}\n\
          nodes:   {reachable_count} of {} reachable\n\
          groups:  {total} total, {paired} paired, {solo} solo, {catching_up} catching_up, {unavailable} unavailable\n\
-         exposed: {} on one copy\n\
+         exposed: {} on one copy, {} of it without a tail\n\
          moving:  {} groups; {} leaders are not on their preferred node",
         status.cluster_id,
         status.metadata_version,
@@ -144,6 +147,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         if status.can_finalize_upgrade { "; every node is ready for `twinlog cluster finalize-upgrade`" } else { "" },
         status.nodes.len(),
         format_size(status.exposed_bytes),
+        format_size(status.unprotected_bytes),
         status.moving_group_count,
         status.displaced_leader_count,
     ))?;
@@ -200,11 +204,12 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
             &group.leader_node_id.to_string(),
             &group.holder_node_id.map_or("-".to_owned(), |node_id| node_id.to_string()),
             &format_size(group.exposed_bytes),
+            if group.is_tail_protected { "yes" } else { "no" },
             &if group.since_unix_ms == 0 { "-".to_owned() } else { humantime::format_duration(duration).to_string() },
             &group.remark,
         ])
     });
-    let header = format_single_copy_row(["GROUP", "STATE", "ON NODE", "HOLDER", "EXPOSED", "FOR", "REMARK"]);
+    let header = format_single_copy_row(["GROUP", "STATE", "ON NODE", "HOLDER", "EXPOSED", "IN TAIL", "FOR", "REMARK"]);
     print_table(&header, single_copy_rows, row_limit)?;
 
     let lost_rows = status.lost_records.iter().map(|lost| format!("{:<6} {:?}", lost.group, lost.offsets));
@@ -285,8 +290,8 @@ fn format_node_row(
     format!("{identity} {replicas:>8} {leaders:>7}  {safety:<12}  {release:<7} {stored:>9} {free:>9}  {state}")
 }
 
-fn format_single_copy_row([group, state, node_id, holder, exposed, duration, remark]: [&str; 7]) -> String {
-    format!("{group:<6} {state:<11} {node_id:>7} {holder:>6} {exposed:>10}  {duration:<11}  {remark}")
+fn format_single_copy_row([group, state, node_id, holder, exposed, protected, duration, remark]: [&str; 8]) -> String {
+    format!("{group:<6} {state:<11} {node_id:>7} {holder:>6} {exposed:>10}  {protected:<7}  {duration:<11}  {remark}")
         .trim_end()
         .to_owned()
 }

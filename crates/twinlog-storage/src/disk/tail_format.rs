@@ -4,32 +4,43 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{LogPosition, StoredTail, TailKey, TailState, TailWrite};
+use twinlog_consensus::{LogPosition, StoredTail, TailId, TailKey, TailState, TailWrite};
 
-use super::chain::Chain;
 use crate::WriteSequence;
 use crate::codec::{DecodeError, decode_entries, decode_value, encode_value, put_entry, put_value};
 use crate::disk::data_file::Extent;
+use crate::disk::tail_chain::Chain;
 
-/// The key, the base, the commit position and the state of a write. A deletion has only the key.
-type WriteHeader = (TailKey, Option<(LogPosition, LogPosition, TailState)>);
+/// The fields of a write between its key and its entries.
+#[derive(Serialize, Deserialize)]
+enum WriteHeader {
+    Delete,
+    Update { base: LogPosition, commit: LogPosition, state: TailState },
+    Copy { source_id: TailId, state: TailState },
+}
 
 pub(crate) fn put_tail_write(output: &mut Vec<u8>, write: &TailWrite) {
-    match write {
-        TailWrite::Update { key, base, commit, state, entries } => {
-            put_value(output, &(*key, Some((*base, *commit, *state))) as &WriteHeader);
+    match *write {
+        TailWrite::Update { key, base, commit, state, ref entries } => {
+            put_value(output, &(key, WriteHeader::Update { base, commit, state }));
             entries.iter().for_each(|entry| put_entry(output, entry));
         }
-        TailWrite::Delete(key) => put_value(output, &(*key, None) as &WriteHeader),
+        TailWrite::Copy { key, source_id, state } => put_value(output, &(key, WriteHeader::Copy { source_id, state })),
+        TailWrite::Delete(key) => put_value(output, &(key, WriteHeader::Delete)),
     }
 }
 
 pub(crate) fn decode_tail_write(bytes: &Bytes) -> Result<TailWrite, DecodeError> {
-    let ((key, fields), remaining): (WriteHeader, _) =
+    let ((key, header), remaining) =
         postcard::take_from_bytes(bytes).map_err(|_| DecodeError("the header of a tail's write is malformed"))?;
-    let Some((base, commit, state)) = fields else { return Ok(TailWrite::Delete(key)) };
-    let entries = decode_entries(&bytes.slice_ref(remaining)).collect::<Result<_, _>>()?;
-    Ok(TailWrite::Update { key, base, commit, state, entries })
+    Ok(match header {
+        WriteHeader::Update { base, commit, state } => {
+            let entries = decode_entries(&bytes.slice_ref(remaining)).collect::<Result<_, _>>()?;
+            TailWrite::Update { key, base, commit, state, entries }
+        }
+        WriteHeader::Copy { source_id, state } => TailWrite::Copy { key, source_id, state },
+        WriteHeader::Delete => TailWrite::Delete(key),
+    })
 }
 
 /// A data file with the entries that one checkpoint has taken from all tails.

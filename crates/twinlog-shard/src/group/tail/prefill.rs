@@ -1,0 +1,73 @@
+//! Moves a tail away from a holder that stops or drains (T6). The next holder gets the committed entries before the
+//! fence names it, so they stay protected.
+
+use std::time::Duration;
+
+use twinlog_consensus::{Entry, Epoch, LogIndex, ProcessId, Replica};
+
+use super::backfill::{PART_BYTES, charge_part};
+use crate::context::ShardContext;
+use crate::group::Group;
+use crate::interface::LinkId;
+
+/// No part starts while the next holder has this much unflushed.
+const WINDOW_BYTES: u64 = 1 << 20;
+const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// What one connection has carried in one epoch.
+pub(super) struct Prefill {
+    link_id: LinkId,
+    epoch: Epoch,
+    next_index: LogIndex,
+    /// The commit index at the start. Later entries are not paced, so that the prefill ends at any rate of writes.
+    paced_index: LogIndex,
+}
+
+impl Group {
+    /// Returns the successor of a leaving holder whose tail protects entries, if the log still has those.
+    pub(super) fn find_next_holder(&self, context: &ShardContext) -> Option<ProcessId> {
+        self.replica.get_holder().filter(|holder| context.holder_candidates.is_leaving(*holder))?;
+        let peer_index = self.replica.get_replicated_index();
+        context.holder_candidates.get_chosen_holder().filter(|_| {
+            self.get_replication_state(context).tail_index > peer_index
+                && context.get_log(self.id).get_first_sendable_index() <= peer_index.get_next()
+        })
+    }
+
+    pub(super) fn start_prefill_part(&mut self, context: &mut ShardContext, holder: ProcessId) {
+        let link = context.peers.get_link(holder.replica_id.node_id);
+        let Some(link_id) = link.filter(|link| link.get_bytes_in_flight() < WINDOW_BYTES).map(|link| link.id) else {
+            return context.catch_up.backfills.delay_next_part(context.now.monotonic, WINDOW_POLL_INTERVAL);
+        };
+        let (epoch, paced_index) = (self.replica.get_epoch(), self.replica.get_commit_index());
+        let next_index = self.replica.get_replicated_index().get_next();
+        self.tail.prefill.take_if(|prefill| (prefill.link_id, prefill.epoch) != (link_id, epoch));
+        let prefill =
+            self.tail.prefill.get_or_insert_with(|| Box::new(Prefill { link_id, epoch, next_index, paced_index }));
+        let first_index = prefill.next_index;
+        self.read_backfill_part(context, first_index, PART_BYTES);
+    }
+
+    /// After the last part it starts the next epoch at once, whose first append then continues that part.
+    pub(super) fn send_prefill_part(&mut self, context: &mut ShardContext, holder: ProcessId, mut entries: Vec<Entry>) {
+        let commit_index = self.replica.get_commit_index();
+        entries.retain(|entry| entry.index <= commit_index);
+        let first_index = entries.first().map(|entry| entry.index);
+        let Some(mut prefill) = self.tail.prefill.take_if(|prefill| first_index == Some(prefill.next_index)) else {
+            return context.catch_up.backfills.record_failure(context.now.monotonic);
+        };
+        prefill.next_index.0 += entries.len() as u64;
+        charge_part(context, &entries[..entries.partition_point(|entry| entry.index <= prefill.paced_index)]);
+        let Ok(request) = self.replica.build_tail_prefill(entries.into()) else {
+            return context.catch_up.backfills.record_failure(context.now.monotonic);
+        };
+        self.send_to_holder(context, holder.replica_id, request);
+        if prefill.next_index <= commit_index {
+            self.tail.prefill = Some(prefill);
+        } else {
+            context.catch_up.backfills.remove_current_group();
+            context.counters.holder_changes += 1;
+            self.step_replica(context, Replica::replace_holder);
+        }
+    }
+}
