@@ -115,7 +115,9 @@ impl Group {
         {
             return false;
         }
-        if !reason.is_urgent() && !context.scheduler.request_leadership_transfer(self.id) {
+        // The limits on moves already bound the transfers that start one.
+        let is_leaving = placement.leaving_node_id == Some(context.get_node_id().0);
+        if !reason.is_urgent() && !is_leaving && !context.scheduler.request_leadership_transfer(self.id) {
             return true;
         }
         if self.step_replica(context, |replica, step_context| replica.transfer_leadership(step_context)).is_ok() {
