@@ -60,8 +60,10 @@ impl CallQueue {
     ) -> Vec<Call> {
         let find_call_group = |call: &Call| call.request.as_ref().and_then(&find_group);
         let must_wait = |call: &mut Call| {
-            let must_wait = self.used_units >= ITERATION_UNITS
-                || (!self.backlog.is_empty() && self.backlog.queues.contains_key(&find_call_group(call)));
+            // Credits complete accepted transfers, so they precede new ones. The windows of their senders bound them.
+            let must_wait = !matches!(call.request, Some(Request::Deliver(_)))
+                && (self.used_units >= ITERATION_UNITS
+                    || (!self.backlog.is_empty() && self.backlog.queues.contains_key(&find_call_group(call))));
             self.used_units += if must_wait { 0 } else { estimate_call_units(call) };
             must_wait
         };
@@ -221,6 +223,14 @@ mod tests {
         assert_eq!(admit_calls(&mut queue, now, 2, 5000..5001) + admit_calls(&mut queue, now, 1, 10_000..10_001), 0);
         let call_ids = list_call_ids(&queue.dequeue_calls(now));
         assert!(call_ids.contains(&5000) && call_ids.contains(&10_000), "{call_ids:?}");
+    }
+
+    #[test]
+    fn channel_message_passes_a_backlog() {
+        let (mut queue, now) = (CallQueue::default(), Instant::now());
+        admit_calls(&mut queue, now, 1, 0..2000);
+        let calls = vec![Call { request: Some(Request::Deliver(Default::default())), ..Call::default() }];
+        assert_eq!(queue.admit_calls(now, ClientId(2), calls, |_| None).len(), 1);
     }
 
     #[test]
