@@ -2,18 +2,13 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use openraft::{
-    ReadPolicy,
-    async_runtime::WatchReceiver,
-    errors::{ClientWriteError, RaftError},
-};
-use prost::Message;
+use openraft::async_runtime::WatchReceiver;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 use twinlog_proto::v1::{
-    WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcomes, witness_operation, witness_outcome,
+    WitnessEmpty, WitnessOperation, WitnessOperations, witness_operation, witness_outcome,
     witness_reply::Kind as Reply, witness_request,
 };
 
@@ -21,7 +16,6 @@ use crate::{
     faults::RateLimiter,
     key_value::is_read_only,
     raft::{Member, Peers},
-    raft_types::Command,
 };
 
 /// A process serves requests and probes while it has had contact with a majority this recently.
@@ -30,8 +24,6 @@ pub const MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a request waits for a leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
-/// How long the leader waits for a majority to confirm one request.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// No client uses this key, because each of theirs has a prefix and a `/`.
 const SERVICE_ID_KEY: &str = "service-id";
 const SERVICE_ID_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -93,7 +85,8 @@ impl Executor {
                 value: service_id.to_le_bytes().to_vec().into(),
                 ..WitnessOperation::default()
             };
-            let reply = self.execute_request(WitnessOperations { operations: vec![operation] }).await;
+            let reply =
+                self.execute_request(WitnessOperations { operations: vec![operation], is_deferrable: false }).await;
             if let Reply::Outcomes(reply) = reply
                 && let [outcome] = &reply.outcomes[..]
             {
@@ -114,35 +107,7 @@ impl Executor {
         if self.member.get_leader(MAJORITY_TIMEOUT) != Some(self.index) {
             return Reply::NotLeader(WitnessEmpty {});
         }
-        let execution = async {
-            if is_read_only(&request) { self.execute_reads(request).await } else { self.execute_writes(request).await }
-        };
-        let mut reply = timeout(COMMIT_TIMEOUT, execution).await;
-        if let Ok(Reply::Outcomes(outcomes)) = &mut reply {
-            outcomes.unix_ms = std::time::UNIX_EPOCH.elapsed().ok().map(|elapsed| elapsed.as_millis() as u64);
-        }
-        reply.unwrap_or_else(|_| Reply::Unavailable(format!("no majority answered within {COMMIT_TIMEOUT:?}")))
-    }
-
-    /// Confirms leadership with a majority, which needs no disk write, and reads the applied state.
-    ///
-    /// A restart resets that state to the last snapshot. It is current again here, because a
-    /// restarted process leads only in a new term, and the read waits for that term's first entry.
-    async fn execute_reads(&self, request: WitnessOperations) -> Reply {
-        match self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
-            Ok(_) => Reply::Outcomes(self.member.state_machine.read_values(request)),
-            Err(_) => Reply::NotLeader(WitnessEmpty {}),
-        }
-    }
-
-    async fn execute_writes(&self, request: WitnessOperations) -> Reply {
-        match self.member.raft.client_write(Command(request.encode_to_vec().into())).await {
-            Ok(response) => WitnessOutcomes::decode(response.data)
-                .map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Outcomes),
-            // An entry that was appended and then discarded is reported as `LogEntryDiscarded`.
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Reply::NotLeader(WitnessEmpty {}),
-            Err(error) => Reply::Unavailable(error.to_string()),
-        }
+        self.member.execute_request(request).await
     }
 
     async fn forward_request(&self, leader: u64, request: WitnessOperations) -> Reply {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{TryFutureExt, future::select_ok};
+use futures::{FutureExt, TryFutureExt, future::select_ok};
 use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
@@ -227,11 +227,16 @@ impl Service for Frontend {
             }
         };
         let (frontend, replies) = (self.clone(), replies.clone());
-        tokio::spawn(async move {
+        let is_execution = permit.is_some();
+        let mut task = Box::pin(async move {
             let kind = frontend.stopped.run_until_cancelled(frontend.execute_request(request)).await;
             frontend.reply_sender.send_reply(class, &replies, WitnessReply { id, kind });
             drop(permit);
         });
+        // The first poll queues the operations, so those of one connection keep their order, which tasks would not.
+        if !is_execution || tokio::task::unconstrained(&mut task).now_or_never().is_none() {
+            tokio::spawn(task);
+        }
     }
 
     fn get_max_frame_bytes(info: &ConnectionInfo) -> usize {

@@ -35,6 +35,19 @@ pub fn is_read_only(request: &WitnessOperations) -> bool {
     request.operations.iter().all(|operation| operation.kind() == Kind::Read)
 }
 
+/// Replaces each value beyond the size limit of one reply by `LimitExceeded`.
+pub fn limit_reply_size(outcomes: impl Iterator<Item = WitnessOutcome>) -> Vec<WitnessOutcome> {
+    let mut reply_bytes = 0;
+    let limit_outcome = |outcome: WitnessOutcome| {
+        reply_bytes += outcome.value.len();
+        if reply_bytes > MAX_REQUEST_BYTES && !outcome.value.is_empty() {
+            return create_outcome(witness_outcome::Kind::LimitExceeded);
+        }
+        outcome
+    };
+    outcomes.map(limit_outcome).collect()
+}
+
 #[derive(Default)]
 pub struct KeyValueMap {
     values: BTreeMap<String, Bytes>,
@@ -56,15 +69,7 @@ impl KeyValueMap {
 
     /// Applies the operations in order. The result depends only on the map and on `request`.
     pub fn apply_request(&mut self, request: WitnessOperations) -> WitnessOutcomes {
-        let mut reply_bytes = 0;
-        let outcomes = request.operations.into_iter().map(|operation| {
-            let outcome = self.apply_operation(operation);
-            reply_bytes += outcome.value.len();
-            if reply_bytes > MAX_REQUEST_BYTES && !outcome.value.is_empty() {
-                return create_outcome(witness_outcome::Kind::LimitExceeded);
-            }
-            outcome
-        });
+        let outcomes = request.operations.into_iter().map(|operation| self.apply_operation(operation));
         WitnessOutcomes {
             outcomes: outcomes.collect(),
             unix_ms: None,

@@ -2,11 +2,12 @@
 //! processes. `proto/twinlog/v1/witness.proto` defines its protocol.
 //!
 //! A request passes from `frontend` (connections, permissions, counters) through `executor`
-//! (forwarding to the leader, Raft) to `key_value` (the operations). `admission` decides
+//! (forwarding to the leader), `batcher` and `raft` to `key_value` (the operations). `admission` decides
 //! when a process may take part in Raft, from its `marker` and the reports of `peer_monitor`.
 //! `relay` is a separate kind of process that shares the protocol and `probes`.
 
 mod admission;
+mod batcher;
 mod config;
 mod connection;
 mod executor;
@@ -27,6 +28,7 @@ mod watchdog;
 
 pub use config::{DEFAULT_MARKER_DIRECTORY, ServerConfig, ServerError};
 pub use local::LocalService;
+pub use raft::replay_wal_bytes;
 pub use relay::{DEFAULT_RELAY_CAPACITY, Relay};
 pub use server::CasServer;
 pub use twinlog_witness::cas::PROCESS_COUNT;

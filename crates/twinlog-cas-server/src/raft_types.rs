@@ -16,8 +16,8 @@ impl fmt::Display for Command {
 }
 
 openraft::declare_raft_types!(
-    /// A node ID is the index of a process. A response is an encoded `WitnessOutcomes`.
-    pub TypeConfig: D = Command, R = Bytes, Node = openraft::EmptyNode
+    /// A node ID is the index of a process.
+    pub TypeConfig: D = Command, R = twinlog_proto::v1::WitnessOutcomes, Node = openraft::EmptyNode
 );
 
 pub type LeaderId = openraft::alias::LeaderIdOf<TypeConfig>;

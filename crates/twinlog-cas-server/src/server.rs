@@ -131,7 +131,7 @@ impl CasServer {
         tracing::info!(index = self.index, directory = ?self.directory, "the witness process has started");
         let executor = frontend.executor.wait().await;
         tokio::select! {
-            cause = executor.member.run() => Err(ServerError::Stopped(cause)),
+            Err(error) = executor.member.run_maintenance() => Err(error.into()),
             never = executor.ping_leader() => match never {},
             never = run_watchdog(&frontend.monitor, executor, &frontend.suspension_reason) => match never {},
             Err(error) = self.store_service_id(executor) => Err(error.into()),

@@ -15,6 +15,8 @@ pub enum Priority {
     Background,
     /// The group cannot commit before the reply, but no client waits.
     Idle,
+    /// A client asks this replica who leads, and its calls wait at the other.
+    ClientsAsking,
     /// A client waits for the reply.
     ClientsWaiting,
 }

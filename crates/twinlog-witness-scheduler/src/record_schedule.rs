@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-/// The most campaign reads that all nodes together have in the queue of a slow store.
+use twinlog_consensus::RecordCallLimits;
+
+/// The most probes, and the most campaign reads, that all nodes together have in the queue of a slow store.
 const SLOW_CALL_BUDGET: usize = 256;
 
 /// How often a node writes its record. The default is that of the CAS service.
@@ -14,6 +16,12 @@ pub struct RecordSchedule {
     pub record_budget: u32,
     /// The most calls per second from the whole cluster for which solo leaders wait.
     pub solo_call_budget: u32,
+    /// Whether probes keep to that budget even while the store has no queue, and never overlap on a slow store.
+    pub is_budget_strict: bool,
+    /// Above 1 only for a store that executes the requests of one connection in order.
+    pub max_writes_in_flight: u32,
+    /// Whether the store delays periodic writes, so that they share flushes.
+    pub can_defer_writes: bool,
     /// The time between two such calls of a node in a small cluster.
     pub min_call_spacing: Duration,
     /// For how long after a confirmed record a solo leader commits without another one.
@@ -26,6 +34,9 @@ impl Default for RecordSchedule {
             min_period: Duration::from_secs(1),
             record_budget: 1000,
             solo_call_budget: 100_000,
+            is_budget_strict: false,
+            max_writes_in_flight: 8,
+            can_defer_writes: true,
             min_call_spacing: Duration::ZERO,
             contact_grace: Duration::ZERO,
         }
@@ -40,16 +51,30 @@ impl RecordSchedule {
 
     /// Returns the minimum time between two calls of such a node for which its solo leaders wait.
     pub fn get_call_spacing(self, node_count: usize) -> Duration {
-        self.min_call_spacing.max(self.get_probe_spacing(node_count))
+        self.min_call_spacing.max(self.get_budget_spacing(node_count))
     }
 
-    /// Returns how many campaign reads such a node may have in flight to a slow store.
+    /// Returns how many probes, and how many campaign reads, such a node may have in flight to a slow store.
     pub fn get_slow_call_limit(node_count: usize) -> u32 {
         (SLOW_CALL_BUDGET / node_count.max(1)).max(1) as u32
     }
 
-    /// Returns the spacing of the calls that only read.
+    /// Returns the minimum spacing of the calls that only read.
     pub fn get_probe_spacing(self, node_count: usize) -> Duration {
+        if self.is_budget_strict { self.get_budget_spacing(node_count) } else { Duration::ZERO }
+    }
+
+    /// Returns the limits of such a node. Only format version 5 `allows_new_writes`, which are pipelined or deferrable.
+    pub fn get_call_limits(self, node_count: usize, allows_new_writes: bool) -> RecordCallLimits {
+        RecordCallLimits {
+            max_probe_spacing: self.get_budget_spacing(node_count),
+            max_slow_probes: if self.is_budget_strict { 1 } else { Self::get_slow_call_limit(node_count) },
+            max_writes_in_flight: if allows_new_writes { self.max_writes_in_flight } else { 1 },
+            may_defer_writes: allows_new_writes && self.can_defer_writes,
+        }
+    }
+
+    fn get_budget_spacing(self, node_count: usize) -> Duration {
         Duration::from_secs(node_count as u64) / self.solo_call_budget.max(1)
     }
 }

@@ -295,7 +295,7 @@ impl RegisterScheduler {
             _ if self.backoff.is_some() => BACKOFF_BATCH_CALLS,
             // Background calls leave room for urgent ones, in the window and in the store's queue.
             Priority::Background => self.window.get_size().div_ceil(8),
-            Priority::Idle | Priority::ClientsWaiting => self.window.get_size(),
+            Priority::Idle | Priority::ClientsAsking | Priority::ClientsWaiting => self.window.get_size(),
         };
         limit.saturating_sub(self.queue.count_groups_in_flight())
     }

@@ -195,9 +195,12 @@ impl WitnessConfig {
     /// Returns how often a node writes its record, with the backend's default budget if none is set.
     pub fn get_record_schedule(&self) -> RecordSchedule {
         let (solo_call_budget, contact_grace) = (self.get_probe_config().probe_budget, self.contact_grace);
-        let base = RecordSchedule { solo_call_budget, contact_grace, ..RecordSchedule::default() };
+        // S3 bills and throttles requests without becoming slower first.
+        let is_budget_strict = self.probe_budget.is_some() || self.backend == Backend::S3;
+        let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, ..RecordSchedule::default() };
+        let base = RecordSchedule { max_writes_in_flight: 1, can_defer_writes: false, ..cas };
         let schedule = match self.backend {
-            Backend::Cas => base,
+            Backend::Cas => cas,
             // Each write leaves a revision until the next compaction.
             Backend::Etcd => {
                 let is_spaced = self.keep_etcd_history && self.probe_budget.is_none();

@@ -150,6 +150,11 @@ pub trait Store: Send + Sync {
     /// operations are not atomic as a whole.
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError>;
 
+    /// Does the same for writes for which nothing waits. Only for a cluster of format version 5 or later.
+    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.execute(operations).await
+    }
+
     /// Sends the store's cheapest request, and succeeds only when the store answers that request.
     async fn probe(&self) -> Result<(), StoreError>;
 

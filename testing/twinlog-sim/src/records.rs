@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use twinlog_consensus::{
-    InactiveReason, NodeId, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId, RollbackGuard,
-    StoreId, VersionedRecord,
+    InactiveReason, NodeId, NodeRecord, RecordKey, RecordReading, RecordRequest, RegisterVersion, ReplicaId,
+    RollbackGuard, StoreId, VersionedRecord,
 };
 use twinlog_storage::{DiskImage, FileSystem};
 
@@ -35,23 +35,30 @@ impl RecordTable {
 
     /// Returns false for a write whose condition does not hold.
     pub fn execute_request(&mut self, key: RecordKey, request: RecordRequest) -> bool {
-        match request {
-            RecordRequest::Read => {}
-            RecordRequest::RevokeStore => drop(self.identities.remove(&key.store_id)),
-            RecordRequest::Write { expected_version, record } => {
-                if expected_version.as_ref() != self.records.get(&key).map(|stored| &stored.version) {
-                    return false;
-                }
-                let version = RegisterVersion(format!("{:?} {}", record.stamp, record.previous_counter).into());
-                self.records.insert(key, VersionedRecord { record, version });
+        let (expected_version, record) = match request {
+            RecordRequest::Read => return true,
+            RecordRequest::RevokeStore => {
+                self.identities.remove(&key.store_id);
+                return true;
             }
+            RecordRequest::Write { expected_version, record }
+            | RecordRequest::DeferrableWrite { expected_version, record } => (expected_version, record),
+            RecordRequest::PipelinedWrite { predecessor, record } => (Some(compute_version(&predecessor)), record),
+        };
+        if expected_version.as_ref() != self.records.get(&key).map(|stored| &stored.version) {
+            return false;
         }
+        self.records.insert(key, VersionedRecord { version: compute_version(&record), record });
         true
     }
 
     fn get_counter(&self, key: RecordKey) -> u64 {
         self.records.get(&key).map_or(0, |stored| stored.record.stamp.counter)
     }
+}
+
+fn compute_version(record: &NodeRecord) -> RegisterVersion {
+    RegisterVersion(format!("{:?} {}", record.stamp, record.previous_counter).into())
 }
 
 /// How far the processes of one disk have come with its record.

@@ -160,6 +160,11 @@ impl LogStore {
         self.database.write(changes).await
     }
 
+    /// See [`Database::enable_wal`].
+    pub async fn enable_wal(&self) -> io::Result<()> {
+        self.database.enable_wal().await
+    }
+
     /// Finishes the queued writes and releases the database.
     pub async fn close(&self) {
         self.database.close().await;

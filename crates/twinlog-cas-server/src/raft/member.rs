@@ -1,20 +1,30 @@
 //! The Raft member of an admitted process.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use openraft::{Config, Instant, Raft, SnapshotPolicy, async_runtime::WatchReceiver, raft::VoteRequest};
+use tokio::time::sleep;
+use twinlog_proto::v1::{WitnessOperations, witness_reply::Kind as Reply};
 
-use super::{LogStore, Peers, state_machine::StateMachine};
+use super::{LogStore, Peers, operations::BatchExecutor, state_machine::StateMachine};
 use crate::{
+    batcher::Batcher,
     format::encode,
+    key_value::is_read_only,
     raft_types::{LogId, MessageBody, TypeConfig},
 };
+
+/// How often the member checks its state. A wake-up at each change of it would cost more than most requests.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The running Raft member of this process.
 pub struct Member {
     pub raft: Raft<TypeConfig, StateMachine>,
-    pub state_machine: StateMachine,
+    index: u64,
+    state_machine: StateMachine,
+    reads: Batcher,
+    writes: Batcher,
     log_store: LogStore,
     /// The lowest log that this process supports in an election.
     required_log_id: Option<LogId>,
@@ -33,7 +43,16 @@ impl Member {
         let raft = Raft::new(index, config, peers, log_store.clone(), state_machine.clone())
             .await
             .map_err(io::Error::other)?;
-        Ok(Self { raft, state_machine, log_store, required_log_id })
+        let reader = BatchExecutor { raft: raft.clone(), state_machine: state_machine.clone() };
+        let writer = reader.clone();
+        let reads = Batcher::start(move |batch| reader.clone().execute_reads(batch));
+        let writes = Batcher::start(move |batch| writer.clone().execute_writes(batch));
+        Ok(Self { raft, index, state_machine, reads, writes, log_store, required_log_id })
+    }
+
+    /// Executes `request` if this process leads. The reply `NotLeader` means that it was not applied.
+    pub async fn execute_request(&self, request: WitnessOperations) -> Reply {
+        if is_read_only(&request) { &self.reads } else { &self.writes }.execute_request(request).await
     }
 
     /// Returns the log that this process must still receive before it is a full copy of the store.
@@ -41,21 +60,26 @@ impl Member {
         self.required_log_id.filter(|log_id| self.log_store.get_position().last_log_id < Some(*log_id))
     }
 
-    /// Enables campaigns once the log has caught up. Returns the cause when Raft has stopped.
-    pub async fn run(&self) -> String {
+    /// Enables campaigns once the log has caught up, starts snapshots and switches the storage format. Fails when Raft has
+    /// stopped.
+    pub async fn run_maintenance(&self) -> io::Result<Infallible> {
+        let (mut has_caught_up, mut is_finalized) = (false, false);
         let mut metrics = self.raft.metrics();
-        let mut has_caught_up = false;
         loop {
-            if let Err(error) = &metrics.borrow_watched().running_state {
-                return error.to_string();
-            }
+            metrics.borrow_watched().running_state.clone().map_err(io::Error::other)?;
             if !has_caught_up && self.find_missing_log_id().is_none() {
                 has_caught_up = true;
                 self.raft.runtime_config().elect(true);
             }
-            if metrics.changed().await.is_err() {
-                return "the Raft task has ended".into();
+            if !is_finalized && self.state_machine.find_finalizing_operation().is_none() {
+                is_finalized = true;
+                self.log_store.enable_wal().await?;
             }
+            if self.state_machine.is_snapshot_due(self.index) {
+                self.raft.trigger().snapshot().await.map_err(io::Error::other)?;
+            }
+            sleep(MAINTENANCE_INTERVAL).await;
+            metrics.changed().await.map_err(|_| io::Error::other("the Raft task has ended"))?;
         }
     }
 
@@ -121,8 +145,9 @@ fn create_config(enable_elect: bool) -> io::Result<Arc<Config>> {
         broadcast_submitted_on_append: Some(true),
         backoff: Some("50ms".into()),
         max_payload_entries: 1024,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(2000),
-        max_in_snapshot_log_to_keep: 500,
+        // `StateMachine::is_snapshot_due` decides.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 200,
         ..Config::default()
     };
     config.validate().map(Arc::new).map_err(io::Error::other)

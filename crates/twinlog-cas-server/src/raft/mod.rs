@@ -4,10 +4,12 @@ mod database;
 mod log_store;
 mod member;
 mod network;
+mod operations;
 mod state_machine;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use database::replay_wal_bytes;
 pub use log_store::LogStore;
 pub use member::Member;
 pub use network::Peers;

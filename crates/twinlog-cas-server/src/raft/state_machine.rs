@@ -12,7 +12,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use prost::Message;
-use twinlog_proto::v1::{WitnessOperations, WitnessOutcomes};
+use twinlog_proto::v1::{WitnessOperation, WitnessOperations, WitnessOutcomes, witness_operation};
 
 use super::{
     database::{Change, Database, Field},
@@ -23,6 +23,16 @@ use crate::{
     key_value::KeyValueMap,
     raft_types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig},
 };
+
+/// Exists once each process may use the newest storage format. Keys of clients have a `/`.
+const FINALIZATION_KEY: &str = "storage-format-2";
+/// What an entry costs beyond its size: one block of the WAL.
+const ENTRY_OVERHEAD_BYTES: usize = 4096;
+/// A snapshot follows once the later entries have cost this many bytes plus a multiple of the store's size.
+const MIN_SNAPSHOT_INTERVAL_BYTES: usize = 8 << 20;
+const SNAPSHOT_INTERVAL_FACTOR: usize = 8;
+/// Bounds the memory of the log.
+const MAX_SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
 
 /// Clones share their contents.
 #[derive(Clone)]
@@ -38,26 +48,35 @@ struct AppliedState {
     last_log_id: Option<LogId>,
     membership: StoredMembership,
     map: KeyValueMap,
+    /// The cost of the entries after the last snapshot.
+    log_bytes: usize,
 }
 
 impl AppliedState {
     fn from_snapshot(Snapshot { meta, snapshot: data }: &Snapshot) -> io::Result<Self> {
-        Ok(Self { last_log_id: meta.last_log_id, membership: meta.last_membership.clone(), map: decode(data)? })
+        Ok(Self {
+            last_log_id: meta.last_log_id,
+            membership: meta.last_membership.clone(),
+            map: decode(data)?,
+            log_bytes: 0,
+        })
     }
 
-    fn apply_entry(&mut self, entry: Entry) -> io::Result<Bytes> {
+    fn apply_entry(&mut self, entry: Entry) -> io::Result<WitnessOutcomes> {
+        self.log_bytes += ENTRY_OVERHEAD_BYTES;
         self.last_log_id = Some(entry.log_id);
         match entry.payload {
             EntryPayload::Normal(command) => {
+                self.log_bytes += command.0.len();
                 let request = WitnessOperations::decode(command.0).map_err(io::Error::other)?;
-                return Ok(self.map.apply_request(request).encode_to_vec().into());
+                return Ok(self.map.apply_request(request));
             }
             EntryPayload::Membership(membership) => {
                 self.membership = StoredMembership::new(self.last_log_id, membership)
             }
             EntryPayload::Blank => {}
         }
-        Ok(Bytes::new())
+        Ok(WitnessOutcomes::default())
     }
 }
 
@@ -71,6 +90,22 @@ impl StateMachine {
     pub fn read_values(&self, request: WitnessOperations) -> WitnessOutcomes {
         debug_assert!(crate::key_value::is_read_only(&request));
         lock(&self.applied).map.apply_request(request)
+    }
+
+    /// Returns the operation that lets all processes switch their storage format, unless it has been applied.
+    pub fn find_finalizing_operation(&self) -> Option<WitnessOperation> {
+        (!lock(&self.applied).map.get_values().contains_key(FINALIZATION_KEY)).then(|| WitnessOperation {
+            kind: witness_operation::Kind::Create.into(),
+            key: FINALIZATION_KEY.into(),
+            ..WitnessOperation::default()
+        })
+    }
+
+    /// The interval differs by `process_index`, so that two processes rarely write a snapshot at once.
+    pub fn is_snapshot_due(&self, process_index: u64) -> bool {
+        let applied = lock(&self.applied);
+        let interval_bytes = MIN_SNAPSHOT_INTERVAL_BYTES + SNAPSHOT_INTERVAL_FACTOR * applied.map.get_stored_bytes();
+        applied.log_bytes >= interval_bytes.min(MAX_SNAPSHOT_INTERVAL_BYTES) / 10 * (10 + process_index as usize)
     }
 
     async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
@@ -88,7 +123,8 @@ impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, data) = {
-            let applied = lock(&self.applied);
+            let mut applied = lock(&self.applied);
+            applied.log_bytes = 0;
             (
                 SnapshotMeta { last_log_id: applied.last_log_id, last_membership: applied.membership.clone() },
                 encode(&applied.map)?,

@@ -208,12 +208,59 @@ async fn two_restarted_processes_recover_the_snapshot_and_the_log() {
     assert_eq!(read_counter(&store).await.0, expected_count);
 }
 
+#[tokio::test]
+async fn first_deferrable_write_switches_the_storage_format_of_every_process() {
+    let mut test = TestService::start().await;
+    let store = test.connect();
+    let wal_paths = [0, 1, 2].map(|index| test.service.get_data_directory(index).join("witness-0.wal"));
+    increment_counter(&store).await;
+    test.service.stop_server(2).await.unwrap();
+    assert!(!wal_paths.iter().any(|path| path.exists()));
+    let delete_key = || vec![(Key::Named("filler".into()), Operation::Delete)];
+    wait_until("the write succeeds", async || store.execute_deferrable(delete_key()).await.is_ok()).await;
+    write_past_snapshot(&store).await;
+    test.service.start_server(2).await.unwrap();
+    wait_until("every process has a WAL", async || wal_paths.iter().all(|path| path.exists())).await;
+    let expected_count = increment_counter(&store).await;
+    for index in 0..PROCESS_COUNT {
+        test.service.stop_server(index).await.unwrap();
+    }
+    for index in 0..PROCESS_COUNT {
+        test.service.start_server(index).await.unwrap();
+    }
+    assert_eq!(read_counter(&store).await.0, expected_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn writes_of_one_connection_are_applied_in_order() {
+    let test = TestService::start().await;
+    for index in 0..PROCESS_COUNT {
+        let store = test.connect_to_process(index);
+        // An election can reorder or fail the writes of one attempt.
+        wait_until("all writes succeed", async || {
+            let key = Key::Register(GroupId(rand::random()));
+            let create_value = |count: u64| Bytes::from(count.to_string());
+            let create_write = |count: u64| {
+                let version =
+                    count.checked_sub(1).map(|count| twinlog_witness::cas::compute_version(&create_value(count)));
+                Operation::new_conditional_write(version.map(twinlog_witness::ValueVersion), create_value(count))
+            };
+            let results = join_all((0..30).map(|count| store.execute(vec![(key.clone(), create_write(count))]))).await;
+            results.iter().all(|result| matches!(result.as_deref(), Ok([Outcome::Written(_)])))
+        })
+        .await;
+    }
+}
+
 /// Increments the counter, and appends so many entries that it remains only in a snapshot.
 async fn write_past_snapshot(store: &Arc<dyn Store>) -> u64 {
     let count = increment_counter(store).await;
-    for _ in 0..10 {
-        let delete_key = async || store.execute(vec![(Key::Named("filler".into()), Operation::Delete)]).await.is_ok();
-        join_all((0..300).map(|_| wait_until("a delete succeeds", delete_key))).await;
+    // The small entries outnumber those that a purge keeps, and the large ones exceed the interval of snapshots.
+    for value_bytes in [0; 220].into_iter().chain([1 << 20; 16]) {
+        let expected_version = twinlog_witness::ValueVersion(Bytes::new());
+        let write = Operation::CompareAndSwap { expected_version, value: vec![0; value_bytes].into() };
+        let append_entry = async || store.execute(vec![(Key::Named("filler".into()), write.clone())]).await.is_ok();
+        wait_until("an entry commits", append_entry).await;
     }
     count
 }

@@ -65,6 +65,7 @@ pub struct CounterCallId {
     round: RecordRound,
     sent_at: MonotonicTime,
     is_probe: bool,
+    is_deferrable: bool,
 }
 
 /// A call on a record. Each is answered with a [`RecordReading`], or fails.
@@ -76,8 +77,32 @@ pub enum RecordRequest {
         expected_version: Option<RegisterVersion>,
         record: NodeRecord,
     },
+    /// A [`Self::Write`] for which nothing waits.
+    DeferrableWrite {
+        expected_version: Option<RegisterVersion>,
+        record: NodeRecord,
+    },
+    /// Writes `record` if the stored value is `predecessor`, whose write is still in flight.
+    PipelinedWrite {
+        predecessor: NodeRecord,
+        record: NodeRecord,
+    },
     /// Deletes the store's identity, so that no node acts on its registers any more.
     RevokeStore,
+}
+
+impl RecordRequest {
+    /// The most by which a store delays a [`Self::DeferrableWrite`].
+    pub const MAX_DEFERRAL: Duration = Duration::from_millis(20);
+
+    pub fn find_written_record(&self) -> Option<&NodeRecord> {
+        match self {
+            Self::Write { record, .. } | Self::DeferrableWrite { record, .. } | Self::PipelinedWrite { record, .. } => {
+                Some(record)
+            }
+            Self::Read | Self::RevokeStore => None,
+        }
+    }
 }
 
 /// A stored record, with the version that a write must name.
@@ -159,6 +184,25 @@ pub struct RecordConfig {
     pub probe_spacing: Duration,
     /// For how long after a confirmed write entries commit without another one.
     pub contact_grace: Duration,
+    pub limits: RecordCallLimits,
+}
+
+/// How far the calls on the record may overlap or wait. The default suits any store and format version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordCallLimits {
+    /// The most that a queue in the store raises the spacing of probes to.
+    pub max_probe_spacing: Duration,
+    /// The most probes in flight to a slow store. At least 1.
+    pub max_slow_probes: u32,
+    /// The most writes in flight to a fast store. At least 1.
+    pub max_writes_in_flight: u32,
+    pub may_defer_writes: bool,
+}
+
+impl Default for RecordCallLimits {
+    fn default() -> Self {
+        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, max_writes_in_flight: 1, may_defer_writes: false }
+    }
 }
 
 /// The clocks and the entropy for one call of a [`RollbackGuard`], and its outputs.

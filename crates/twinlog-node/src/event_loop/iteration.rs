@@ -7,7 +7,7 @@ use tokio::{
     sync::{oneshot, watch},
     time::Instant,
 };
-use twinlog_consensus::{GroupId, NodeId, RecordRequest};
+use twinlog_consensus::{GroupId, NodeId};
 use twinlog_proto::v1::{Error, call::Request};
 use twinlog_shard::{AdminReply, Input, Now, Output, Shard};
 use twinlog_witness::Witness;
@@ -153,7 +153,7 @@ impl EventLoop {
             Output::RecordCall { call_id, request } => {
                 let (witness, metadata) = (self.io.witness.clone(), self.io.metadata.clone());
                 self.spawn_for_input(async move {
-                    let is_write = matches!(request, RecordRequest::Write { .. });
+                    let is_write = request.find_written_record().is_some();
                     let reading = witness.execute_record_call(call_id.key, request).await;
                     // The status must not contradict this write until the next poll.
                     let has_store_error = metadata.get_store_error().is_some();

@@ -313,6 +313,7 @@ mod tests {
             period,
             call_spacing: period,
             probe_spacing: period,
+            limits: Default::default(),
             contact_grace: Duration::ZERO,
         };
         let writer = RollbackGuard::new(config, RecordState { store_id, confirmed_stamp, ..Default::default() }, false);

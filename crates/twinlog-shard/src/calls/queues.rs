@@ -119,6 +119,11 @@ impl RequestQueues {
         self.awaiting_leader.front().is_some_and(|call| call.request.is_leader_query())
     }
 
+    /// Returns whether calls wait for a leader, and the oldest and the newest of them are such queries.
+    pub fn awaits_leader_only_for_queries(&self) -> bool {
+        self.has_hedged_call() && self.awaiting_leader.back().is_some_and(|call| call.request.is_leader_query())
+    }
+
     pub fn is_newest_call_redirectable(&self) -> bool {
         self.awaiting_leader.back().is_some_and(|call| call.caller.is_redirectable)
     }

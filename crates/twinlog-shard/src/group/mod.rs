@@ -183,7 +183,13 @@ impl Group {
 
     /// Returns the priority of the group's register calls.
     pub fn get_register_priority(&self) -> Priority {
-        if self.calls.is_empty() { Priority::Idle } else { Priority::ClientsWaiting }
+        if self.calls.is_empty() {
+            Priority::Idle
+        } else if self.calls.awaits_leader_only_for_queries() {
+            Priority::ClientsAsking
+        } else {
+            Priority::ClientsWaiting
+        }
     }
 
     /// Performs and removes `outputs`. It makes no call that could produce further ones.

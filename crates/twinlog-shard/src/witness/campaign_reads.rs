@@ -28,7 +28,10 @@ impl<T> CampaignReads<T> {
 
     /// Raises the queued reads of `group_id` to at least `priority`.
     pub fn raise_priority(&mut self, group_id: GroupId, priority: Priority) {
-        for previous in [Priority::Background, Priority::Idle].into_iter().filter(|previous| *previous < priority) {
+        for previous in [Priority::Background, Priority::Idle, Priority::ClientsAsking]
+            .into_iter()
+            .filter(|previous| *previous < priority)
+        {
             for caller in self.queued_reads.remove(&(Reverse(previous), group_id)).unwrap_or_default() {
                 self.queue_read(group_id, caller, priority);
             }

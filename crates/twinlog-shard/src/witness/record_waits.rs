@@ -68,9 +68,9 @@ impl<R: Copy + PartialEq> BatchQueue<R> {
         self.batches.front().map_or(u64::MAX, |batch| batch.start_bytes)
     }
 
-    fn is_overdue(&self, now: MonotonicTime) -> bool {
+    fn is_overdue(&self, now: MonotonicTime, timeout: Duration) -> bool {
         let start_time = self.batches.front().map(|batch| batch.requested_at.max(self.last_confirmed_at));
-        start_time.is_some_and(|start_time| now >= start_time + CONFIRMATION_TIMEOUT)
+        start_time.is_some_and(|start_time| now >= start_time + timeout)
     }
 }
 
@@ -136,7 +136,7 @@ impl RecordWaits {
     pub fn require_capacity(&mut self, now: MonotonicTime, memory_budget_bytes: u64, group_id: GroupId) -> bool {
         let confirmed_bytes =
             self.requested_bytes.min(self.writes.get_start_bytes()).min(self.probes.get_start_bytes());
-        let must_wait = self.is_confirmation_overdue(now)
+        let must_wait = self.is_confirmation_overdue(now, CONFIRMATION_TIMEOUT)
             || self.logged_bytes - confirmed_bytes >= memory_budget_bytes / MEMORY_BUDGET_DIVISOR;
         if must_wait {
             self.waiting_groups.insert(group_id);
@@ -144,8 +144,8 @@ impl RecordWaits {
         !must_wait
     }
 
-    pub fn is_confirmation_overdue(&self, now: MonotonicTime) -> bool {
-        self.writes.is_overdue(now) || self.probes.is_overdue(now)
+    pub fn is_confirmation_overdue(&self, now: MonotonicTime, timeout: Duration) -> bool {
+        self.writes.is_overdue(now, timeout) || self.probes.is_overdue(now, timeout)
     }
 
     /// Passes the requests of this loop iteration to `guard`.

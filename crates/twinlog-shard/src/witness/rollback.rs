@@ -10,6 +10,7 @@ use twinlog_consensus::{
     RecordOutput, RecordReading, RecordRequest, RecordState, RegisterTrust, RegisterVersion, RollbackGuard, StoreId,
     StoreLoss,
 };
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::{DiskStatus, RecoveredReplica, WriteSequence};
 use twinlog_witness_scheduler::RecordSchedule;
@@ -278,6 +279,7 @@ fn create_config(process_id: ProcessId, schedule: RecordSchedule, metadata: &Clu
         call_spacing: schedule.get_call_spacing(node_count),
         probe_spacing: schedule.get_probe_spacing(node_count),
         contact_grace: schedule.contact_grace,
+        limits: schedule.get_call_limits(node_count, metadata.allows_format_version(ClusterVersion::V5)),
     }
 }
 

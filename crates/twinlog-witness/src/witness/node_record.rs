@@ -9,7 +9,8 @@ use twinlog_consensus::{
 
 use crate::{
     Key, Operation, Outcome, StoreError, ValueVersion, Witness, WitnessError,
-    codec::{decode_value, encode_bound_value},
+    cas::compute_version,
+    codec::{decode_value, encode_unique_value},
     store::RECORD_OPERATION_COUNT,
     witness::get_identity_key,
 };
@@ -22,7 +23,10 @@ impl Witness {
     pub async fn execute_record_call(&self, key: RecordKey, request: RecordRequest) -> Option<RecordReading> {
         let operations = list_record_operations(key, &request).into();
         let execute_call = async {
-            let mut outcomes = self.get_store().execute(operations).await?;
+            let mut outcomes = match request {
+                RecordRequest::DeferrableWrite { .. } => self.get_store().execute_deferrable(operations).await?,
+                _ => self.get_store().execute(operations).await?,
+            };
             if matches!((&request, outcomes.last()), (RecordRequest::RevokeStore, Some(Outcome::Absent))) {
                 self.delete_anchor(key.store_id).await?;
             }
@@ -73,10 +77,19 @@ pub(crate) fn list_record_operations(
     let record_key = get_record_key(key);
     let (record_operation, identity_operation) = match request {
         RecordRequest::Read => (Operation::Read, Operation::Read),
-        RecordRequest::Write { expected_version, record } => {
+        RecordRequest::Write { expected_version, record }
+        | RecordRequest::DeferrableWrite { expected_version, record } => {
             let expected_version = expected_version.clone().map(|version| ValueVersion(version.0));
             (
-                Operation::new_conditional_write(expected_version, encode_bound_value(&record_key, record)),
+                Operation::new_conditional_write(expected_version, encode_unique_value(&record_key, record)),
+                Operation::Read,
+            )
+        }
+        // Only the CAS service gets these. In another store the condition would never hold.
+        RecordRequest::PipelinedWrite { predecessor, record } => {
+            let expected_version = ValueVersion(compute_version(&encode_unique_value(&record_key, predecessor)));
+            (
+                Operation::CompareAndSwap { expected_version, value: encode_unique_value(&record_key, record) },
                 Operation::Read,
             )
         }
@@ -94,7 +107,7 @@ pub(crate) fn convert_record_outcomes(
     let [record_outcome, identity_outcome] = outcomes.try_into().map_err(|_| StoreError::new_mismatch())?;
     // The writer caches the version, and a slice would keep the buffer of the whole reply alive.
     let copy_version = |version: ValueVersion| RegisterVersion(version.0.to_vec().into());
-    let stored = match (record_outcome, request) {
+    let stored = match (record_outcome, request.find_written_record()) {
         (Outcome::Found(stored), _) => {
             let record = decode_value(&get_record_key(key), &stored.value).unwrap_or_else(|error| {
                 tracing::error!(%error, "the node's record is treated as never written");
@@ -103,8 +116,8 @@ pub(crate) fn convert_record_outcomes(
             Some(VersionedRecord { record, version: copy_version(stored.version) })
         }
         (Outcome::Absent, _) => None,
-        (Outcome::Written(version), RecordRequest::Write { record, .. }) => {
-            Some(VersionedRecord { record, version: copy_version(version) })
+        (Outcome::Written(version), Some(record)) => {
+            Some(VersionedRecord { record: record.clone(), version: copy_version(version) })
         }
         (Outcome::Unknown(error), _) => return Err(error),
         (Outcome::Conflict, _) => return Err(StoreError::Unavailable("the record has another version".into())),

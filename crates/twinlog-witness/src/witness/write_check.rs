@@ -35,6 +35,25 @@ impl ObservedStore {
         Self { store, results: Mutex::default() }
     }
 
+    async fn execute_observed(
+        &self,
+        operations: Vec<(Key, Operation)>,
+        is_deferrable: bool,
+    ) -> Result<Vec<Outcome>, StoreError> {
+        let has_write = operations.iter().any(|(_, operation)| operation.find_written_value().is_some());
+        let result =
+            if is_deferrable { self.store.execute_deferrable(operations) } else { self.store.execute(operations) }
+                .await;
+        let mut results = self.lock_results();
+        results.error = find_error(&result).cloned();
+        if has_write && results.error.is_some() {
+            results.write_time = None;
+        } else if result.iter().flatten().any(|outcome| matches!(outcome, Outcome::Written(_))) {
+            results.write_time = Some(Instant::now());
+        }
+        result
+    }
+
     fn lock_results(&self) -> MutexGuard<'_, LatestResults> {
         self.results.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -52,16 +71,11 @@ fn find_error(result: &Result<Vec<Outcome>, StoreError>) -> Option<&StoreError> 
 #[async_trait]
 impl Store for ObservedStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        let has_write = operations.iter().any(|(_, operation)| operation.find_written_value().is_some());
-        let result = self.store.execute(operations).await;
-        let mut results = self.lock_results();
-        results.error = find_error(&result).cloned();
-        if has_write && results.error.is_some() {
-            results.write_time = None;
-        } else if result.iter().flatten().any(|outcome| matches!(outcome, Outcome::Written(_))) {
-            results.write_time = Some(Instant::now());
-        }
-        result
+        self.execute_observed(operations, false).await
+    }
+
+    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.execute_observed(operations, true).await
     }
 
     async fn probe(&self) -> Result<(), StoreError> {

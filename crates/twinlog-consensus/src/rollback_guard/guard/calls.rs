@@ -26,9 +26,13 @@ const MAX_DISPLACED_STAMPS: usize = 4;
 impl RollbackGuard {
     /// Saves the next stamp or makes the next call, if one is due.
     pub fn start_due_work(&mut self, context: &mut RecordContext) {
-        if self.call.is_some() {
-            return;
+        if self.call.is_none() {
+            self.start_first_call(context);
         }
+        self.extend_pipeline(context);
+    }
+
+    fn start_first_call(&mut self, context: &mut RecordContext) {
         if let Some(request) = self.rollback_test.take_if(|_| context.now >= self.next_rollback_test_at) {
             self.next_rollback_test_at = context.now + self.config.period;
             return self.send_request(context, request);
@@ -39,7 +43,10 @@ impl RollbackGuard {
         let next_read_at = self.get_requested_read_time().into_iter().fold(self.next_read_at, Ord::min);
         match self.proposal {
             Some(Proposal { stamp, is_durable: true }) if may_write => self.write_record(context, stamp),
-            None if may_write && context.now >= next_proposal_at => self.propose_stamp(context),
+            None if may_write && context.now >= next_proposal_at => {
+                self.unconfirmed_proposal_count += 1;
+                self.propose_stamp(context);
+            }
             _ if context.now < next_read_at => {}
             _ if self.is_revocation_due() => self.send_request(context, RecordRequest::RevokeStore),
             _ => self.send_request(context, RecordRequest::Read),
@@ -66,9 +73,10 @@ impl RollbackGuard {
         match reading {
             Some(reading) => {
                 self.call.take_if(|_| is_awaited);
-                let latency = context.now.duration_since(call_id.sent_at).min(MAX_ROUND_TRIP);
+                let deferral = if call_id.is_deferrable { RecordRequest::MAX_DEFERRAL } else { Duration::ZERO };
+                let latency = context.now.duration_since(call_id.sent_at).saturating_sub(deferral).min(MAX_ROUND_TRIP);
                 self.round_trip = latency.max(self.round_trip * 3 / 4);
-                self.update_typical_round_trip(latency);
+                self.update_typical_round_trip(context.now, latency, deferral);
                 self.handle_reading(context, call_id, reading);
             }
             None if is_awaited => self.fail_call(context.now),
@@ -108,9 +116,8 @@ impl RollbackGuard {
     }
 
     /// Each attempt gets a stamp of its own, so that a late write cannot repeat a value that a rollback has undone.
-    fn propose_stamp(&mut self, context: &mut RecordContext) {
+    pub(super) fn propose_stamp(&mut self, context: &mut RecordContext) {
         let stamp = RecordStamp { counter: self.get_highest_counter().saturating_add(1), nonce: context.nonce };
-        self.unconfirmed_proposal_count += 1;
         self.state.proposed_stamps.push(stamp);
         self.proposal = Some(Proposal { stamp, is_durable: false });
         self.last_proposal_at = context.now;
@@ -139,26 +146,39 @@ impl RollbackGuard {
             displaced_stamps,
         };
         let expected_version = self.newest.as_ref().map(|stored| stored.version.clone());
-        self.send_request(context, RecordRequest::Write { expected_version, record });
+        self.record_sent_write(&record);
+        let is_periodic = self.owns_record() && !self.has_request() && !self.is_stopping;
+        let request = if is_periodic && self.config.limits.may_defer_writes {
+            RecordRequest::DeferrableWrite { expected_version, record }
+        } else {
+            RecordRequest::Write { expected_version, record }
+        };
+        self.send_request(context, request);
     }
 
-    fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
+    pub(super) fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
         let deadline = context.now + self.get_call_timeout();
         self.last_call_at = context.now;
         self.requests.started_round = self.requests.requested_round;
         self.call = Some(PendingCall { sent_at: context.now, deadline, is_read: request == RecordRequest::Read });
-        context.outputs.push(RecordOutput::Call { call_id: self.create_call_id(context.now), request });
+        let is_deferrable = matches!(request, RecordRequest::DeferrableWrite { .. });
+        let call_id = CounterCallId { is_deferrable, ..self.create_call_id(context.now) };
+        context.outputs.push(RecordOutput::Call { call_id, request });
     }
 
     /// A lost reply must not stall solo leaders for long, and a store that is only slow must get no additional calls.
     fn get_call_timeout(&self) -> Duration {
         let default_timeout = MIN_CALL_TIMEOUT * (1 << self.failure_count);
-        let requested_timeout = REQUESTED_CALL_TIMEOUT + self.round_trip + self.round_trip.min(MAX_TIMEOUT_MARGIN);
+        let requested_timeout = self.get_requested_call_timeout();
         match self.failure_count {
             _ if !self.has_request() => default_timeout,
             0 => requested_timeout,
             _ => requested_timeout.max(default_timeout / 2),
         }
+    }
+
+    pub(super) fn get_requested_call_timeout(&self) -> Duration {
+        REQUESTED_CALL_TIMEOUT + self.round_trip + self.round_trip.min(MAX_TIMEOUT_MARGIN)
     }
 
     fn fail_call(&mut self, now: MonotonicTime) {

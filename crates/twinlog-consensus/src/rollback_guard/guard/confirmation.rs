@@ -86,7 +86,7 @@ impl RollbackGuard {
             Some(call) => self.has_request().then_some(call.deadline),
             None => self.get_requested_proposal_time().into_iter().chain(self.get_requested_read_time()).min(),
         };
-        call_deadline.into_iter().chain(self.get_probe_time()).min()
+        call_deadline.into_iter().chain(self.get_probe_time()).chain(self.get_pipelined_proposal_time()).min()
     }
 
     /// Returns whether a request waits that a call can satisfy.
@@ -125,7 +125,7 @@ impl RollbackGuard {
         self.last_call_at + self.config.call_spacing
     }
 
-    fn is_write_requested(&self) -> bool {
+    pub(super) fn is_write_requested(&self) -> bool {
         self.requests.min_counter > self.get_confirmed_counter()
     }
 

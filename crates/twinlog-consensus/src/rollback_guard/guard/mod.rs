@@ -2,6 +2,7 @@
 
 mod calls;
 mod confirmation;
+mod pipeline;
 mod probes;
 mod verdict;
 
@@ -10,8 +11,8 @@ use std::{collections::VecDeque, time::Duration};
 pub use self::confirmation::WriteRequestId;
 use self::{confirmation::Requests, probes::SentProbe};
 use crate::{
-    CounterCallId, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordKey, RecordRequest, RecordStamp,
-    RecordState, StoreLoss, VersionedRecord,
+    CounterCallId, DiskCheckResult, InactiveReason, MonotonicTime, NodeRecord, RecordConfig, RecordKey, RecordRequest,
+    RecordStamp, RecordState, StoreLoss, VersionedRecord,
 };
 
 /// After this many failed writes, a process whose disk is current calls registers without having written the record.
@@ -38,18 +39,23 @@ pub struct RollbackGuard {
     store_loss: Option<StoreLoss>,
     /// The stamp of the next write.
     proposal: Option<Proposal>,
-    /// The stamps that this process has proposed since the last confirmation.
+    /// The stamps that this process has proposed since the last confirmation, without pipelined ones.
     unconfirmed_proposal_count: u32,
     /// The write that succeeds only if the store really holds the outdated value of the latest reading.
     rollback_test: Option<RecordRequest>,
     next_rollback_test_at: MonotonicTime,
+    /// The awaited call. Of pipelined writes it is the last, whose reply confirms all.
     call: Option<PendingCall>,
+    /// The unconfirmed writes that may have a successor, in the order of sending.
+    pipelined_records: Vec<NodeRecord>,
     last_call_at: MonotonicTime,
     last_probe: SentProbe,
     /// The highest latency of the recent calls.
     round_trip: Duration,
     /// Follows a lower latency at once, and a higher one slowly.
     typical_round_trip: Duration,
+    /// The latency without a queue in the store.
+    base_round_trip: Duration,
     requests: Requests,
     /// When the latest call was sent that has confirmed a write of this process.
     last_confirmed_at: Option<MonotonicTime>,
@@ -118,10 +124,12 @@ impl RollbackGuard {
             rollback_test: None,
             next_rollback_test_at: MonotonicTime(0),
             call: None,
+            pipelined_records: Vec::new(),
             last_call_at: MonotonicTime(0),
             last_probe: SentProbe::default(),
             round_trip: Duration::ZERO,
             typical_round_trip: Duration::ZERO,
+            base_round_trip: Duration::ZERO,
             requests: Requests::default(),
             last_confirmed_at: None,
             failure_count: 0,
@@ -158,6 +166,7 @@ impl RollbackGuard {
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
         (self.rollback_test, self.last_read_at, self.unconfirmed_proposal_count) = (None, None, 0);
         (self.requests.min_counter, self.last_confirmed_at) = (0, None);
+        self.pipelined_records.clear();
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
@@ -171,6 +180,7 @@ impl RollbackGuard {
             round,
             sent_at: now,
             is_probe: false,
+            is_deferrable: false,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Reads of the record that overlap other calls, so that a round takes one round trip.
 //!
-//! A probe is never repeated. If it is lost or the store is slow, the rounds fall back to one call at a time.
+//! A probe is never repeated. If it is lost, the rounds fall back to one call at a time.
 
 use std::time::Duration;
 
@@ -8,9 +8,12 @@ use super::RollbackGuard;
 use crate::{CounterCallId, MonotonicTime, RecordContext, RecordOutput, RecordRequest, RecordRound};
 
 /// A store with a longer round trip may have a queue, in which probes would delay the fences.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(25);
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(25);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_ROUNDS_IN_FLIGHT: u32 = 4;
+/// A round trip of up to this much above twice the lowest one shows no queue.
+const QUEUEING_TOLERANCE: Duration = Duration::from_millis(2);
+const SPACING_PER_QUEUEING_DELAY: u32 = 4;
 
 /// The latest probe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,19 +30,29 @@ impl RollbackGuard {
         if self.get_probe_time().is_some_and(|time| now >= time) {
             let round = self.requests.requested_round;
             self.requests.started_round = round;
-            self.last_probe = SentProbe { round, sent_at: now, deadline: now + PROBE_TIMEOUT };
+            let timeout = if self.is_store_slow() { self.get_requested_call_timeout() } else { PROBE_TIMEOUT };
+            self.last_probe = SentProbe { round, sent_at: now, deadline: now + timeout };
             let call_id = CounterCallId { is_probe: true, ..self.create_call_id(now) };
             context.outputs.push(RecordOutput::Call { call_id, request: RecordRequest::Read });
         }
     }
 
-    /// One slow reply must not end the probes, because the calls that replace them can be far apart.
-    pub(super) fn update_typical_round_trip(&mut self, latency: Duration) {
+    /// One slow reply must not reduce the rate of the probes. `latency` excludes the `deferral` that the store may have added.
+    pub(super) fn update_typical_round_trip(&mut self, now: MonotonicTime, latency: Duration, deferral: Duration) {
         self.typical_round_trip = latency.min((self.typical_round_trip * 7 + latency) / 8);
+        // While probes are sent, a higher latency can be their own queue.
+        let is_probing = now < self.last_probe.deadline + self.config.period;
+        let previous_base = if is_probing { self.base_round_trip } else { Duration::MAX };
+        self.base_round_trip = previous_base.min(latency + deferral);
     }
 
-    fn may_overlap_rounds(&self) -> bool {
-        self.typical_round_trip <= MAX_ROUND_TRIP && self.is_observation_current && self.owns_record()
+    /// Returns the latency of the recent calls if the store is slow, and otherwise zero.
+    pub fn get_slow_round_trip(&self) -> Duration {
+        if self.is_store_slow() { self.round_trip } else { Duration::ZERO }
+    }
+
+    pub(super) fn is_store_slow(&self) -> bool {
+        self.typical_round_trip > SLOW_ROUND_TRIP
     }
 
     pub(super) fn handle_probe_failure(&mut self, now: MonotonicTime, call_id: CounterCallId) {
@@ -51,12 +64,31 @@ impl RollbackGuard {
     pub(super) fn get_probe_time(&self) -> Option<MonotonicTime> {
         let requests = &self.requests;
         let round_count = requests.started_round.0 - requests.confirmed_round.0;
+        let is_slow = self.is_store_slow();
+        let (max_round_count, round_trip) = if is_slow {
+            (self.config.limits.max_slow_probes.min(MAX_ROUNDS_IN_FLIGHT), self.round_trip)
+        } else {
+            (MAX_ROUNDS_IN_FLIGHT, self.typical_round_trip)
+        };
         let is_due = requests.probe_round > requests.started_round
-            && round_count < MAX_ROUNDS_IN_FLIGHT.into()
-            && self.may_overlap_rounds();
+            && round_count < max_round_count.into()
+            // Consecutive writes carry the rounds, and a slow store must get no further calls for them.
+            && !(is_slow && self.is_write_requested())
+            && self.is_observation_current
+            && self.owns_record();
         // A lightly loaded node never waits for this, and a busy one spreads its probes over the round trip.
-        let pacing = if round_count < 2 { Duration::ZERO } else { self.typical_round_trip / MAX_ROUNDS_IN_FLIGHT };
-        is_due.then(|| self.last_probe.sent_at + pacing.max(self.config.probe_spacing))
+        let is_paced = round_count >= if is_slow { 1 } else { 2 };
+        let pacing = if is_paced { round_trip / max_round_count } else { Duration::ZERO };
+        is_due.then(|| self.last_probe.sent_at + pacing.max(self.get_probe_spacing()))
+    }
+
+    /// Returns a spacing that grows with the queueing delay in the store, so that the nodes that need probes share its
+    /// capacity, whatever that is.
+    fn get_probe_spacing(&self) -> Duration {
+        let queueing_delay = self.typical_round_trip.saturating_sub(self.base_round_trip * 2 + QUEUEING_TOLERANCE);
+        (queueing_delay * SPACING_PER_QUEUEING_DELAY)
+            .min(self.config.limits.max_probe_spacing)
+            .max(self.config.probe_spacing)
     }
 
     /// Returns the time until which a requested round is left to the probes.

@@ -11,6 +11,8 @@ use crate::interface::UnreadyReason;
 
 /// A group counts as stalled while a call has waited this long for a leader, a commit or a proof.
 const STALL_DURATION: Duration = Duration::from_secs(1);
+/// A store that is known to be slow counts as silent only after this many round trips more.
+const SILENCE_ROUND_TRIPS: u32 = 3;
 
 impl Group {
     /// Leaves memory for calls to the groups that are not stalled. While the store is silent, the limit is below the
@@ -20,9 +22,10 @@ impl Group {
         if context.calls.get_pending_bytes() < quarter_bytes || !self.is_stalled(context) {
             return Ok(());
         }
+        let timeout = STALL_DURATION + context.witness.get_rollback_guard().get_slow_round_trip() * SILENCE_ROUND_TRIPS;
         if context.calls.get_pending_bytes() < 3 * quarter_bytes
-            && context.witness.get_registers().is_store_answering(now, STALL_DURATION)
-            && !context.witness.get_waits().is_confirmation_overdue(now)
+            && context.witness.get_registers().is_store_answering(now, timeout)
+            && !context.witness.get_waits().is_confirmation_overdue(now, timeout)
         {
             return Ok(());
         }

@@ -79,6 +79,37 @@ impl CasStore {
         }
     }
 
+    async fn send_operations(
+        &self,
+        operations: Vec<(Key, Operation)>,
+        is_deferrable: bool,
+    ) -> Result<Vec<Outcome>, StoreError> {
+        self.probe_session.prepare_connection();
+        let written_versions: Vec<_> =
+            operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
+        let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
+        let (request, sent_at) =
+            (witness_request::Kind::Execute(WitnessOperations { operations, is_deferrable }), Instant::now());
+        let witness_reply::Kind::Outcomes(reply) = self.operation_session.send_request(request).await? else {
+            return Err(StoreError::new_mismatch());
+        };
+        if reply.outcomes.len() != written_versions.len() {
+            return Err(StoreError::new_mismatch());
+        }
+        if let Some(unix_ms) = reply.unix_ms {
+            self.clock.record_time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms), sent_at);
+        }
+        if let Some(free_bytes) = reply.free_bytes {
+            self.free_bytes.store(free_bytes, Ordering::Relaxed);
+        }
+        Ok(reply
+            .outcomes
+            .into_iter()
+            .zip(written_versions)
+            .map(|(outcome, version)| decode_outcome(outcome, version))
+            .collect())
+    }
+
     fn encode_operation(&self, (key, operation): (Key, Operation)) -> WitnessOperation {
         use witness_operation::Kind;
         let (kind, value, expected_version) = match operation {
@@ -102,29 +133,11 @@ impl CasStore {
 #[async_trait]
 impl Store for CasStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.probe_session.prepare_connection();
-        let written_versions: Vec<_> =
-            operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
-        let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
-        let (request, sent_at) = (witness_request::Kind::Execute(WitnessOperations { operations }), Instant::now());
-        let witness_reply::Kind::Outcomes(reply) = self.operation_session.send_request(request).await? else {
-            return Err(StoreError::new_mismatch());
-        };
-        if reply.outcomes.len() != written_versions.len() {
-            return Err(StoreError::new_mismatch());
-        }
-        if let Some(unix_ms) = reply.unix_ms {
-            self.clock.record_time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms), sent_at);
-        }
-        if let Some(free_bytes) = reply.free_bytes {
-            self.free_bytes.store(free_bytes, Ordering::Relaxed);
-        }
-        Ok(reply
-            .outcomes
-            .into_iter()
-            .zip(written_versions)
-            .map(|(outcome, version)| decode_outcome(outcome, version))
-            .collect())
+        self.send_operations(operations, false).await
+    }
+
+    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.send_operations(operations, true).await
     }
 
     async fn probe(&self) -> Result<(), StoreError> {

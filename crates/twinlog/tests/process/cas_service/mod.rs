@@ -12,7 +12,7 @@ use tokio::{
 use twinlog_cas_server::PROCESS_COUNT;
 use twinlog_net::Network;
 use twinlog_tools::wait::wait_until;
-use twinlog_witness::{Key, Operation, Outcome, WitnessConfig};
+use twinlog_witness::{Key, Operation, Outcome, ValueVersion, WitnessConfig};
 
 use crate::cas_service::service::{CONDITION_TIMEOUT, PROGRAM, Service};
 
@@ -99,13 +99,22 @@ async fn snapshots_pass_between_the_releases() {
         for _ in 0..10 {
             join_all((0..300).map(|_| execute_operation("filler", Operation::Delete))).await;
         }
+        // This release merges concurrent requests into one entry, and takes snapshots by the size of the log.
+        for value_bytes in [0; 220].into_iter().chain([1 << 20; 16]) {
+            let expected_version = ValueVersion(Default::default());
+            execute_operation(
+                "filler",
+                Operation::CompareAndSwap { expected_version, value: vec![0; value_bytes].into() },
+            )
+            .await;
+        }
         for index in 0..PROCESS_COUNT {
             service.kill_process(index);
             service.replace_directory(index, None);
             service.start_process(index, program);
             service.wait_until_ready().await;
-            let is_caught_up =
-                async || service.read_database(index).windows(value.len()).any(|bytes| bytes == value.as_bytes());
+            let has_value = |contents: &[u8]| contents.windows(value.len()).any(|bytes| bytes == value.as_bytes());
+            let is_caught_up = async || service.read_database(index).iter().any(|(contents, _)| has_value(contents));
             wait_until("the snapshot to arrive", CONDITION_TIMEOUT, is_caught_up).await.unwrap();
         }
         for restart_program in [program, other_program, program] {

@@ -19,7 +19,7 @@ use twinlog_witness::{Key, Operation, Outcome, ProcessStatus, Store, WitnessConf
 
 use crate::cas_service::{
     history::{History, Value},
-    service::{CONDITION_TIMEOUT, PROGRAM, Service},
+    service::{CONDITION_TIMEOUT, DatabaseFiles, PROGRAM, Service},
 };
 
 const ROUND_COUNT: usize = 10;
@@ -94,7 +94,7 @@ impl<'a> FaultDriver<'a> {
         wait_until("writes to succeed", CONDITION_TIMEOUT, async || has_progress()).await.unwrap();
     }
 
-    async fn back_up_databases(&self) -> Vec<Vec<u8>> {
+    async fn back_up_databases(&self) -> Vec<DatabaseFiles> {
         let mut databases = Vec::new();
         for index in ALL_INDEXES {
             self.service.pause_process(index).await;
@@ -117,7 +117,7 @@ impl<'a> FaultDriver<'a> {
         let mut latest_databases = Vec::new();
         for (index, fault) in &round.directory_faults {
             latest_databases.push((*index, self.service.read_database(*index)));
-            let database = (*fault == DirectoryFault::Rollback).then_some(&old_databases[*index][..]);
+            let database = (*fault == DirectoryFault::Rollback).then_some(&old_databases[*index]);
             self.service.replace_directory(*index, database);
         }
         round.rebooted_indexes.iter().for_each(|index| self.service.delete_marker(*index));
@@ -212,7 +212,28 @@ async fn run_client(endpoints: Vec<String>, history: &RefCell<History>) {
     }
 }
 
-async fn run_seed(seed: u64, programs: &[&str], max_directory_faults: usize) {
+/// Switches all processes to the storage format with a WAL.
+async fn finalize_service(service: &Service) {
+    let config = WitnessConfig { endpoints: service.get_addresses(), ..WitnessConfig::default() };
+    let witness = config.connect(&Network::default()).unwrap();
+    let is_finalized = async || {
+        let result =
+            witness.get_store().execute_deferrable(vec![(Key::Named("filler".into()), Operation::Delete)]).await;
+        let has_records = |index| {
+            service.get_config(index).data_directory.join("witness-0.wal").metadata().is_ok_and(|file| file.len() > 0)
+        };
+        result.is_ok() && ALL_INDEXES.into_iter().all(has_records)
+    };
+    wait_until("every process to use its WAL", CONDITION_TIMEOUT, is_finalized).await.unwrap();
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StorageFormat {
+    Tables,
+    Wal,
+}
+
+async fn run_seed(seed: u64, programs: &[&str], max_directory_faults: usize, format: StorageFormat) {
     let history = RefCell::default();
     let service = Service::new();
     let addresses = service.get_addresses();
@@ -223,6 +244,9 @@ async fn run_seed(seed: u64, programs: &[&str], max_directory_faults: usize) {
     let faults = async {
         driver.start_in_random_order().await;
         driver.service.wait_until_ready().await;
+        if format == StorageFormat::Wal {
+            finalize_service(&driver.service).await;
+        }
         for _ in 0..ROUND_COUNT {
             let round = Round::draw(&mut driver.random, max_directory_faults);
             println!("seed {seed}, number {}: {round:?}", history.borrow().get_highest_number());
@@ -241,20 +265,25 @@ fn get_seeds() -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-async fn run_seeds(programs: &[&str], max_directory_faults: usize) {
+async fn run_seeds(programs: &[&str], max_directory_faults: usize, format: StorageFormat) {
     for seeds in get_seeds().collect::<Vec<_>>().chunks(3) {
-        join_all(seeds.iter().map(|seed| run_seed(*seed, programs, max_directory_faults))).await;
+        join_all(seeds.iter().map(|seed| run_seed(*seed, programs, max_directory_faults, format))).await;
     }
 }
 
 #[tokio::test]
 async fn history_is_linearizable_and_the_service_recovers() {
-    run_seeds(&[PROGRAM], 2).await;
+    run_seeds(&[PROGRAM], 2, StorageFormat::Tables).await;
+}
+
+#[tokio::test]
+async fn history_is_linearizable_and_the_service_recovers_with_a_wal() {
+    run_seeds(&[PROGRAM], 2, StorageFormat::Wal).await;
 }
 
 #[tokio::test]
 #[ignore = "run .ci/test-upgrade"]
 async fn each_start_can_use_this_release_or_the_previous_one() {
     let previous_program = env::var("TWINLOG_0_4").expect("run .ci/test-upgrade");
-    run_seeds(&[PROGRAM, &previous_program], 2).await;
+    run_seeds(&[PROGRAM, &previous_program], 2, StorageFormat::Tables).await;
 }

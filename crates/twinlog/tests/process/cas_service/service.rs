@@ -39,7 +39,7 @@ impl Service {
         format!("127.0.0.1:{}", self.ports.ports[PROCESS_COUNT + index])
     }
 
-    fn get_config(&self, index: usize) -> ServerConfig {
+    pub fn get_config(&self, index: usize) -> ServerConfig {
         ServerConfig {
             index,
             addresses: self.get_addresses(),
@@ -111,19 +111,18 @@ impl Service {
         self.get_handle(index).send_signal(Signal::CONT);
     }
 
-    /// Returns the database of a process that is paused or has ended.
-    pub fn read_database(&self, index: usize) -> Vec<u8> {
-        fs::read(self.get_config(index).data_directory.join("witness.redb")).unwrap()
+    /// Returns the files of a process that is paused or has ended.
+    pub fn read_database(&self, index: usize) -> DatabaseFiles {
+        let paths = fs::read_dir(self.get_config(index).data_directory).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
     }
 
     /// Replaces the directory of a process that has ended by one with `database`, or by an empty one.
-    pub fn replace_directory(&self, index: usize, database: Option<&[u8]>) {
+    pub fn replace_directory(&self, index: usize, database: Option<&DatabaseFiles>) {
         let directory = self.get_config(index).data_directory;
         fs::remove_dir_all(&directory).unwrap();
         fs::create_dir(&directory).unwrap();
-        if let Some(database) = database {
-            fs::write(directory.join("witness.redb"), database).unwrap();
-        }
+        database.into_iter().flatten().for_each(|(contents, path)| fs::write(path, contents).unwrap());
     }
 
     /// Has the effect of a reboot on a process that has ended.
@@ -161,3 +160,6 @@ impl Drop for Service {
         }
     }
 }
+
+/// The contents and the path of each file of a data directory.
+pub type DatabaseFiles = Vec<(Vec<u8>, std::path::PathBuf)>;

@@ -10,6 +10,12 @@ const ROUND_COUNT: usize = 6;
 impl RecordWorld {
     /// Checks that either machine recovers if the operator stops the other.
     pub fn check_liveness(&self) -> Result<(), String> {
+        if let [Some(machine), None] = &self.machines
+            && machine.writer.get_inactive_reason() == Some(InactiveReason::Duplicate)
+            && !self.was_store_restored
+        {
+            return Err("false alarm: the only process yields to the late writes of its predecessor".into());
+        }
         (0..2).filter(|index| self.machines[*index].is_some()).try_for_each(|index| self.clone().check_recovery(index))
     }
 
