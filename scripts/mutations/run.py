@@ -27,6 +27,7 @@ CHECKS = {
     "exhaustive": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "short_scenarios"],
     "walks": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "random_walks"],
     "simulation": ["-p", "twinlog-sim", "--tests"],
+    "transfers": ["-p", "twinlog-sim", "--test", "simulation", "transfers::"],
     "storage": ["-p", "twinlog-storage", "--tests"],
     "cas service": ["-p", "twinlog-cas-server", "--tests"],
     "processes": ["-p", "twinlog", "--test", "process", "faults::", "--", "--skip", "tools::"],
@@ -64,6 +65,8 @@ class Mutation:
             return ["cas service"]
         if self.uses_real_processes:
             return ["processes"]
+        if self.rule.startswith("X"):
+            return ["transfers"]
         if self.file.startswith("twinlog-storage/"):
             return ["storage", "simulation"]
         if self.file.startswith("twinlog-consensus/src/rollback_guard/"):

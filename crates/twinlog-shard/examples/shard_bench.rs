@@ -36,6 +36,9 @@ struct Arguments {
     /// Send a producer's appends of one record instead of payments
     #[arg(long)]
     blind: bool,
+    /// Send transfers with a fee and a credit for any group instead of payments
+    #[arg(long, conflicts_with = "blind")]
+    transfers: bool,
 }
 
 thread_local!(static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) });
@@ -104,9 +107,24 @@ impl CallGenerator<'_> {
             }
         } else {
             let receipt_key = format!("receipt-{:016x}", self.random.random::<u64>());
-            create_payment(group, account, 1, receipt_key.into(), self.value.clone())
+            let mut payment = create_payment(group, account.clone(), 1, receipt_key.into(), self.value.clone());
+            if self.arguments.transfers {
+                payment.records.remove(0);
+                payment.transfer = self.create_transfer(group, account).transfer;
+            }
+            payment
         };
         api::Call { id: group.into(), request: Some(request.into()), ..Default::default() }
+    }
+
+    fn create_transfer(&mut self, group: u32, payer: Bytes) -> api::AppendRequest {
+        let payee_number = self.random.sample(self.accounts) as u32;
+        let payee =
+            api::Credit::new(format!("account-{payee_number:016}"), 9).with_group(payee_number % self.arguments.groups);
+        api::AppendRequest::new_transfer(
+            api::Payer::new_external(payer),
+            [payee, api::Credit::new("fee", 1).with_group(group)],
+        )
     }
 
     /// Returns calls that share one buffer, as those of a decoded message do.

@@ -23,6 +23,10 @@ const MAX_REPLY_BYTES: usize = 384 << 10;
 const NODE_WINDOW_CREDITS: usize = 4096;
 const MIN_LINK_WINDOW_CREDITS: usize = 64;
 const DESTINATION_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
+/// For this long after an acknowledgement has missed its timeout, the timeout is [`SLOW_TIMEOUT_FACTOR`] times as long.
+/// Repeated deliveries would add to the load of a slow node.
+const SLOW_PERIOD: Duration = Duration::from_secs(5);
+const SLOW_TIMEOUT_FACTOR: u32 = 5;
 /// The time between two deliveries of a channel that cannot continue.
 const STOPPED_CHANNEL_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,6 +55,7 @@ struct Link {
     credits_in_flight: usize,
     next_send_at: MonotonicTime,
     last_message_at: MonotonicTime,
+    slow_period_end: MonotonicTime,
     /// Set if no message has arrived for a whole timeout.
     is_silent: bool,
     /// Set while the link is in `due_links`.
@@ -145,14 +150,17 @@ impl ChannelRouter {
     /// Returns the task of an acknowledged attempt, unless that has timed out.
     pub fn handle_reply(
         &mut self,
+        now: MonotonicTime,
         metadata: &ClusterMetadata,
-        sender: NodeId,
-        tag: AttemptTag,
+        (sender, tag): (NodeId, AttemptTag),
         reply: &DeliveryReply,
     ) -> Option<DeliveryTask> {
         let task = self.end_attempt(sender, tag);
         match reply {
             DeliveryReply::Acknowledgement(acknowledgement) => {
+                if task.is_none() {
+                    self.get_link(sender).slow_period_end = now + SLOW_PERIOD;
+                }
                 self.set_leader_hint(metadata, tag.destination_group, Some(sender));
                 self.release_tasks(metadata, (tag.destination_group, DeliveryKind::Credits));
                 if acknowledgement.has_two_copies {
@@ -197,6 +205,8 @@ impl ChannelRouter {
         self.due_links.first().filter(|(due_at, _)| *due_at <= now)?;
         let (_, node_id) = self.due_links.pop_first()?;
         let window_credits = (NODE_WINDOW_CREDITS / metadata.nodes.len().max(1)).max(MIN_LINK_WINDOW_CREDITS);
+        let timeout =
+            if now < self.get_link(node_id).slow_period_end { timeout * SLOW_TIMEOUT_FACTOR } else { timeout };
         let mut items = mem::take(&mut self.get_link(node_id).encoded_replies);
         while items.len() < 2 * MAX_REPLY_BYTES
             && let link = self.get_link(node_id)

@@ -6,6 +6,7 @@ use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use super::Shard;
+use super::prefetch::PREFETCH_BATCH_SIZE;
 use crate::channels::message::{ChannelMessage, DeliveryReply};
 use crate::interface::Output;
 
@@ -22,13 +23,15 @@ impl Shard {
         tracing::trace!(%sender, ?deliveries, ?replies, "a channel message arrives");
         context.channels.router.record_message(context.now.monotonic, sender);
         for (tag, reply) in &replies {
-            let task = context.channels.router.handle_reply(&context.metadata, sender, *tag, reply);
+            let task =
+                context.channels.router.handle_reply(context.now.monotonic, &context.metadata, (sender, *tag), reply);
             if let DeliveryReply::Acknowledgement(acknowledgement) = reply
                 && let Some(group) = self.groups.get_mut(tag.source_group)
             {
                 group.handle_acknowledgement(context, tag.destination_group, task, acknowledgement);
             }
         }
+        deliveries.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_deliveries(batch));
         for (tag, delivery) in deliveries {
             match self.groups.get_mut(tag.destination_group) {
                 Some(group) => group.accept_delivery(&mut self.context, (sender, tag), delivery),

@@ -5,10 +5,11 @@
 use twinlog_consensus::{GroupId, prefetch_value};
 use twinlog_proto::v1 as api;
 use twinlog_proto::v1::call::Request;
-use twinlog_state_machine::{IndexKey, ProducerId};
+use twinlog_state_machine::{Delivery, IndexKey, ProducerId};
 use twinlog_storage::{CommitPrefetchStep, GroupLog};
 
 use super::Shard;
+use crate::channels::message::AttemptTag;
 use crate::group::Group;
 
 /// The most groups of one batch. Their state fits into the L2 cache many times.
@@ -31,6 +32,7 @@ impl Shard {
             group.leader_state.as_ref().inspect(|leader| leader.state.prefetch_producers());
             prefetch_value(&append.records[..]);
             prefetch_value(append.producer_id.as_str());
+            append.transfer.as_deref().inspect(|transfer| prefetch_value(*transfer));
         }
         for (group, _, append) in &batch {
             for record in append.records.iter().take(MAX_PREFETCHED_KEY_COUNT) {
@@ -46,8 +48,23 @@ impl Shard {
             let changes = append.records.iter().filter(|record| record.add.is_some());
             let keys =
                 append.conditions.iter().filter_map(api::Condition::get_key).chain(changes.map(|record| &record.key));
-            let keys = keys.take(MAX_PREFETCHED_KEY_COUNT).map(|key| IndexKey::Record(key));
+            let transfer_keys = append.transfer.iter().flat_map(|transfer| {
+                let local_credits = transfer
+                    .credits
+                    .iter()
+                    .filter(|credit| credit.resolve_group(&self.context.metadata) == append.group);
+                transfer.get_payer().map(|payer| &payer.key).into_iter().chain(local_credits.map(|credit| &credit.key))
+            });
+            let keys = keys.chain(transfer_keys).take(MAX_PREFETCHED_KEY_COUNT).map(|key| IndexKey::Record(key));
             keys.chain(idempotency_key.map(IndexKey::Idempotency)).map(move |key| (log, key))
+        }));
+    }
+
+    /// Prefetches for the credits of `deliveries`.
+    pub(crate) fn prefetch_for_deliveries(&self, deliveries: &[(AttemptTag, Delivery)]) {
+        let batch = self.prefetch_groups(deliveries.iter().map(|(tag, delivery)| (tag.destination_group, delivery)));
+        self.context.storage.prefetch_lookups(batch.iter().flat_map(|&(_, log, delivery)| {
+            delivery.iterate_keys().take(MAX_PREFETCHED_KEY_COUNT).map(move |key| (log, IndexKey::Record(key)))
         }));
     }
 
@@ -72,6 +89,7 @@ impl Shard {
         for (group, log, _) in &batch {
             group.replica.prefetch_buffers();
             group.calls.prefetch_replies();
+            group.prefetch_ledger();
             log.prefetch_for_append();
         }
         batch

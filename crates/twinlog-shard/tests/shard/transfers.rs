@@ -253,3 +253,16 @@ fn format_version_4_rejects_transfers_and_seals() {
         assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::UpgradeNotFinalized), "{reply:?}");
     }
 }
+
+#[test]
+fn message_of_another_cluster_or_with_a_flipped_bit_is_rejected() {
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.cluster_id = 7);
+    let cases = [(7_u64, 0, None), (8, 0, Some(ErrorCode::PermissionDenied)), (7, 1, Some(ErrorCode::InvalidArgument))];
+    for (cluster_id, flipped_bits, expected_code) in cases {
+        let mut message = [&[5][..], &cluster_id.to_le_bytes(), &[0; 4]].concat();
+        message.extend((twinlog_core::compute_checksum(&message) ^ flipped_bits).to_le_bytes());
+        let request = api::DeliverRequest { message: message.into(), ..Default::default() };
+        let reply = pair.execute_call(LEADER, Request::Deliver(request));
+        assert_eq!(if let Reply::Error(error) = reply { Some(error.code()) } else { None }, expected_code);
+    }
+}

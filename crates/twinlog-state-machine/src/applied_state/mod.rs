@@ -239,10 +239,11 @@ impl AppliedState {
         self.producers.binary_search_by_key(&producer_id, |(id, _)| *id)
     }
 
-    /// Starts to load the table of producers into the CPU's cache.
+    /// Starts to load the table of producers and the ledger's state into the CPU's cache.
     #[inline]
     pub fn prefetch_producers(&self) {
         prefetch_value(&self.producers[..]);
+        self.ledger.as_deref().inspect(|ledger| prefetch_value(*ledger));
     }
 
     /// Starts to load the oldest result of `producer_id`. Call [`Self::prefetch_producers`] some time before.

@@ -108,6 +108,11 @@ impl Delivery {
         size_of::<Self>() + self.encoded_credits.len()
     }
 
+    /// Iterates over the key of each credit.
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.iterate_credits().map(|(_, credit)| credit.key)
+    }
+
     pub(super) fn iterate_credits(&self) -> impl Iterator<Item = (ChannelPosition, CreditRef<'_>)> {
         let mut decoder = Decoder::new(&self.encoded_credits);
         std::iter::from_fn(move || read_credit(&mut decoder).ok())

@@ -8,6 +8,8 @@ mod expiry;
 mod receiver;
 mod rows;
 mod sender;
+#[cfg(test)]
+mod tests;
 mod transaction;
 mod transfer;
 

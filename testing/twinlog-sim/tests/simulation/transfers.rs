@@ -8,7 +8,7 @@ use twinlog_proto::v1::{
 };
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Violation, run_transfer_seed};
 
-use crate::support::{NODE_A, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
+use crate::support::{NODE_A, RACK_CUT, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
 
 fn run_seeds(seeds: Range<u64>) {
     let mut totals = Statistics::default();
@@ -146,6 +146,25 @@ fn loss_of_both_copies_stops_the_channels_of_a_group_until_they_are_reconciled()
     assert_eq!(simulation.take_statistics().get_count("reconciliations"), 2);
     for (source, destination) in channels {
         assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+    }
+    Ok(())
+}
+
+#[test]
+fn credits_flow_during_a_rack_cut_and_survive_the_loss_of_a_lone_leader() -> TestResult {
+    for seed in 0..2 {
+        let mut simulation = start_cluster(create_config(seed, 6, 18, 1000.0))?;
+        let cut = simulation.start_fault(RACK_CUT);
+        simulation.run_for(3 * SECOND)?;
+        simulation.set_request_rate(0.0);
+        simulation.run_for(6 * SECOND)?;
+        assert_eq!(simulation.count_credits_in_transit(), 0, "seed {seed}");
+        assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied), "seed {seed}");
+
+        simulation.inject_fault(Fault::Wipe { node_id: NODE_A }, Duration::ZERO);
+        simulation.end_fault(cut);
+        simulation.finish()?;
+        assert_eq!(simulation.take_statistics().get_count("groups_with_two_copy_loss"), 0, "seed {seed}");
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
-use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound};
+use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound, prefetch_value};
 use twinlog_state_machine::{
     CreditReceiver, CreditSender, HoldExpiry, LedgerState, Rows, Transaction, TransactionCounts,
 };
@@ -93,6 +93,15 @@ impl Group {
         context.channels.outbox_bytes -= ledger.charged_bytes;
         context.calls.credit_waits.end_group_waits(self.id);
         ledger.reject_all_deliveries(context, self.find_leader_hint(context));
+    }
+
+    /// Starts to load what [`Self::advance_ledger`] needs into the CPU's cache.
+    #[inline]
+    pub fn prefetch_ledger(&self) {
+        if let (Some(ledger), Some(leader)) = (self.ledger.as_deref(), &self.leader_state) {
+            prefetch_value(ledger);
+            prefetch_value(leader.state.get_ledger());
+        }
     }
 
     /// Does the work that new deliveries, commits and copies allow.

@@ -1,0 +1,202 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_consensus::LogIndex;
+use twinlog_core::{Decoder, StoredVersion};
+use twinlog_proto::v1::{AppendRequest, Credit, NewHold, Payer};
+
+use super::*;
+use crate::{
+    AppliedState, ChannelPosition, Command, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, Fingerprint,
+    HoldRef, SystemRecord, TimerRef,
+};
+
+const CREDIT: CreditRef = CreditRef { key: b"k", amount: 30, requires_existing: true, headers: b"\x01a\x01b" };
+const OUTBOX_RECORD: SystemRecord = SystemRecord::Outbox { destination_group: 7, generation: 1, credit: CREDIT };
+
+/// Applies the records that `fill_transaction` adds as the entry at `index`, and returns its command.
+fn apply_transaction(
+    state: &mut AppliedState,
+    index: u64,
+    fill_transaction: impl FnOnce(&mut Transaction<'_>),
+) -> Bytes {
+    let rows = Rows::default();
+    let mut transaction = Transaction::new(0, state, &rows, CommandHeader::new(StoredVersion::V5, 100));
+    fill_transaction(&mut transaction);
+    let command = transaction.into_command(&mut CommandEncoder::default()).unwrap();
+    state.apply(LogIndex(index), &Command::verify(&command).unwrap());
+    command
+}
+
+#[test]
+fn system_records_have_their_golden_bytes() {
+    let (position, hold) =
+        (ChannelPosition { sequence: 9, generation: 1, checksum: 2 }, HoldRef { deadline_ms: 5, credit: CREDIT });
+    let timer = Some(TimerRef { due_ms: 5, hold_offset: 6, hold_id: b"h" });
+    let cases: [(_, &[u8], &[u8]); 7] = [
+        (OUTBOX_RECORD, b"", b"\x07\x01\x3d\x01k\x01a\x01b"),
+        (
+            SystemRecord::Settled { destination_group: 7, position, is_reconciliation: true },
+            b"\x01\x07\0\0\0",
+            b"\x09\x01\x02\0\0\0\x01",
+        ),
+        (SystemRecord::Received { source_group: 7, position }, b"\x02\x07\0\0\0", b"\x09\x01\x02\0\0\0"),
+        (SystemRecord::Hold { id: b"h", hold }, b"\x03h", b"\x05\x3d\x01k\x01a\x01b"),
+        (SystemRecord::ClosedHold { id: b"h", hold, has_expired: true }, b"\x03h", b"\x01\x05\x3d\x01k\x01a\x01b"),
+        (
+            SystemRecord::Timer { delay_ms: 1, number: 2, timer },
+            b"\x04\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0",
+            b"\x05\x06h",
+        ),
+        (
+            SystemRecord::Rejection { origin: CreditOrigin { source_group: 7, sequence: 9 }, generation: 1 },
+            b"\x05\x07\0\0\0\x09\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0",
+            b"",
+        ),
+    ];
+    for (record, expected_key, expected_value) in cases {
+        let (key, mut value) = (record.get_key(), Vec::new());
+        record.encode_value(&mut value);
+        assert_eq!(
+            (key.as_ref().map_or(&[][..], |key| key.get_record_key()), &value[..]),
+            (expected_key, expected_value)
+        );
+        assert_eq!(SystemRecord::parse(expected_key, expected_value, record.is_tombstone()), Ok(record));
+    }
+}
+
+#[test]
+fn state_keeps_its_outbox_timers_holds_and_logical_time() {
+    let mut state = AppliedState::default();
+    let command = apply_transaction(&mut state, 3, |transaction| {
+        transaction.raise_logical_time(105);
+        transaction.add_system_record(OUTBOX_RECORD);
+    });
+    assert_eq!(command[4..], *b"\xb0\x64\x05\x00\x01\x00\x13\x08\x07\x01\x3d\x01k\x01a\x01b");
+    apply_transaction(&mut state, 4, |transaction| {
+        transaction.open_hold(b"k", &NewHold::new("h", 1, Duration::from_millis(50)));
+        transaction
+            .add_system_record(SystemRecord::Hold { id: b"r", hold: HoldRef { deadline_ms: 0, credit: CREDIT } });
+    });
+    let bytes = state.encode();
+    let expected_end = b"\x69\x01\x00\x03\x64\x69\x07\x01\x07\x3d\x01k\x01a\x01b\x01\x32\x00\x01\x01\x01\x03\x64\x01";
+    assert!(bytes.ends_with(expected_end), "{bytes:?}");
+    assert_eq!(AppliedState::decode(&bytes), Ok(state));
+}
+
+#[test]
+fn every_field_of_a_transfer_changes_the_fingerprint() {
+    let (credit, second) = (|| Credit::new("b", 1), Duration::from_secs(1));
+    let create_transfer = |credits: &[Credit]| AppendRequest::new_transfer(Payer::new("a"), credits.to_vec());
+    let requests = [
+        create_transfer(&[credit()]),
+        create_transfer(&[credit(), credit()]),
+        create_transfer(&[Credit::new("b", 2)]),
+        create_transfer(&[Credit::new("c", 1)]),
+        create_transfer(&[credit().with_group(0)]),
+        create_transfer(&[credit().with_group(1)]),
+        create_transfer(&[credit().with_header("h", "")]),
+        create_transfer(&[Credit { require_existing: true, ..credit() }]),
+        create_transfer(&[]).with_hold(NewHold::new("b", 1, second)),
+        create_transfer(&[]).with_hold(NewHold::new("c", 1, second)),
+        create_transfer(&[]).with_hold(NewHold::new("b", 2, second)),
+        create_transfer(&[]).with_hold(NewHold::new("b", 1, 2 * second)),
+        AppendRequest::new_transfer(Payer::new("c"), [credit()]),
+        AppendRequest::new_transfer(Payer::new_external("a"), [credit()]),
+        AppendRequest::new_capture(0, "a", [credit()]),
+        AppendRequest::new_capture(0, "c", [credit()]),
+    ];
+    let fingerprints = requests.iter().map(|request| Fingerprint::from_request(request).get_bits());
+    assert_eq!(fingerprints.collect::<std::collections::BTreeSet<_>>().len(), requests.len());
+    let attempt = AppendRequest { credit_wait_ms: 5, ..requests[0].clone() };
+    assert_eq!(Fingerprint::from_request(&attempt), Fingerprint::from_request(&requests[0]));
+}
+
+/// A source whose entries 1 and 2 each have a credit for group 7.
+struct TestSource {
+    state: AppliedState,
+    sender: CreditSender,
+}
+
+impl TestSource {
+    fn new() -> Self {
+        let mut state = AppliedState::default();
+        let mut sender = CreditSender::new(&state, false);
+        for index in [1, 2] {
+            apply_transaction(&mut state, index, |transaction| transaction.add_system_record(OUTBOX_RECORD));
+        }
+        sender.add_new_credits(state.get_ledger());
+        Self { state, sender }
+    }
+
+    fn set_protected_index(&mut self, index: u64) -> Vec<DeliveryKind> {
+        let mut kinds = Vec::new();
+        self.sender.set_protected_index(self.state.get_ledger(), LogIndex(index), |_, kind| kinds.push(kind));
+        kinds
+    }
+
+    fn create_delivery(&mut self, kind: DeliveryKind) -> Option<Delivery> {
+        let mut output = Vec::new();
+        self.sender.encode_delivery(self.state.get_ledger(), (7, kind), false, &mut output)?;
+        let message = Bytes::from(output);
+        Some(Delivery::decode(0, &mut Decoder::new(&message), &message).unwrap())
+    }
+
+    fn acknowledge_delivery(
+        &mut self,
+        delivery: &Delivery,
+        received: ChannelPosition,
+        has_two_copies: bool,
+    ) -> AcknowledgementEffect {
+        let acknowledgement = Acknowledgement {
+            predecessor: delivery.predecessor,
+            first_sequence: delivery.get_first_sequence(),
+            credit_count: delivery.credit_count,
+            received,
+            logical_time: 0,
+            rejected_sequences: Vec::new(),
+            has_two_copies,
+            is_match: true,
+        };
+        self.sender.end_delivery(7, DeliveryKind::Credits);
+        self.sender.handle_acknowledgement(self.state.get_ledger(), 7, &acknowledgement, |_, _| {})
+    }
+
+    fn get_position(&self, sequence: u64) -> ChannelPosition {
+        self.state.get_ledger().find_credit(sequence).unwrap().get_position()
+    }
+}
+
+#[test]
+fn confirmation_resumes_when_the_source_has_two_copies_again() {
+    let mut source = TestSource::new();
+    assert_eq!(source.set_protected_index(2), [DeliveryKind::Credits]);
+    let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
+    source.acknowledge_delivery(&delivery, source.get_position(1), false);
+    assert_eq!(source.set_protected_index(0), []);
+    assert!(source.create_delivery(DeliveryKind::Confirmation).is_none());
+    assert_eq!(source.set_protected_index(2), [DeliveryKind::Confirmation]);
+}
+
+#[test]
+fn reconciliation_keeps_a_credit_unless_the_destination_has_a_later_one_of_its_generation() {
+    for (generation, expected_count) in [(1, 0), (2, 1)] {
+        let mut source = TestSource::new();
+        source.set_protected_index(1);
+        let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
+        source.acknowledge_delivery(&delivery, source.get_position(0), true);
+        apply_transaction(&mut source.state, 3, |transaction| source.sender.settle_credits(transaction));
+        source.set_protected_index(3);
+        for expected in [AcknowledgementEffect::Continue, AcknowledgementEffect::Stop { is_new: true }] {
+            let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
+            let lost_position = ChannelPosition { sequence: 9, generation, checksum: 0 };
+            assert_eq!(source.acknowledge_delivery(&delivery, lost_position, true), expected);
+        }
+        let ledger = source.state.get_ledger().clone();
+        apply_transaction(&mut source.state, 4, |transaction| source.sender.reconcile_channel(&ledger, transaction, 7));
+        assert_eq!(
+            [source.state.get_ledger().get_outbox().len(), source.sender.get_pending_count()],
+            [expected_count; 2]
+        );
+    }
+}
