@@ -38,3 +38,9 @@ Node CPU time per append in µs, alternating, at a load average near 100. Large 
 ## Limits
 
 The budget is a division of limits, and no allocation fails at it. Idle connections and the state of each replica are not counted.
+
+## Seven days of keys
+
+The cap of 1,536 MiB gave the filters 186 MiB, or 150 million keys, and the user's node has about 700 million after seven days. Scaling
+every share would have needed a budget of 5.5 GB, most of it for caches and memtables that fill under load. So the next 1,024 MiB of any
+budget go only to filters, and the default includes them.

@@ -128,6 +128,7 @@ impl StorageSettings {
     /// Returns the settings with their defaults filled in.
     pub fn create_storage_config(&self, plan: MemoryPlan) -> StorageConfig {
         let mut config = StorageConfig { memory_budget_bytes: plan.storage_bytes, ..StorageConfig::default() };
+        config.key_filter_bytes = Some(config.get_key_filter_bytes() + plan.extra_filter_bytes);
         if self.small_files {
             (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
             (config.unmerged_segment_count, config.small_run_merge_count, config.min_base_segment_count) = (0, 4, 8);

@@ -5,8 +5,13 @@ use std::sync::LazyLock;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 const MEBIBYTE: u64 = 1 << 20;
-/// Gives storage about 1 GB. A node cannot know how many others share its machine.
-const MAX_DEFAULT_BUDGET_BYTES: u64 = 1536 * MEBIBYTE;
+/// Gives storage about 1 GB.
+const BASE_BUDGET_BYTES: u64 = 1536 * MEBIBYTE;
+/// This much of a larger budget goes only to the key filters, which then cover 900 million keys. They take it as the keys
+/// accumulate, so it costs a node with less data nothing.
+const MAX_EXTRA_FILTER_BYTES: u64 = 1024 * MEBIBYTE;
+/// A node cannot know how many others share its machine.
+const MAX_DEFAULT_BUDGET_BYTES: u64 = BASE_BUDGET_BYTES + MAX_EXTRA_FILTER_BYTES;
 /// The program, its threads, and the buffers of the WAL and of peer connections.
 const PROCESS_BYTES: u64 = 32 * MEBIBYTE;
 /// With less, one client address could not send the largest message.
@@ -24,6 +29,8 @@ pub struct MemoryPlan {
     /// For the requests and replies of all clients.
     pub buffer_bytes: u64,
     pub storage_bytes: u64,
+    /// For key filters, in addition to their share of `storage_bytes`.
+    pub extra_filter_bytes: u64,
 }
 
 impl MemoryPlan {
@@ -32,9 +39,11 @@ impl MemoryPlan {
         static MEMORY_LIMIT_BYTES: LazyLock<u64> = LazyLock::new(read_memory_limit);
         let budget_bytes = budget_bytes.unwrap_or_else(|| choose_default_budget(*MEMORY_LIMIT_BYTES));
         let buffer_bytes = buffer_bytes.unwrap_or((budget_bytes / 6).clamp(MIN_BUFFER_BYTES, MAX_DEFAULT_BUFFER_BYTES));
-        let remaining_bytes = budget_bytes.saturating_sub(PROCESS_BYTES + BUFFER_COPY_COUNT * buffer_bytes);
+        let extra_filter_bytes = budget_bytes.saturating_sub(BASE_BUDGET_BYTES).min(MAX_EXTRA_FILTER_BYTES);
+        let remaining_bytes =
+            budget_bytes.saturating_sub(PROCESS_BYTES + extra_filter_bytes + BUFFER_COPY_COUNT * buffer_bytes);
         let min_storage_bytes = MIN_STORAGE_BYTES.clamp(budget_bytes / 4, budget_bytes);
-        Self { budget_bytes, buffer_bytes, storage_bytes: remaining_bytes.max(min_storage_bytes) }
+        Self { budget_bytes, buffer_bytes, storage_bytes: remaining_bytes.max(min_storage_bytes), extra_filter_bytes }
     }
 }
 
@@ -78,6 +87,8 @@ mod tests {
     fn storage_gets_what_the_process_and_its_calls_leave() {
         let cases = [
             (1536, None, (256, 992)),
+            (2560, None, (256, 992)),
+            (4096, None, (256, 2528)),
             (384, None, (64, 224)),
             (128, None, (32, 32)),
             (1536, Some(64), (64, 1376)),
@@ -97,7 +108,7 @@ mod tests {
     #[test]
     fn default_budget_follows_a_low_memory_limit() {
         let budgets_mb = [512, 2048, 128_000].map(|limit_mb| choose_default_budget(limit_mb * MEBIBYTE) / MEBIBYTE);
-        assert_eq!(budgets_mb, [256, 1024, 1536]);
+        assert_eq!(budgets_mb, [256, 1024, 2560]);
         assert!(read_memory_limit() > read_memory_usage().unwrap().resident_bytes);
     }
 }

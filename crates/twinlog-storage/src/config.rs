@@ -137,7 +137,7 @@ impl StorageConfig {
         self.segment_merge_count.max((total_count / replica_count).min(4 * self.segment_merge_count))
     }
 
-    pub(crate) fn get_key_filter_bytes(&self) -> u64 {
+    pub fn get_key_filter_bytes(&self) -> u64 {
         self.key_filter_bytes.unwrap_or(self.memory_budget_bytes / 16 * 3)
     }
 

@@ -24,8 +24,8 @@ use crate::reports::{
 
 /// Under the default limits, a group counts as one move from this many times [`BYTES_PER_UNIT`] on, and a smaller one as a
 /// fraction. Its move takes less time than the edit that starts it.
-const UNITS_PER_MOVE: usize = 16;
-const BYTES_PER_UNIT: u64 = 256 << 10;
+const UNITS_PER_MOVE: usize = 32;
+const BYTES_PER_UNIT: u64 = 128 << 10;
 
 /// Bounds the number of replicas that are copied at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -597,9 +597,9 @@ mod tests {
     fn small_groups_count_as_a_fraction_of_a_move_only_under_the_default_limits() {
         let defaults = MoveLimits::default();
         for (limits, stored_bytes, expected_count) in
-            [(defaults, 0, 128), (defaults, 1 << 20, 32), (defaults, 1 << 30, 8), (LIMITS, 0, 2)]
+            [(defaults, 0, 256), (defaults, 1 << 20, 32), (defaults, 1 << 30, 8), (LIMITS, 0, 2)]
         {
-            let mut metadata = create_metadata(2, 400);
+            let mut metadata = create_metadata(2, 600);
             metadata.nodes[0].set_state(NodeState::Draining);
             let mut reports = create_healthy_reports(&metadata);
             let replicas = reports.values_mut().flatten().flat_map(|status| &mut status.replicas);
