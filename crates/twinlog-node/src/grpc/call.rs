@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use futures::future::Either;
 use twinlog_core::ClusterVersion;
 use twinlog_net::{Permission, Role};
 use twinlog_proto::{
@@ -108,10 +109,14 @@ fn select_route(
 }
 
 /// Executes `call` here or at its group's leader.
-pub(super) async fn execute_call(caller: &Caller, origin: Origin, call: ClientCall) -> CallResult {
+///
+/// The future of an `async fn` would hold a further copy of the request, and its size decides the cost of forwarding.
+pub(super) fn execute_call(caller: &Caller, origin: Origin, call: ClientCall) -> impl Future<Output = CallResult> {
     match call.route {
-        Route::OwnShard => execute_locally(caller, call.request, call.times).await,
-        Route::Leader { group, node_id } => route_call(caller, origin, call.request, call.times, group, node_id).await,
+        Route::OwnShard => Either::Left(Box::pin(execute_locally(caller, call.request, call.times))),
+        Route::Leader { group, node_id } => {
+            Either::Right(route_call(caller, origin, call.request, call.times, group, node_id))
+        }
     }
 }
 

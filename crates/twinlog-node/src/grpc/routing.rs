@@ -74,14 +74,14 @@ pub(super) fn is_routing_error(error: &Error) -> bool {
 
 /// Executes `request` at the leader of `group`, which is probably `node_id`. An append with neither an idempotency key
 /// nor a producer is never sent again after an attempt with an unknown outcome.
-pub(super) async fn route_call(
+pub(super) fn route_call(
     caller: &Caller,
     origin: Origin,
     request: Request,
     times: CallTimes,
     group: u32,
     node_id: u32,
-) -> CallResult {
+) -> impl Future<Output = CallResult> {
     let mut call = RoutedCall {
         caller,
         metadata: caller.get_backend().metadata.get_current().unwrap_or_default(),
@@ -94,30 +94,7 @@ pub(super) async fn route_call(
         is_wait_reduced: false,
         failure_time: None,
     };
-    let is_waiting_read = get_wait_ms(&call.request) > 0;
-    let wait_for_stop = async {
-        caller.get_backend().shard.get_draining_token().cancelled().await;
-        if !is_waiting_read {
-            sleep(DRAINING_CALL_TIMEOUT).await;
-        }
-    };
-    let mut result = tokio::select! {
-        biased;
-        result = call.execute_at_leader(node_id) => result,
-        () = wait_for_stop => {
-            call.has_unknown_outcome |= call.request.is_write();
-            CallResult::Error(create_stopping_error())
-        }
-    };
-    // The key or sequence of a mismatched request belongs to another one, so none of its attempts applies.
-    if let CallResult::Error(error) = &mut result
-        && call.has_unknown_outcome
-        && !error.logged
-        && error.code() != ErrorCode::IdempotencyMismatch
-    {
-        error.set_outcome(Outcome::Unknown);
-    }
-    result
+    async move { call.execute_until_stop(node_id).await }
 }
 
 fn get_wait_ms(request: &Request) -> u32 {
@@ -125,10 +102,44 @@ fn get_wait_ms(request: &Request) -> u32 {
 }
 
 impl RoutedCall<'_> {
-    /// Repeats a read whose reduced wait has ended without the expected progress, until its own wait ends.
+    async fn execute_until_stop(&mut self, node_id: u32) -> CallResult {
+        let is_waiting_read = get_wait_ms(&self.request) > 0;
+        let wait_for_stop = async {
+            self.caller.get_backend().shard.get_draining_token().cancelled().await;
+            if !is_waiting_read {
+                sleep(DRAINING_CALL_TIMEOUT).await;
+            }
+        };
+        let mut result = tokio::select! {
+            biased;
+            result = self.execute_at_leader(node_id) => result,
+            () = wait_for_stop => {
+                self.has_unknown_outcome |= self.request.is_write();
+                CallResult::Error(create_stopping_error())
+            }
+        };
+        // The key or sequence of a mismatched request belongs to another one, so none of its attempts applies.
+        if let CallResult::Error(error) = &mut result
+            && self.has_unknown_outcome
+            && !error.logged
+            && error.code() != ErrorCode::IdempotencyMismatch
+        {
+            error.set_outcome(Outcome::Unknown);
+        }
+        result
+    }
+
     async fn execute_at_leader(&mut self, node_id: u32) -> CallResult {
+        let wait = match self.find_leader(node_id).await {
+            result if self.is_wait_reduced => Box::pin(self.continue_wait(result)),
+            result => return result,
+        };
+        wait.await
+    }
+
+    /// Repeats a read whose reduced wait has ended without the expected progress, until its own wait ends.
+    async fn continue_wait(&mut self, mut result: CallResult) -> CallResult {
         let wait_end_time = self.times.arrival_time + Duration::from_millis(get_wait_ms(&self.request).into());
-        let mut result = self.find_leader(node_id).await;
         while self.is_wait_reduced
             && let (CallResult::Read(reply), Request::Read(read)) = (&result, &mut self.request)
             && reply.records.is_empty()
@@ -279,7 +290,7 @@ impl RoutedCall<'_> {
         self.is_wait_reduced = false;
         let Some(link) = self.get_link(node_id) else {
             self.request.set_no_forward(false);
-            return execute_locally(self.caller, self.request.clone(), self.times).await;
+            return Box::pin(execute_locally(self.caller, self.request.clone(), self.times)).await;
         };
         if let LinkState::Failed(cause) = link.get_state() {
             return CallResult::Error(Error::not_applied(ErrorCode::Unavailable, &*cause));
