@@ -68,6 +68,16 @@ pub struct Progress(Arc<[AtomicU64; 2]>);
 pub trait Submitter {
     /// Sends `request`, and calls `callback` once with its result.
     fn submit_request(&self, request: Request, timeout: Duration, callback: impl FnOnce(CallResult) + Send + 'static);
+
+    /// Like [`Self::submit_request`], and also passes the time for which the request has waited unsent for a permit.
+    fn submit_with_wait_time(
+        &self,
+        request: Request,
+        timeout: Duration,
+        callback: impl FnOnce(CallResult, Duration) + Send + 'static,
+    ) {
+        self.submit_request(request, timeout, |result| callback(result, Duration::ZERO));
+    }
 }
 
 impl Submitter for Client {
@@ -289,7 +299,12 @@ impl<S: Submitter> RecordingClient<S> {
     fn submit_call(&self, (index, request): (usize, Request), on_success: impl FnOnce(usize) + Send + 'static) {
         let delay = Duration::from_micros(self.lock_recorder().stream.operations[index].delay_us.into());
         let recorder = self.recorder.clone();
-        self.client.submit_request(request, self.timeout.saturating_sub(delay), move |result| {
+        self.client.submit_with_wait_time(request, self.timeout.saturating_sub(delay), move |result, wait| {
+            if !wait.is_zero() {
+                let operation = &mut lock_mutex(&recorder).stream.operations[index];
+                operation.start_us += wait.as_micros() as u64;
+                operation.delay_us += wait.as_micros() as u32;
+            }
             if lock_mutex(&recorder).complete_operation(index, result).is_success() {
                 on_success(index);
             }

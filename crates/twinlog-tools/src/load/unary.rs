@@ -59,13 +59,20 @@ impl UnaryClient {
         })
     }
 
+    /// Also returns the time for which the call has waited for its permit.
+    async fn execute_with_permit(&self, request: Request, deadline: Instant) -> (CallResult, Duration) {
+        let start_time = Instant::now();
+        let permit = tokio::time::timeout((deadline - start_time) / 2, self.call_permits.acquire()).await;
+        let wait = start_time.elapsed();
+        if permit.is_err() {
+            let message = format!("the call waited for {wait:?} behind {MAX_CALLS_IN_PROGRESS} calls in progress");
+            return (CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message)), wait);
+        }
+        (self.execute_with_retries(request, deadline).await, wait)
+    }
+
     /// Returns a result whose outcome covers all attempts.
     async fn execute_with_retries(&self, request: Request, deadline: Instant) -> CallResult {
-        let max_wait = (deadline - Instant::now()) / 2;
-        let Ok(_permit) = tokio::time::timeout(max_wait, self.call_permits.acquire()).await else {
-            let message = format!("the call waited for {max_wait:?} behind {MAX_CALLS_IN_PROGRESS} calls in progress");
-            return CallResult::Error(Error::not_applied(ErrorCode::Overloaded, message));
-        };
         let group = get_group(&request);
         let mut leader_address =
             group.and_then(|group| lock_mutex(&self.leader_addresses).get(&group).cloned()).unwrap_or_default();
@@ -141,11 +148,15 @@ impl UnaryClient {
 }
 
 impl Submitter for Arc<UnaryClient> {
-    fn submit_request(
+    fn submit_request(&self, request: Request, timeout: Duration, callback: impl FnOnce(CallResult) + Send + 'static) {
+        self.submit_with_wait_time(request, timeout, |result, _| callback(result));
+    }
+
+    fn submit_with_wait_time(
         &self,
         mut request: Request,
         timeout: Duration,
-        callback: impl FnOnce(CallResult) + Send + 'static,
+        callback: impl FnOnce(CallResult, Duration) + Send + 'static,
     ) {
         // Without a key, the retry loop could apply an append twice.
         if let Request::Append(append) = &mut request
@@ -154,7 +165,10 @@ impl Submitter for Arc<UnaryClient> {
             append.idempotency_key = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
         }
         let (client, deadline) = (self.clone(), Instant::now() + timeout);
-        tokio::spawn(async move { callback(client.execute_with_retries(request, deadline).await) });
+        tokio::spawn(async move {
+            let (result, wait) = client.execute_with_permit(request, deadline).await;
+            callback(result, wait);
+        });
     }
 }
 
