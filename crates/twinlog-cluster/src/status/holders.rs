@@ -2,12 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{ClusterStatus, NodeSummary, SingleCopyGroup};
+use crate::{ClusterStatus, NodeReports, NodeSummary, SingleCopyGroup};
 
 /// What one leader moves to another holder in under half of a graceful stop, with the default settings.
 const MAX_MOVED_BYTES: u64 = 64_000_000;
 
+/// Returns each group with each node that reports a tail of it.
+pub(super) fn list_tail_holders(reports: &NodeReports) -> BTreeSet<(u32, u32)> {
+    let statuses = reports.iter().filter_map(|(node_id, report)| Some((*node_id, report.as_ref().ok()?)));
+    statuses.flat_map(|(node_id, status)| status.held_tail_groups.iter().map(move |group| (*group, node_id))).collect()
+}
+
 impl ClusterStatus {
+    /// Returns the groups that commit with a tail on `node_id`, or that have no leader and may need one of its tails.
+    pub fn find_groups_using_holder(&self, reports: &NodeReports, node_id: u32) -> Vec<u32> {
+        let tail_holders = list_tail_holders(reports);
+        let committing = self.single_copy_groups.iter().filter(|group| group.holder_node_id == Some(node_id));
+        let waiting = self.unavailable_groups.iter().filter(|group| tail_holders.contains(&(group.group, node_id)));
+        committing.map(|group| group.group).chain(waiting.map(|group| group.group)).collect()
+    }
+
     /// Returns the groups whose writes would lose the protection of a tail if all of `node_ids` stopped gracefully: their
     /// leader has no other holder, or too much to move there in time.
     pub fn find_groups_losing_protection(&self, node_ids: &BTreeSet<u32>) -> Vec<u32> {

@@ -193,6 +193,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         available_groups: Vec::new(),
     };
     let replicas_by_group = index_replicas(metadata, reports);
+    let tail_holders = holders::list_tail_holders(reports);
     for (group, replicas) in (0..).zip(&replicas_by_group) {
         let required_node_ids: BTreeSet<u32> = match find_leader(replicas) {
             Some((leader_node_id, leader)) => {
@@ -205,7 +206,10 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
                 status.groups.unavailable += 1;
                 status.unavailable_groups.push(explain_unavailable_group(metadata, reports, &nodes, group, replicas));
                 // A node that does not report may lead the group, or have its only current copy.
-                list_possible_holders(metadata, group, replicas)
+                let mut node_ids = list_possible_holders(metadata, group, replicas);
+                // No replica is elected without the tail, which may also have the only copy of some writes.
+                node_ids.extend(tail_holders.range((group, 0)..=(group, u32::MAX)).map(|(_, node_id)| node_id));
+                node_ids
             }
         };
         for node_id in required_node_ids {

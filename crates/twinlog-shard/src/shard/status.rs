@@ -45,8 +45,11 @@ impl Shard {
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
         };
         let archive_hashes = context.storage.hash_quarantined_replicas();
+        let mut held_tail_groups: Vec<_> = self.get_holder().iterate_tails().map(|tail| tail.key.group_id.0).collect();
+        held_tail_groups.dedup();
         let mut status = api::NodeStatus {
             replicas,
+            held_tail_groups,
             peers: peers.collect(),
             inactive_reason: writer.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
             store_loss_reason: writer.get_store_loss().map(|loss| loss.to_string()).unwrap_or_default(),

@@ -86,6 +86,16 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
+    #[cfg(test)]
+    pub const SAMPLE: Self = Self {
+        head: LinkLocation { extent: (21, 22, 23), checksum: 24 },
+        first_index: LogIndex(25),
+        last_index: LogIndex(26),
+        first_file_id: 27,
+        recent_file_id: 28,
+        settled_index: LogIndex(29),
+    };
+
     /// Appends the link of `segments`, and returns `previous` with them. `commit_index` is that of the tail.
     pub fn write_link(
         writer: &mut DataWriter,

@@ -84,3 +84,68 @@ impl TailManifest {
         Ok(Self { sequence, tails: Arc::new(tails), files })
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use proptest::prelude::*;
+    use twinlog_consensus::{Entry, EntryPayload, Epoch, Generation, GroupId, LogIndex, Subterm, Term, Verification};
+
+    use super::*;
+    use crate::StoredVersion;
+    use crate::golden::assert_golden_bytes;
+
+    const EPOCH: Epoch = Epoch { term: Term(3), subterm: Subterm(4) };
+    const KEY: TailKey = TailKey { group_id: GroupId(1), tail_id: TailId { generation: Generation(2), epoch: EPOCH } };
+    const BASE: LogPosition = LogPosition { epoch: EPOCH, index: LogIndex(5) };
+    const STATE: TailState = TailState { has_commands: true, ..TailState::new(Verification::Unverified) };
+
+    /// Returns an append, a copy, a trim and a deletion.
+    pub fn create_sample_writes() -> [TailWrite; 4] {
+        let entry = Entry { index: LogIndex(6), epoch: EPOCH, payload: EntryPayload::Command("command".into()) };
+        let (commit, next_key) = (
+            entry.get_position(),
+            TailKey { tail_id: TailId { epoch: Epoch { term: Term(7), ..EPOCH }, ..KEY.tail_id }, ..KEY },
+        );
+        [
+            TailWrite::Update { key: KEY, base: BASE, commit, state: STATE, entries: [entry].into_iter().collect() },
+            TailWrite::Copy { key: next_key, source_id: KEY.tail_id, state: STATE },
+            TailWrite::Update { key: next_key, base: commit, commit, state: STATE, entries: Default::default() },
+            TailWrite::Delete(KEY),
+        ]
+    }
+
+    fn create_manifest() -> TailManifest {
+        let tail = CheckpointedTail { key: KEY, stored: StoredTail::new(BASE, STATE), chain: Some(Chain::SAMPLE) };
+        TailManifest {
+            sequence: WriteSequence(8),
+            tails: Arc::new(vec![tail]),
+            files: vec![TailFile { file_id: 9, length: 10 }],
+        }
+    }
+
+    #[test]
+    fn tails_have_their_golden_bytes() {
+        let mut bytes = Vec::new();
+        for write in create_sample_writes() {
+            let start = bytes.len();
+            put_tail_write(&mut bytes, &write);
+            assert_eq!(decode_tail_write(&Bytes::copy_from_slice(&bytes[start..])), Ok(write));
+        }
+        assert_golden_bytes(StoredVersion::V5, "wal-tail-writes", &bytes);
+        assert_golden_bytes(StoredVersion::V5, "manifest-tails", &create_manifest().encode());
+        assert_eq!(TailManifest::decode(&create_manifest().encode()), Ok(create_manifest()));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 5000, failure_persistence: None, ..ProptestConfig::default() })]
+
+        #[test]
+        fn mutated_manifest_is_rejected_or_survives_a_round_trip(position: prop::sample::Index, byte: u8) {
+            let mut bytes = create_manifest().encode().to_vec();
+            *position.get_mut(&mut bytes) = byte;
+            if let Some(manifest) = TailManifest::decode(&bytes).ok().filter(|manifest| !manifest.tails.is_empty()) {
+                prop_assert_eq!(TailManifest::decode(&manifest.encode()), Ok(manifest));
+            }
+        }
+    }
+}

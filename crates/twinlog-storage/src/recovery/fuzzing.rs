@@ -53,7 +53,8 @@ mod tests {
 
     use super::*;
     use crate::disk::manifest::StoredReplica;
-    use crate::wal::format::WalRecord;
+    use crate::disk::tail_format::tests::create_sample_writes;
+    use crate::wal::format::{WalRecord, encode_tail_group};
     use crate::{DiskStatus, StoredVersion};
     use twinlog_state_machine::{CommandEncoder, RecordRef};
 
@@ -105,12 +106,15 @@ mod tests {
         ];
         let mut bytes = Vec::new();
         records.iter().for_each(|record| record.encode(group_id, &mut bytes));
+        for write in create_sample_writes() {
+            WalRecord::Tail(write).encode(encode_tail_group(group_id), &mut bytes);
+        }
         bytes
     }
 
     #[test]
     fn sample_records_decode() {
-        assert_eq!(replay_wal_bytes(&encode_sample_records()), SAMPLE_RECORD_COUNT);
+        assert_eq!(replay_wal_bytes(&encode_sample_records()), SAMPLE_RECORD_COUNT + create_sample_writes().len());
     }
 
     #[test]

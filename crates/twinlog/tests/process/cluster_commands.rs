@@ -1,5 +1,7 @@
 //! The `twinlog cluster` commands and the controller, on real processes.
 
+mod holders;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -170,8 +170,12 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
         wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
-    wait_for_tails(&editor, &procedure.first_changes, options).await?;
     wait_for_moves(&editor, &procedure.goal, options, preview.running_count + preview.waiting_count).await?;
+    for change in &procedure.first_changes {
+        if let MetadataChange::DrainNode { node_id } = change {
+            wait_for_tails(&editor, options, *node_id).await?;
+        }
+    }
     let metadata = editor.apply_changes(&procedure.last_changes).await?;
     let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
@@ -297,27 +301,31 @@ async fn wait_for_new_nodes(
         .await
 }
 
-/// Waits until no leader has its tail on a node that `changes` drain.
-async fn wait_for_tails(
-    editor: &ClusterEditor,
-    changes: &[MetadataChange],
-    options: &MoveOptions,
-) -> anyhow::Result<()> {
-    for change in changes {
-        let &MetadataChange::DrainNode { node_id } = change else { continue };
-        let find_problem = |status: ClusterStatus| {
-            let groups = status.single_copy_groups.iter().filter(|group| group.holder_node_id == Some(node_id));
-            let groups: Vec<u32> = groups.map(|group| group.group).collect();
-            (!groups.is_empty()).then(|| {
-                format!(
-                    "the tails of the groups {} are still moving away from node {node_id}",
-                    format_group_list(&groups)
-                )
-            })
-        };
-        wait_for_status(editor, options, find_problem).await?;
+/// Waits until no group needs a tail on `node_id`, for as long as some leader copies tails.
+async fn wait_for_tails(editor: &ClusterEditor, options: &MoveOptions, node_id: u32) -> anyhow::Result<()> {
+    let (mut activity_time, mut previous_bytes) = (Instant::now(), 0);
+    loop {
+        let (stored, reports) = editor.load_cluster().await?;
+        let groups = summarize_reports(&stored.metadata, &reports).find_groups_using_holder(&reports, node_id);
+        if groups.is_empty() {
+            return Ok(());
+        }
+        let leaders = reports
+            .values()
+            .flatten()
+            .filter(|status| status.replicas.iter().any(|replica| replica.holder_node_id == Some(node_id)));
+        let copied_bytes: u64 = leaders.filter_map(|status| status.counters.get("tail_backfill_bytes")).sum();
+        if std::mem::replace(&mut previous_bytes, copied_bytes) != copied_bytes {
+            activity_time = Instant::now();
+        }
+        ensure!(
+            activity_time.elapsed() < options.stall_timeout,
+            "node {node_id} still holds tails of the groups {}, which move only while their group has a leader; see \
+             `twinlog cluster status`, then run this command again",
+            format_group_list(&groups)
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
 async fn wait_for_leader(
