@@ -258,7 +258,7 @@ impl ClusterStatus {
         let mut remarks = Vec::new();
         for (node_id, replica) in replicas {
             if replica.register_invalid || replica.role() == ReplicaRole::Stopped {
-                remarks.push(format!("node {node_id}: {}", crate::reports::describe_wait(replica)));
+                remarks.push(format!("node {node_id}: {}", replica.blocked_reason));
             }
             if replica.damaged {
                 remarks.push(format!("node {node_id}: damaged data"));
@@ -387,7 +387,7 @@ fn explain_unavailable_group(
         Some(replica) if replica.blocked_reason.is_empty() => {
             format!("node {node_id} waits for an election or a fence")
         }
-        Some(replica) => format!("node {node_id}: {}", replica.blocked_reason),
+        Some(replica) => format!("node {node_id}: {}", crate::reports::describe_wait(replica)),
     };
     let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
     let list_nodes = || node_ids.iter().filter_map(|node_id| nodes.get(node_id));
