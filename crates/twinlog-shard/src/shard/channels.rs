@@ -12,7 +12,7 @@ use crate::interface::Output;
 
 impl Shard {
     pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {
-        let context = &mut self.context;
+        let context = &self.context;
         let ChannelMessage { cluster_id, sender, deliveries, replies } =
             ChannelMessage::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
         if cluster_id != context.metadata.cluster_id {
@@ -21,6 +21,8 @@ impl Shard {
             return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
         }
         tracing::trace!(%sender, ?deliveries, ?replies, "a channel message arrives");
+        replies.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_delivery_replies(batch));
+        let context = &mut self.context;
         context.channels.router.record_message(context.now.monotonic, sender);
         for (tag, reply) in &replies {
             let task =

@@ -9,7 +9,7 @@ use twinlog_state_machine::{Delivery, IndexKey, ProducerId};
 use twinlog_storage::{CommitPrefetchStep, GroupLog};
 
 use super::Shard;
-use crate::channels::message::AttemptTag;
+use crate::channels::message::{AttemptTag, DeliveryReply};
 use crate::group::Group;
 
 /// The most groups of one batch. Their state fits into the L2 cache many times.
@@ -39,6 +39,9 @@ impl Shard {
                 prefetch_value(&record.key[..]);
                 prefetch_value(&record.value[..]);
             }
+            if let Some(leader) = group.leader_state.as_ref().filter(|_| append.transfer.is_some()) {
+                leader.state.get_ledger().prefetch_outbox_end();
+            }
             if let Some(leader) = group.leader_state.as_ref().filter(|_| !append.producer_id.is_empty()) {
                 leader.state.prefetch_results(ProducerId::from_name(&append.producer_id));
             }
@@ -58,6 +61,13 @@ impl Shard {
             let keys = keys.chain(transfer_keys).take(MAX_PREFETCHED_KEY_COUNT).map(|key| IndexKey::Record(key));
             keys.chain(idempotency_key.map(IndexKey::Idempotency)).map(move |key| (log, key))
         }));
+    }
+
+    /// Prefetches for the acknowledgements among `replies`.
+    pub(crate) fn prefetch_for_delivery_replies(&self, replies: &[(AttemptTag, DeliveryReply)]) {
+        let groups = replies.iter().filter_map(|(tag, _)| self.groups.get(tag.source_group));
+        groups.clone().for_each(Group::prefetch_ledger);
+        groups.flat_map(|group| &group.leader_state).for_each(|leader| leader.state.get_ledger().prefetch_outbox_end());
     }
 
     /// Prefetches for the credits of `deliveries`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use twinlog_consensus::LogIndex;
+use twinlog_consensus::{LogIndex, prefetch_address, prefetch_value};
 use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -109,6 +109,16 @@ impl LedgerState {
         match self.outbox.iter().rev().take(4).position(|credit| credit.sequence < sequence) {
             Some(later_count) => self.outbox.len() - later_count,
             None => self.outbox.partition_point(|credit| credit.sequence < sequence),
+        }
+    }
+
+    /// Starts to load the last credit and the slot of the next one into the CPU's cache.
+    #[inline]
+    pub fn prefetch_outbox_end(&self) {
+        if let Some(last_credit) = self.outbox.back() {
+            prefetch_value(last_credit);
+            let next_slots = std::ptr::from_ref(last_credit);
+            [1, 2].into_iter().for_each(|distance| prefetch_address(next_slots.wrapping_add(distance)));
         }
     }
 

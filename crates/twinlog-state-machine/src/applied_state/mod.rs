@@ -255,6 +255,7 @@ impl AppliedState {
 
     /// Starts to load what [`Self::apply_entry`] needs. Call [`Self::prefetch_producers`] some time before.
     pub fn prefetch_for_entry(&self, entry: &Entry) {
+        self.ledger.as_deref().inspect(|ledger| ledger.prefetch_outbox_end());
         if let Some(tag) = get_command(entry).and_then(|command| command.get_header()?.get_producer()) {
             self.prefetch_results(tag.producer_id);
         }

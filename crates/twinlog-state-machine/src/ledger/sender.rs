@@ -1,6 +1,7 @@
 //! The sending end of a group's channels: selects the credits to deliver, and settles the acknowledged ones (X3, X6).
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
@@ -46,14 +47,13 @@ pub struct StoppedChannel {
 #[derive(Default)]
 struct Channel {
     /// The credits without an acknowledgement of two copies, in ascending order.
-    pending_sequences: VecDeque<u64>,
+    pending_sequences: SmallVec<[u64; 2]>,
     /// How many of them have an acknowledgement of one copy.
     single_copy_count: usize,
     /// The credit before the pending ones, once this leader knows it.
     acknowledged: Option<ChannelPosition>,
     /// Set once a delivery has not continued the destination's position. All further ones name their predecessor.
     names_predecessor: bool,
-    is_settlement_due: bool,
     /// For each [`DeliveryKind`], set while the caller has such a delivery queued or in flight.
     is_scheduled: [bool; 2],
 }
@@ -62,7 +62,7 @@ struct Channel {
 pub struct CreditSender {
     /// Set if the group has had a forced recovery.
     is_recovered: bool,
-    /// By destination. Nothing depends on their order.
+    /// The channels with a pending credit, by destination. Nothing depends on their order.
     channels: HashMap<u32, Channel, FixedState>,
     /// The credits from this sequence on are in no channel yet.
     next_sequence: u64,
@@ -73,8 +73,8 @@ pub struct CreditSender {
     /// The destinations whose settled position must be looked up before their next delivery.
     unknown_positions: BTreeSet<u32>,
     stopped_channels: BTreeMap<u32, StoppedChannel>,
-    /// The destinations of the channels with `is_settlement_due`.
-    unsettled_groups: Vec<u32>,
+    /// The destination and the last credit of each acknowledgement that is not logged yet.
+    settlements: Vec<(u32, ChannelPosition)>,
     /// The rejected ones among the acknowledged credits, until their rows are logged.
     rejected_sequences: BTreeSet<u64>,
     /// The highest sequence that has left `rejected_sequences`.
@@ -100,7 +100,7 @@ impl CreditSender {
             pending_count: 0,
             unknown_positions: BTreeSet::new(),
             stopped_channels: BTreeMap::new(),
-            unsettled_groups: Vec::new(),
+            settlements: Vec::new(),
             rejected_sequences: BTreeSet::new(),
             last_logged_rejection: 0,
             first_own_sequence: state.get_next_offset(),
@@ -111,7 +111,7 @@ impl CreditSender {
     /// Adds the new credits of the outbox to their channels. Call it after each debit.
     pub fn add_new_credits(&mut self, ledger: &LedgerState) {
         for credit in ledger.iterate_credits_from(self.next_sequence) {
-            self.channels.entry(credit.destination_group).or_default().pending_sequences.push_back(credit.sequence);
+            self.channels.entry(credit.destination_group).or_default().pending_sequences.push(credit.sequence);
             self.next_sequence = credit.sequence + 1;
             self.pending_count += 1;
         }
@@ -141,7 +141,7 @@ impl CreditSender {
     pub fn schedule_deliveries(&mut self, destination_group: u32, mut visit: impl FnMut(DeliveryKind)) {
         let Some(channel) = self.channels.get_mut(&destination_group) else { return };
         for kind in [DeliveryKind::Credits, DeliveryKind::Confirmation] {
-            let first_sequence = channel.pending_sequences.range(channel.select_credits(kind)).next();
+            let first_sequence = channel.pending_sequences[channel.select_credits(kind)].first();
             if first_sequence.is_some_and(|sequence| *sequence < self.sendable_end)
                 && !std::mem::replace(&mut channel.is_scheduled[kind as usize], true)
             {
@@ -167,7 +167,7 @@ impl CreditSender {
     ) -> Option<usize> {
         let channel = self.channels.get_mut(&destination_group)?;
         let indexes = channel.select_credits(kind);
-        let sequences = channel.pending_sequences.range(indexes.clone()).take(MAX_DELIVERY_CREDIT_COUNT);
+        let sequences = channel.pending_sequences[indexes.clone()].iter().take(MAX_DELIVERY_CREDIT_COUNT);
         let (mut credits, mut byte_count) = (SmallVec::<[_; 4]>::new(), 0);
         for &sequence in sequences {
             if sequence >= self.sendable_end || byte_count >= MAX_DELIVERY_BYTES {
@@ -204,12 +204,14 @@ impl CreditSender {
         !self.unknown_positions.is_empty()
     }
 
-    /// Takes the settled position of a channel from `rows`.
+    /// Takes the settled position of a channel from `rows`, unless a later one waits for its settlement.
     pub fn load_position(&mut self, destination_group: u32, rows: &Rows) {
         self.unknown_positions.remove(&destination_group);
         if let Some(channel) = self.channels.get_mut(&destination_group) {
             let key = RowKey::for_settled_position(destination_group);
-            channel.acknowledged = channel.acknowledged.or(rows.find_position(&key));
+            let settlement = self.settlements.iter().rfind(|(group, _)| *group == destination_group);
+            channel.acknowledged =
+                channel.acknowledged.or(settlement.map(|(_, position)| *position)).or(rows.find_position(&key));
         }
     }
 
@@ -243,13 +245,15 @@ impl CreditSender {
         // Only a delivery of a credit shows whether it was rejected, so the earlier and later ones are sent again.
         channel.single_copy_count = 0;
         let credit_count = if first_index == 0 { acknowledgement.credit_count.min(last_index + 1) } else { 0 };
-        let Some(&last_sequence) = channel.pending_sequences.range(..credit_count).next_back() else {
+        let Some(&last_sequence) = channel.pending_sequences[..credit_count].last() else {
             return AcknowledgementEffect::Continue;
         };
-        channel.acknowledged = Some(match last_sequence == received.sequence {
+        let position = match last_sequence == received.sequence {
             true => received,
             false => get_credit(ledger, last_sequence).get_position(),
-        });
+        };
+        channel.acknowledged = Some(position);
+        self.settlements.push((destination_group, position));
         for sequence in channel.pending_sequences.drain(..credit_count) {
             let is_rejected = acknowledgement.rejected_sequences.binary_search(&sequence).is_ok();
             self.rejected_sequences.extend(is_rejected.then_some(sequence));
@@ -257,8 +261,8 @@ impl CreditSender {
         }
         self.pending_count -= credit_count;
         self.acknowledged_logical_time = self.acknowledged_logical_time.max(acknowledgement.logical_time);
-        if !std::mem::replace(&mut channel.is_settlement_due, true) {
-            self.unsettled_groups.push(destination_group);
+        if channel.pending_sequences.is_empty() {
+            self.channels.remove(&destination_group);
         }
         AcknowledgementEffect::Continue
     }
@@ -272,33 +276,30 @@ impl CreditSender {
     }
 
     pub fn has_unsettled_credits(&self) -> bool {
-        !self.unsettled_groups.is_empty()
+        !self.settlements.is_empty()
     }
 
     /// Adds records that remove acknowledged credits from the outbox to `transaction`, which the caller must log.
     pub fn settle_credits(&mut self, transaction: &mut Transaction<'_>) {
         transaction.raise_logical_time(self.acknowledged_logical_time);
+        self.settlements.sort_unstable_by_key(|(group, position)| (*group, Reverse(position.sequence)));
+        self.settlements.dedup_by_key(|(group, _)| *group);
         for _ in 0..MAX_APPEND_RECORDS {
-            if let Some(sequence) = self.rejected_sequences.pop_first() {
+            let record = if let Some(sequence) = self.rejected_sequences.pop_first() {
                 self.last_logged_rejection = self.last_logged_rejection.max(sequence);
-                let origin = CreditOrigin { source_group: transaction.group, sequence };
-                transaction.add_system_record(SystemRecord::Rejection { origin, generation: 0 });
-                continue;
-            }
-            let Some(destination_group) = self.unsettled_groups.pop() else { break };
-            let channel = self.channels.get_mut(&destination_group).expect("an unsettled channel is kept");
-            channel.is_settlement_due = false;
-            let position = channel.acknowledged.expect("an unsettled channel has an acknowledgement");
-            transaction.add_system_record(SystemRecord::Settled {
-                destination_group,
-                position,
-                is_reconciliation: false,
-            });
-            if channel.pending_sequences.is_empty() {
-                self.channels.remove(&destination_group);
-            }
+                SystemRecord::Rejection {
+                    origin: CreditOrigin { source_group: transaction.group, sequence },
+                    generation: 0,
+                }
+            } else if let Some((destination_group, position)) = self.settlements.pop() {
+                SystemRecord::Settled { destination_group, position, is_reconciliation: false }
+            } else {
+                break;
+            };
+            transaction.add_system_record(record);
         }
-        self.channels.shrink_to(4 * self.channels.len().max(32));
+        self.settlements.shrink_to(64);
+        self.channels.shrink_to(4 * self.channels.len() + 3);
     }
 
     /// Makes a stopped channel continue from the position of its destination. No credit may be unsettled, and the
@@ -337,7 +338,7 @@ impl CreditSender {
     /// Returns whether a credit of the outbox lacks an acknowledgement of two copies.
     pub fn is_pending(&self, credit: &OutboxCredit) -> bool {
         let channel = self.channels.get(&credit.destination_group);
-        channel.and_then(|channel| channel.pending_sequences.front()).is_some_and(|first| *first <= credit.sequence)
+        channel.and_then(|channel| channel.pending_sequences.first()).is_some_and(|first| *first <= credit.sequence)
     }
 
     /// Returns the state of a credit for another group, or `None` if only its row can tell.
@@ -366,7 +367,7 @@ impl CreditSender {
         ledger: &'a LedgerState,
         destination_group: u32,
     ) -> Option<&'a OutboxCredit> {
-        ledger.find_credit(*self.channels.get(&destination_group)?.pending_sequences.front()?)
+        ledger.find_credit(*self.channels.get(&destination_group)?.pending_sequences.first()?)
     }
 
     /// Returns a logical time at which the destinations had every credit that is no longer pending.

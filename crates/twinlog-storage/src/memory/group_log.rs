@@ -110,7 +110,7 @@ impl GroupLog {
                 self.state.prefetch_producers();
             }
             CommitPrefetchStep::Command => self.prefetch_command(self.applied.index.get_next()),
-            CommitPrefetchStep::Results if self.state.get_producers().len() == 0 => {}
+            CommitPrefetchStep::Results if self.state.get_producers().len() == 0 && !self.state.has_ledger() => {}
             CommitPrefetchStep::Results => {
                 if let Some(entry) = self.get_unapplied_entries().next() {
                     self.state.prefetch_for_entry(entry);

@@ -54,7 +54,9 @@ impl Group {
 
     /// Sends the reply to a committed transfer, or keeps it until its credits have their outcomes (X8).
     pub(super) fn reply_after_credits(&self, context: &mut ShardContext, caller: Caller, mut reply: api::AppendReply) {
-        self.update_credit_states(&mut reply);
+        if reply.deduplicated || caller.credit_wait_ms > 0 {
+            self.update_credit_states(&mut reply);
+        }
         // The reply must reach the caller before its timeout, which would make the outcome unknown.
         let max_duration = caller.deadline.duration_since(caller.arrived_at) * 7 / 8;
         let end_time = caller.arrived_at + Duration::from_millis(caller.credit_wait_ms.into()).min(max_duration);

@@ -25,8 +25,9 @@ use crate::calls::KeyLookupResult;
 use crate::channels::LedgerHandle;
 use crate::context::ShardContext;
 
-/// The period in which a leader looks for expired holds. It settles its acknowledged credits in every second one.
-const TIMER_PERIOD: Duration = Duration::from_millis(500);
+/// The period in which a leader looks for expired holds. A failover can add a second one.
+const TIMER_PERIOD: Duration = Duration::from_millis(250);
+const TIMERS_PER_SETTLEMENT: u8 = 4;
 
 /// The state of one leadership. The next leader derives its own from the log.
 pub(crate) struct LedgerLeader {
@@ -39,7 +40,7 @@ pub(crate) struct LedgerLeader {
     expiry: HoldExpiry,
     /// Set from the timer until no timer of a hold is due.
     is_expiry_due: bool,
-    is_settlement_period: bool,
+    timers_since_settlement: u8,
     /// The last entry that the timer has caused. A leader that cannot commit logs no further one.
     timer_index: LogIndex,
     /// The group's share of the node's `outbox_bytes`.
@@ -69,7 +70,7 @@ impl Group {
             receiver: CreditReceiver::new(&leader.state, is_recovered),
             expiry: HoldExpiry::default(),
             is_expiry_due: false,
-            is_settlement_period: context.random.random(),
+            timers_since_settlement: context.random.random_range(0..TIMERS_PER_SETTLEMENT),
             timer_index: LogIndex(0),
             charged_bytes: 0,
             stop_round: None,
@@ -122,8 +123,8 @@ impl Group {
         let period_count = context.now.monotonic.duration_since(due_at).div_duration_f64(TIMER_PERIOD) as u32 + 1;
         context.channels.start_timer(due_at + TIMER_PERIOD * period_count, handle);
         (ledger.is_expiry_due, ledger.has_position_lookup_failed) = (true, false);
-        ledger.is_settlement_period ^= true;
-        if ledger.is_settlement_period {
+        ledger.timers_since_settlement = (ledger.timers_since_settlement + 1) % TIMERS_PER_SETTLEMENT;
+        if ledger.timers_since_settlement == 0 {
             ledger.receiver.evict_idle_channels();
             ledger.release_unused_memory();
             if ledger.timer_index <= self.replica.get_commit_index() && self.can_serve_calls(context) {

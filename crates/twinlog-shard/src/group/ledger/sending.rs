@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_proto::limits::MAX_CREDITS;
 use twinlog_proto::v1::{self as api, CreditState, ErrorCode};
 use twinlog_state_machine::{Acknowledgement, AcknowledgementEffect, DeliveryKind, RowKey, Rows, Transfer};
 
@@ -55,6 +56,11 @@ impl Group {
             state.get_outbox_bytes() >= MAX_GROUP_OUTBOX_BYTES / divisor
                 || context.channels.outbox_bytes >= max_node_bytes / divisor
         };
+        if ledger.sender.get_pending_count() + MAX_CREDITS <= context.config.max_credits_per_channel
+            && !exceeds_share(2)
+        {
+            return Ok(());
+        }
         for (failed_index, group) in transfer.iterate_remote_credits() {
             let pending_count = ledger.sender.count_pending_credits(group);
             let new_count = transfer.iterate_remote_credits().filter(|(_, other)| *other == group).count();
