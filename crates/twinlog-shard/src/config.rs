@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Timeouts and limits. Only `trust_restart_marker` affects safety.
+/// Timeouts and limits. Only `trust_restart_marker` and `tail_takeover` affect safety.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ShardConfig {
@@ -35,6 +35,11 @@ pub struct ShardConfig {
     /// directory has a matching marker too. Set it for one start in an outage (journal/bug-reverted-solo-disk-wins-vote.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_restart_marker: bool,
+    /// Lets a fenced replica append the tail of a failed survivor and lead, without `cluster recover`. Off, because it
+    /// trusts a holder that may have been reverted to a recent copy with its memory or restart marker. Set it if no machine
+    /// is ever reverted like that (journal/tail-takeover.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub tail_takeover: bool,
     /// A connection that is silent for this long is replaced.
     #[serde(with = "humantime_serde")]
     pub link_timeout: Duration,
@@ -81,6 +86,7 @@ impl Default for ShardConfig {
             disk_stall_timeout: Duration::from_millis(500),
             startup_grace: Duration::from_secs(1),
             trust_restart_marker: false,
+            tail_takeover: false,
             link_timeout: Duration::from_secs(1),
             max_rejoin_delay: Duration::from_secs(4),
             leader_return_delay: Duration::from_secs(5),

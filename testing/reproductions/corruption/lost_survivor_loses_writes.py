@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: recover_takes_the_tail_of_a_lost_survivor_without_a_loss_or_a_new_generation
 """The disk of a leader is lost after it has acknowledged payments without its peer, in a cluster with two more nodes.
 
 With --control its disk is kept.

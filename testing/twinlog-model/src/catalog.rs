@@ -8,7 +8,7 @@ use twinlog_consensus::{
 use crate::{
     Action,
     Budget::{self, *},
-    Delivery, RestartKind, Scenario,
+    Delivery, FIRST_HOLDER, HolderAction, RestartKind, Scenario,
 };
 
 const ELECT: Action = Action::Campaign(0, PeerHealth::Healthy);
@@ -29,6 +29,19 @@ const SOLO_WITH_BACKUP: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::F
 const CAUGHT_UP: &[Action] = &[ELECT, Action::Fence(0), Action::BackUpDisk(0)];
 const SOLO_WITH_LEARNER: &[Action] =
     &[ELECT, Action::Fence(0), Action::SetLearner { leader: 0, learner: Some(2) }, Action::BackUpDisk(0)];
+/// Like `SOLO`, with a backup of the holder's memory from before any command.
+const WITH_HOLDER_BACKUP: &[Action] =
+    &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::Holder(FIRST_HOLDER, HolderAction::BackUpMemory)];
+/// Node 0 is a clone with its restart marker, which lacks a commit of the original, node 2.
+const WITH_CLONE: &[Action] = &[
+    ELECT,
+    Action::Disconnect(0, 1),
+    Action::Fence(0),
+    Action::BackUpDisk(0),
+    Action::Append(0),
+    Action::StartClone(0),
+    Action::Wipe(1),
+];
 const WITH_LEADER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(0)];
 const WITH_STORE_BACKUP: &[Action] = &[ELECT, Action::BackUpStore];
 
@@ -244,6 +257,10 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
 fn list_long_tail_scenarios() -> Vec<Scenario> {
     let new = Scenario::new_with_tail;
     vec![
+        new("tail-clone", Repair, WITH_CLONE, &[(Campaign, 1), (Append, 1), (Read, 1), (HolderFailure, 1)]),
+        new("tail-holder-revert", Repair, WITH_HOLDER_BACKUP, &[(Append, 1), (HolderCopy, 1), (Campaign, 1)]),
+        new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
+        new("tail-consent", Repair, SOLO, &[(Append, 1), (Campaign, 1), (TakeoverConsent, 1), (Reboot, 1)]),
         new("tail-cut", Repair, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
         new("tail-flushes", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])
             .with_delayed_flush()

@@ -392,17 +392,20 @@ impl World {
         let write_id = self.get_holder(index).last_write_id.0;
         self.call_holder(index, |holder, context| holder.handle_writes_durable(context, write_id));
         for (key, purpose) in std::mem::take(&mut self.get_holder_mut(index).record_calls) {
-            let node = self.get_holder_mut(index);
-            // A superseded process finds its disk old, and then takes over the record.
-            let is_superseded = std::mem::take(&mut node.is_superseded);
-            let is_write = is_superseded || purpose != RecordPurpose::ReadRound;
-            if let Some(backup) = node.memory_backup.as_mut().filter(|_| is_write) {
+            self.read_holder_record(index)?;
+            let backup = self.get_holder_mut(index).memory_backup.as_mut();
+            if let Some(backup) = backup.filter(|_| purpose != RecordPurpose::ReadRound) {
                 Arc::make_mut(backup).is_superseded = true;
             }
-            if is_superseded {
-                self.apply_holder_action(index, HolderAction::InvalidateDisk)?;
-            }
             self.call_holder(index, |holder, context| holder.handle_record_confirmed(context, key, purpose));
+        }
+        Ok(())
+    }
+
+    /// Makes a superseded process find its disk old (R17).
+    pub(crate) fn read_holder_record(&mut self, index: NodeIndex) -> Result<(), String> {
+        if std::mem::take(&mut self.get_holder_mut(index).is_superseded) {
+            self.apply_holder_action(index, HolderAction::InvalidateDisk)?;
         }
         Ok(())
     }
@@ -414,6 +417,8 @@ impl World {
         let other = std::mem::replace(node, Arc::unwrap_or_clone(backup));
         let last_tail_id = other.disk.keys().next_back().map(|key| key.tail_id);
         node.lost_tail_id = node.lost_tail_id.max(other.lost_tail_id).max(last_tail_id);
+        // A process that has found its disk old takes over the record.
+        node.is_superseded |= other.is_known_old;
         (node.memory_backup, node.was_swapped) = (Some(Arc::new(other)), true);
         (0..self.nodes.len()).try_for_each(|node| self.reset_holder_link(node, index))
     }

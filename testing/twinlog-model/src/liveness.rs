@@ -39,6 +39,7 @@ impl World {
     /// Requires that the group gets back to two copies, and then commits and reads. An operator rebuilds a lost
     /// store, and forces a recovery only if storage was lost and the rules allow no replica to be elected.
     pub(crate) fn check_liveness(&mut self) -> Result<(), String> {
+        (crate::FIRST_HOLDER..).take(self.holders.len()).try_for_each(|index| self.read_holder_record(index))?;
         self.settle(|_, _| true)?;
 
         self.rebuild_store_if_lost()?;

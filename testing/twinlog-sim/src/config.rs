@@ -97,6 +97,7 @@ impl SimulationConfig {
         let mut config =
             Self::new(seed, choose(random, &[2, 2, 3, 4, 4, 6]), choose(random, &[1, 1, 1, 2, 2, 3, 6, 16]));
         let shard = &mut config.shard;
+        shard.tail_takeover = seed % 4 == 3;
         shard.leader_return_delay = Duration::from_millis(choose(random, &[300, 1000, 5000]));
         shard.max_rejoin_delay = Duration::from_millis(choose(random, &[100, 1000, 4000]));
         shard.maintenance_interval = Duration::from_millis(choose(random, &[200, 1000]));

@@ -77,7 +77,7 @@ impl Simulation {
                 simulation.find_unconverged_group().is_none() && simulation.get_cluster_status()?.is_fully_paired();
             Ok(is_paired && !simulation.has_full_disk()?)
         };
-        let mut has_freed_disks = false;
+        let (mut has_freed_disks, mut takeover_groups) = (false, BTreeSet::new());
         while !self.try_run_until(RECOVERY_DELAY, is_converged)? {
             (0..self.config.node_count).for_each(|node_id| self.restart_yielded_node(node_id));
             if self.free_full_disks()? && !std::mem::replace(&mut has_freed_disks, true) {
@@ -87,8 +87,14 @@ impl Simulation {
                 deadline = self.now + timeout;
                 continue;
             }
+            let current_takeover_groups = self.take_over_from_tails()?;
             for group in 0..self.config.group_count {
-                if let Some(cause) = self.find_recovery_cause(group)
+                if current_takeover_groups.contains(&group) {
+                    if takeover_groups.insert(group) {
+                        deadline = self.now + timeout;
+                    }
+                } else if let Some(cause) = self.find_recovery_cause(group)
+                    && !self.awaits_running_holder(group)
                     && attempts.insert(self.describe_recovery_attempt(group))
                 {
                     self.statistics.add_count(cause.get_name(), 1);

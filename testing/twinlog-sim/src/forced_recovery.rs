@@ -127,6 +127,12 @@ impl Simulation {
         }
     }
 
+    /// Returns whether a candidate waits for a tail that a node can still send. `cluster recover` waits for that too.
+    pub(crate) fn awaits_running_holder(&self, group: u32) -> bool {
+        let mut holders = self.list_replicas(group).filter_map(|(_, replica)| replica.get_awaited_holder());
+        holders.any(|holder| self.has_storage(holder) && self.get_metadata().find_node(holder.node_id.0).is_some())
+    }
+
     /// Returns the node that an interrupted recovery has kept, or that of the leader, or else that with the newest
     /// usable log among those without corruption.
     pub(crate) fn choose_kept_node(&self, group: u32) -> u32 {

@@ -104,6 +104,19 @@ impl Simulation {
             .and_then(|reply| reply.inspect_err(|error| tracing::debug!(node_id, ?error, "an admin call fails")).ok()))
     }
 
+    /// Starts every takeover from a tail that `cluster recover` would (T5). Returns the groups.
+    pub fn take_over_from_tails(&mut self) -> Result<Vec<u32>, Violation> {
+        let (reports, mut groups) = (self.collect_reports()?, Vec::new());
+        for node_id in 0..self.config.node_count {
+            for plan in twinlog_cluster::plan_takeovers(self.get_metadata(), &reports, node_id, |_| true) {
+                let request = twinlog_proto::v1::TakeOverFromTailRequest { group: plan.group };
+                groups.extend(self.call_admin(node_id, AdminRequest::TakeOverFromTail(request))?.map(|_| plan.group));
+            }
+        }
+        self.statistics.add_count("takeovers_by_the_operator", groups.len() as u64);
+        Ok(groups)
+    }
+
     /// Starts a forced recovery of `group` (R12). Returns false if the command or a node refuses it.
     pub fn recover_group(
         &mut self,

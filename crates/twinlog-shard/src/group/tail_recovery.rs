@@ -36,6 +36,9 @@ impl Group {
     pub(super) fn await_seal(&mut self, context: &mut ShardContext) {
         let wait = self.seal_wait.take();
         let Some(holder) = self.replica.get_awaited_holder() else { return };
+        if context.config.tail_takeover {
+            self.replica.set_tail_use(twinlog_consensus::TailUse::Takeover);
+        }
         let (now, log_end) = (context.now.monotonic, self.replica.get_log().get_last_position());
         let is_local = holder.node_id == context.get_node_id();
         if !is_local {

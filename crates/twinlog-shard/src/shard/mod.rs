@@ -198,7 +198,8 @@ impl Shard {
         self.run_catch_up();
         self.advance_status_requests();
         self.advance_shutdown();
-        let has_solo_leader = self.generation_check.has_solo_leader;
+        // The clone of a holder counts on the original's frequent reads (T9).
+        let has_solo_leader = self.generation_check.has_solo_leader || self.get_holder().iterate_tails().len() > 0;
         self.step_witness(|witness, io| witness.start_record_calls(io, has_solo_leader));
         if self.context.peers.is_outdated {
             self.update_needed_peers(self.context.config.startup_grace);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
+use twinlog_consensus::BlockedReason;
 use twinlog_proto::v1::{ClusterMetadata, ReplicaStatus, TailCheckState, TakeOverFromTailRequest};
 
 use super::{ReplicaExtent, execution::POLL_INTERVAL};
@@ -11,6 +12,9 @@ use crate::{
     AdminClient, ClusterError, NodeReports,
     reports::{describe_wait, find_leader, index_replicas},
 };
+
+/// A node that has just started needs up to this long to read its registers and to campaign.
+const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A group whose kept replica has every acknowledged write once it has appended a tail.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -51,12 +55,21 @@ pub async fn wait_for_tail_checks(
     is_selected: impl Fn(u32) -> bool,
     timeout: Duration,
 ) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
-    let has_pending_check = |reports: &NodeReports| {
-        let mut replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
-        replicas.any(|replica| is_selected(replica.group) && get_tail_state(replica) == Some(TailCheckState::Pending))
-    };
     let start_time = Instant::now();
-    while has_pending_check(&reports) && start_time.elapsed() < timeout {
+    let transient_reasons = [BlockedReason::RegisterNotRead, BlockedReason::NoQuorum].map(|reason| reason.to_string());
+    let is_pending = |replica: &&ReplicaStatus| {
+        let will_campaign = replica.blocked_reason.is_empty() || transient_reasons.contains(&replica.blocked_reason);
+        get_tail_state(replica) == Some(TailCheckState::Pending)
+            || (will_campaign && start_time.elapsed() < CAMPAIGN_TIMEOUT)
+    };
+    let has_pending_check = |metadata: &ClusterMetadata, reports: &NodeReports| {
+        (0..).zip(index_replicas(metadata, reports)).any(|(group, replicas)| {
+            is_selected(group)
+                && find_leader(&replicas).is_none()
+                && replicas.get(&keep_node_id).is_some_and(is_pending)
+        })
+    };
+    while has_pending_check(&metadata, &reports) && start_time.elapsed() < timeout {
         sleep(POLL_INTERVAL).await;
         (metadata, reports) = admin.inspect_nodes(metadata).await?;
     }

@@ -24,6 +24,8 @@ use crate::peers::frame::Item;
 /// witness was silent is added, up to [`MAX_REDIAL_DELAY`], because the attempts to connect have backed off meanwhile.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
+/// The same for a holder that waits for the witness (T9), which it may not reach.
+const HOLDER_RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the shard tracks about the holder of one replica.
 #[derive(Default)]
@@ -43,8 +45,7 @@ struct Replacement {
     /// The call on the witness for which it waits.
     round: RecordRound,
     requested_at: MonotonicTime,
-    /// The end of the wait for a new connection, once `round` is confirmed.
-    reconnect_deadline: Option<MonotonicTime>,
+    confirmed_at: Option<MonotonicTime>,
 }
 
 impl Group {
@@ -54,7 +55,7 @@ impl Group {
         let replacement = self.tail.replacement.take();
         if self.needs_other_holder(context) {
             let (round, requested_at) = (context.witness.get_waits().get_next_round(), context.now.monotonic);
-            let create_replacement = || Box::new(Replacement { round, requested_at, reconnect_deadline: None });
+            let create_replacement = || Box::new(Replacement { round, requested_at, confirmed_at: None });
             self.replace_holder(context, replacement.unwrap_or_else(create_replacement));
         } else if self.find_incomplete_tail(context).is_some() || self.find_next_holder(context).is_some() {
             context.catch_up.backfills.add_group(self.id);
@@ -179,7 +180,10 @@ impl Group {
             Some(progress) => {
                 let leaves_at_once = candidates.is_leaving(progress.holder) && self.find_next_holder(context).is_none();
                 context.lifecycle.is_serving()
-                    && (leaves_at_once || progress.is_rejected || !candidates.is_usable(progress.holder))
+                    && (leaves_at_once
+                        || progress.is_rejected
+                        || progress.is_delayed
+                        || !candidates.is_usable(progress.holder))
             }
             // A leader that has fenced in a lost store has no register, so it could not fence again (R13).
             None => {
@@ -197,15 +201,22 @@ impl Group {
         }
     }
 
-    /// Returns whether the holder may be running, and a new connection to it is not overdue. A leader that was reverted
-    /// with its memory has lost its connections, and only an acknowledgement on the next one shows the revert (T2).
-    fn await_reconnection(&mut self, context: &mut ShardContext, replacement: &mut Replacement) -> bool {
-        let Some(holder) = self.replica.get_holder().map(|holder| holder.replica_id) else { return false };
+    /// Returns whether the leader waits for a new connection to the holder, or for the holder's call on the witness. A leader
+    /// that was reverted with its memory has lost its connections, and only an acknowledgement shows the revert (T2).
+    fn await_holder(&mut self, context: &mut ShardContext, replacement: &mut Replacement) -> bool {
+        let Some(HolderProgress { holder, is_rejected, is_delayed, .. }) = self.replica.get_holder_progress() else {
+            return false;
+        };
         let now = context.now.monotonic;
-        let timeout = RECONNECT_TIMEOUT + now.duration_since(replacement.requested_at).min(MAX_REDIAL_DELAY);
-        let must_wait = now < *replacement.reconnect_deadline.get_or_insert(now + timeout)
-            && context.peers.nodes.get(&holder.node_id).is_some_and(|peer| peer.link.is_none())
-            && context.peers.get_failure(holder).is_none_or(|failure| failure.duration < Duration::MAX);
+        let confirmed_at = *replacement.confirmed_at.get_or_insert(now);
+        let start_time = confirmed_at + confirmed_at.duration_since(replacement.requested_at).min(MAX_REDIAL_DELAY);
+        let must_wait = if is_delayed && !is_rejected && context.holder_candidates.is_usable(holder) {
+            now < start_time + HOLDER_RECORD_TIMEOUT
+        } else {
+            now < start_time + RECONNECT_TIMEOUT
+                && context.peers.nodes.get(&holder.replica_id.node_id).is_some_and(|peer| peer.link.is_none())
+                && context.peers.get_failure(holder.replica_id).is_none_or(|failure| failure.duration < Duration::MAX)
+        };
         if must_wait {
             self.request_reconcile_at_tick(context);
         }
@@ -216,7 +227,7 @@ impl Group {
     /// a node whose own network has failed suspects a holder that is healthy.
     fn replace_holder(&mut self, context: &mut ShardContext, mut replacement: Box<Replacement>) {
         if !context.witness.get_waits_mut().require_round(self.id, replacement.round)
-            || self.await_reconnection(context, &mut replacement)
+            || self.await_holder(context, &mut replacement)
         {
             self.tail.replacement = Some(replacement);
             return;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde_json::json;
 use twinlog_cluster::{
     AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan, execute_recovery,
@@ -86,6 +86,14 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         stopped_node_ids: arguments.stopped_nodes.into_iter().collect(),
         unix_ms: UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
     };
+    if !(arguments.dry_run || arguments.accept_data_loss || request.groups.is_empty()) {
+        bail!(
+            "{} groups were recovered without a loss, and {} have no complete tail and were left unchanged; --dry-run \
+             prints why and what they may lose, and --accept-data-loss recovers them",
+            takeovers.len(),
+            request.groups.len()
+        );
+    }
     let is_finished = request.groups.is_empty() && !takeovers.is_empty();
     let mut plans = if is_finished { Vec::new() } else { plan_recovery(&metadata, &reports, &request)? };
     ensure!(
@@ -96,13 +104,6 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         plans.iter().try_for_each(print_plan)?;
     }
     if !arguments.dry_run && !is_finished {
-        ensure!(
-            arguments.accept_data_loss,
-            "{} groups were recovered without a loss, and {} were left unchanged because they can lose acknowledged \
-             writes; to recover those, add --accept-data-loss",
-            takeovers.len(),
-            plans.len()
-        );
         let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), timeout).await?;
         if !output.json {
             executed_plans.iter().filter(|plan| !plans.contains(plan)).try_for_each(print_plan)?;

@@ -1,9 +1,10 @@
 //! A survivor whose rack has a second node, which holds its tail.
 
-use twinlog_tools::wait::wait_until;
+use twinlog_proto::v1::{NodeStatus, TailCheckState};
+use twinlog_tools::{local::ClusterSetup, wait::wait_until};
 
 use crate::rollbacks::fixture::*;
-use crate::support::{CONDITION_TIMEOUT, TestCluster};
+use crate::support::{CONDITION_TIMEOUT, TestCluster, create_options};
 
 /// Writes through node 0 until it leads a tail epoch, and returns the holder.
 async fn wait_for_holder(cluster: &TestCluster) -> u32 {
@@ -18,7 +19,7 @@ async fn wait_for_holder(cluster: &TestCluster) -> u32 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn survivor_outlives_its_holder_and_serves_nothing_from_a_stale_copy() {
+async fn survivor_outlives_its_holder_and_repairs_a_stale_copy_from_its_tail() {
     let cluster = TestCluster::start(4, 1).await;
     let survivor = cluster.get_node(0);
     cluster.inject("kill --target rack-b").await;
@@ -35,7 +36,62 @@ async fn survivor_outlives_its_holder_and_serves_nothing_from_a_stale_copy() {
     let reboot = cluster.inject("kill --target node:0 --reboot").await;
     cluster.replace_directory(survivor, &copy);
     cluster.undo_fault(reboot).await.unwrap();
-    assert_no_service(&survivor.address).await;
-    cluster.wait_until_old(0).await;
-    assert_no_service(&survivor.address).await;
+    wait_for_balance(&survivor.address, 30).await;
+}
+
+/// Returns a cluster whose survivor has lost its disk at a balance of 30, and the ID of its peer, which has rebooted.
+async fn start_with_lost_survivor(node_settings: Vec<String>, holder_fault: Option<&str>) -> (TestCluster, u32) {
+    let setup = ClusterSetup { node_settings, ..Default::default() };
+    let cluster = TestCluster::start_with_options(&create_options(4, 1, setup)).await;
+    let status = cluster.wait_for_node(&cluster.get_node(0).address, |_| true).await;
+    let peer_node_id = *status.replicas[0].pair_node_ids.iter().max().unwrap();
+    cluster.inject("kill --target rack-b --reboot").await;
+    let holder_node_id = wait_for_holder(&cluster).await;
+    for balance in [70, 50, 30] {
+        cluster.set_balance(0, balance).await;
+    }
+    cluster.inject("wipe --target node:0").await;
+    if let Some(fault) = holder_fault {
+        cluster.inject(&format!("{fault} --target node:{holder_node_id}")).await;
+    }
+    cluster.heal_faults().await.unwrap();
+    cluster.wait_for_node(&cluster.get_node(peer_node_id).address, |status| !status.replicas.is_empty()).await;
+    (cluster, peer_node_id)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recover_takes_the_tail_of_a_lost_survivor_without_a_loss_or_a_new_generation() {
+    let (cluster, peer_node_id) = start_with_lost_survivor(Vec::new(), None).await;
+    let (address, recover) = (
+        &cluster.get_node(peer_node_id).address,
+        format!("cluster recover --all-unavailable --keep-node {peer_node_id}"),
+    );
+    let plan = cluster.run_successfully(&format!("{recover} --dry-run"));
+    assert!(plan.contains("keeps generation 1") && plan.contains("no acknowledged write is lost"), "{plan}");
+    assert_no_service(address).await;
+    cluster.run_successfully(&recover);
+    wait_for_balance(address, 30).await;
+    cluster.wait_for_status("a new pair", |status| status.is_fully_paired()).await;
+    assert_eq!(cluster.wait_for_node(address, |_| true).await.replicas[0].generation, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recover_reports_the_tail_of_a_rebooted_holder_and_still_appends_it() {
+    let (cluster, peer_node_id) = start_with_lost_survivor(Vec::new(), Some("kill --reboot")).await;
+    let has_answer = |status: &NodeStatus| {
+        status.replicas[0].tail_check.as_ref().is_some_and(|check| check.state() == TailCheckState::Incomplete)
+    };
+    cluster.wait_for_node(&cluster.get_node(peer_node_id).address, has_answer).await;
+    let recover = format!("cluster recover --group 0 --keep-node {peer_node_id}");
+    let plan = cluster.run_successfully(&format!("{recover} --dry-run"));
+    assert!(plan.contains("new generation") && plan.contains("may lack the last writes"), "{plan}");
+    assert!(!cluster.run_command(&recover.split(' ').collect::<Vec<_>>()).status.success());
+    cluster.run_successfully(&format!("{recover} --accept-data-loss"));
+    wait_for_balance(&cluster.get_node(peer_node_id).address, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_with_tail_takeover_needs_no_operator() {
+    let (cluster, peer_node_id) = start_with_lost_survivor(vec!["shard.tail_takeover=true".into()], None).await;
+    wait_for_balance(&cluster.get_node(peer_node_id).address, 30).await;
 }
