@@ -1,0 +1,55 @@
+# Repair and takeover from a tail
+
+The rules are T4, T5 and T9 of [protocol.md](../docs/internals/protocol.md#tail-replicas). A is the survivor, B its peer and H the holder.
+
+## Problem
+
+With retained tails, B and H together have every acknowledged write. But a takeover trusts H alone, and the first attempt (`a929bf9d`) was reverted: H,
+reverted with its marker or memory to a tail without commands, let B lead without A's writes. A default must not trade an outage for a loss.
+
+## Options for a survivor that has written nothing
+
+These were compared on paper, and only the last was built.
+
+| Option | Result |
+|---|---|
+| An idle leader does not fence until its first write. | B then wins idle groups in every cut, and a rebooted A cannot resume alone. |
+| The register says whether the epoch has a command. | Needs no trust in H. But each idle group costs a second CAS at a witness that may be saturated, and each of its reads a read of the register. |
+| **H writes its node record before it acknowledges the first command.** | One write covers all groups of the node, and its stamp shares the command's flush. |
+
+The earlier plan was that H only reads its record before it answers B. That misses a clone: the clone reads and answers, and the original then
+acknowledges a command. So H writes after the seal. That still let the original confirm A's reads, so a tail without commands echoes a read round only after a read.
+
+Costs: the first write of a group that was idle at its fence waits for one record write of H, and reads before it wait for one more round trip. These writes are not
+paced, because that would delay a payment by the spacing. There is at most one per group and epoch. Their effect on the benchmarks was not measured.
+
+The first draft queued H's replies. On paper, a slow witness then made A's 100 ms timer replace a healthy holder for all its groups, and a release waited for the
+witness. So H answers at once with what it may confirm, and marks the acknowledgement as delayed.
+
+## Tails with commands
+
+A copy of H from after its last record, with marker or memory, looks exactly like an H that has received nothing more. If A is dead too, nobody else
+knows, and only a durable trace of each commit would tell. That is R9, which tails replace. The pair has the same window, but without a takeover the group would
+wait, so `shard.tail_takeover` is off and `cluster recover` gives the consent for one tail.
+
+A clone of H would need no second fault, because A's link stays with the original. So H delays its first answer to B by half a period, and reads its record four times
+per period. The original then finds out and rejects A, which fences again before B can vote. That is a timer, and the model does not check it.
+
+## A rebooted peer
+
+B had to be verified, because of this sequence: A's fence is delayed, A is restored, the pair commits, the fence lands, and B is restored too. After a lost rack B has always rebooted.
+Once the epoch has committed, the register and A's record show that restore. So a tail stores its commit position, and a commit in the tail's own epoch admits any peer.
+The same position lets B commit while it appends, which bounds its memory.
+
+After a reboot of H the tail stays unproven, as a rebooted replica is when its peer's disk is lost. A forced recovery appends it all the same.
+
+## `cluster recover`
+
+The plan could have asked H. But only B knows whether the tail continues its log, and B has to seal the tail anyway to learn whether it has commands. So B reports the result in
+its status, and the command only gives the consent. What follows is an ordinary election, which needs no retirement, no operator confirmation and no generation.
+
+A fenced replica dials the holder throughout a cut. It is not reconciled while that holder is suspected.
+
+## What the checks found
+
+The model's walks found two stalls, both errors of the model: a superseded copy of H never took over its record, and never read it by itself.
