@@ -39,7 +39,13 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
         RecordScenario::new("solo-old-disk", 3, &[(Snapshot, 1), (OldDisk, 1), (Entry, 1), (Read, 1)]),
         RecordScenario::new("solo-memory-copy", 2, &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 1), (Read, 1)]),
         RecordScenario::new("pipeline", 4, &[(Entry, 2), (Batch, 1)]).with_pipeline(),
-        RecordScenario::new("pipeline-old-disk", 3, &[(Snapshot, 1), (OldDisk, 1), (Entry, 1)]).with_pipeline(),
+        RecordScenario::new("pipeline-old-disk", 4, &[(Snapshot, 1), (OldDisk, 1), (Entry, 2)]).with_pipeline(),
+        RecordScenario::new(
+            "pipeline-late-write",
+            4,
+            &[(Entry, 1), (CallTimeout, 1), (StoreBackup, 1), (StoreRestore, 1)],
+        )
+        .with_pipeline(),
     ]
 }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use twinlog_consensus::{InactiveReason, Verification};
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
+use twinlog_proto::format::ClusterVersion;
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation};
 
 use crate::support::*;
 
@@ -358,4 +359,59 @@ fn idle_survivor_detects_a_restored_store_within_half_a_period() {
             Ok(())
         });
     }
+}
+
+/// Cuts the racks under load, and returns the statistics of one second on one copy.
+fn measure_cut(config: SimulationConfig, witness_delay: Duration) -> Result<Statistics, Violation> {
+    let node_count = config.node_count;
+    let mut simulation =
+        start_cluster(SimulationConfig { has_two_copy_appends: false, request_rate: 500.0, ..config })?;
+    simulation.start_fault(Fault::WitnessDelay { delay: witness_delay, reply_loss: 0.0 });
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND * 3)?;
+    let count_writes = |simulation: &Simulation| -> u64 {
+        (0..node_count).map(|node_id| simulation.get_rollback_guard(node_id).unwrap().get_confirmed_counter()).sum()
+    };
+    let first_write_count = count_writes(&simulation);
+    simulation.take_statistics();
+    simulation.run_for(SECOND)?;
+    let mut statistics = simulation.take_statistics();
+    statistics.add_count("witness_record_writes", count_writes(&simulation) - first_write_count);
+    simulation.finish()?;
+    Ok(statistics)
+}
+
+#[test]
+fn writes_without_a_holder_overlap_from_format_version_5() -> TestResult {
+    let round_trips_per_second = 100;
+    for (format_version, expects_overlap) in [(ClusterVersion::V4, false), (ClusterVersion::V5, true)] {
+        let config = SimulationConfig { format_version, ..SimulationConfig::new(0, 2, 4) };
+        let write_count = measure_cut(config, SECOND / round_trips_per_second)?.get_count("witness_record_writes");
+        assert_eq!(write_count > 2 * u64::from(round_trips_per_second), expects_overlap, "{write_count} writes");
+    }
+    Ok(())
+}
+
+#[test]
+fn leaders_with_a_holder_overlap_their_probes_on_a_slow_store_and_rarely_write() -> TestResult {
+    let (node_count, round_trips_per_second) = (4, 10);
+    let statistics = measure_cut(SimulationConfig::new(0, node_count, 16), SECOND / round_trips_per_second)?;
+    let [call_count, write_count] =
+        ["witness_record_calls", "witness_record_writes"].map(|name| statistics.get_count(name) as u32 / node_count);
+    assert!((2 * round_trips_per_second..=5 * round_trips_per_second).contains(&call_count), "{call_count} calls");
+    assert!((1..=10).contains(&write_count), "{write_count} writes");
+    Ok(())
+}
+
+#[test]
+fn campaign_reads_do_not_double_the_queue_of_a_limited_store() -> TestResult {
+    let config = SimulationConfig { has_two_copy_appends: false, ..SimulationConfig::new(0, 8, 1500) };
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(Fault::WitnessLimit { operations_per_second: 1000 });
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND * 5)?;
+    // The fences take 1.5 s, and so would one read per group.
+    let stall = simulation.take_statistics().max_append_latency;
+    assert!((SECOND..SECOND * 3).contains(&stall), "{stall:?}");
+    Ok(())
 }

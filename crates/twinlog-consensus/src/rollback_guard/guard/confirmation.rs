@@ -23,6 +23,8 @@ pub struct WriteRequestId {
 pub(super) struct Requests {
     /// The lowest counter whose confirmation satisfies every request for a write.
     pub min_counter: u64,
+    /// The same for the requests for which a commit waits.
+    pub min_pipelined_counter: u64,
     pub requested_round: RecordRound,
     /// The highest requested round that needs no write.
     pub probe_round: RecordRound,
@@ -46,6 +48,13 @@ impl RollbackGuard {
         let round = self.get_next_round();
         self.requests.requested_round = round;
         WriteRequestId { store_id, min_counter: self.requests.min_counter, round }
+    }
+
+    /// Does the same for entries whose commit waits for the write, which therefore need not wait for the one in flight.
+    pub fn request_pipelined_write(&mut self, now: MonotonicTime) -> WriteRequestId {
+        let request_id = self.request_write(now);
+        self.requests.min_pipelined_counter = self.requests.min_counter;
+        request_id
     }
 
     /// Shortens the current period, because entries commit in a tail epoch. That narrows the window in which only the

@@ -36,7 +36,7 @@ impl RollbackGuard {
         let last_counter = self.find_pipeline_end()?.stamp.counter;
         let is_due = self.proposal.is_none()
             && last_counter == self.get_highest_counter()
-            && self.requests.min_counter > last_counter;
+            && self.requests.min_pipelined_counter > last_counter;
         let pacing = match self.pipelined_records.len() {
             ..2 => Duration::ZERO,
             _ => self.typical_round_trip / self.config.limits.max_writes_in_flight,
