@@ -56,6 +56,7 @@ pub enum Event {
         arguments: String,
     },
     Window(Window),
+    Ledger(crate::ledger_history::LedgerEvent),
     /// The schedule destroyed a disk of the group, and then forced its recovery.
     ForcedRecovery {
         group: u32,

@@ -8,6 +8,8 @@ mod client;
 mod conversion;
 mod final_reads;
 pub mod history;
+mod ledger;
+pub mod ledger_history;
 mod load;
 mod local_cluster;
 pub mod run;

@@ -66,6 +66,9 @@ struct LocalArguments {
     /// Start with this binary of the previous release, and run the scenarios during a rolling upgrade
     #[arg(long, value_name = "FILE")]
     previous_program: Option<PathBuf>,
+    /// Also run transfers, holds and snapshots, on as many groups again
+    #[arg(long, conflicts_with = "previous_program")]
+    transfers: bool,
     /// The number of consecutive seeds to run
     #[arg(long, default_value_t = 1)]
     seed_count: usize,
@@ -152,6 +155,7 @@ async fn run_local_seed(arguments: &LocalArguments, seed: u64) -> anyhow::Result
         max_hold: Duration::from_millis(1500),
         previous_program: arguments.previous_program.clone(),
         uses_tls: rng.random(),
+        has_transfers: arguments.transfers,
     };
     let parent = &arguments.output_directory;
     let directory = tempfile::TempDir::with_prefix_in(format!("twinlog-audit-{seed}-"), parent)

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::client::Client;
 use crate::final_reads::record_final_reads;
 use crate::history::{Body, Event, GroupStart, History, Recorder, Route, Setup};
+use crate::ledger::LedgerLoad;
 use crate::load::Load;
 use crate::local_cluster::LocalCluster;
 use crate::schedule::{Driver, Scenario};
@@ -37,6 +38,8 @@ pub struct LocalOptions {
     /// releases, and finalizes the upgrade before the last one.
     pub previous_program: Option<PathBuf>,
     pub uses_tls: bool,
+    /// Doubles the groups, and runs transfers, holds and snapshots on the additional ones.
+    pub has_transfers: bool,
     pub node_count: u32,
     /// Node settings as `KEY=VALUE`.
     pub settings: Vec<String>,
@@ -61,7 +64,8 @@ pub async fn record_local_run(
     let settings: String = settings.map(|setting| format!(" --set {setting}")).collect();
     let relays = if local.scenarios.contains(&Scenario::RelayOutage) { "--witness-relays 2" } else { "" };
     let tls = if local.uses_tls { "--tls" } else { "" };
-    let shape = format!("--nodes {} --groups {}", local.node_count, options.group_count);
+    let group_count = options.group_count * (1 + u32::from(local.has_transfers));
+    let shape = format!("--nodes {} --groups {group_count}", local.node_count);
     let first_program = local.previous_program.as_ref().unwrap_or(&local.program);
     cluster.run_command_of(first_program, &format!("local up --detach {shape} {relays} {tls}{settings}")).await?;
     let layout = cluster.read_layout()?;
@@ -69,6 +73,9 @@ pub async fn record_local_run(
     let (load, setup) = prepare_load(client, &layout.list_node_addresses(), true, options).await?;
 
     let operations = tokio::spawn(load.clone().run_operations(options.rate, options.seed));
+    let groups: Vec<_> = (0..group_count).filter(|id| load.groups.iter().all(|group| group.id != *id)).collect();
+    let ledger = local.has_transfers.then(|| Arc::new(LedgerLoad { load: load.clone(), groups }));
+    let transfers = ledger.clone().map(|ledger| tokio::spawn(ledger.run_operations(options.seed)));
     let (max_hold, recovery_timeout) = (local.max_hold, options.recovery_timeout);
     let mut driver =
         Driver { cluster: &cluster, load: &load, rng: StdRng::seed_from_u64(options.seed), max_hold, recovery_timeout };
@@ -78,7 +85,10 @@ pub async fn record_local_run(
     }
     load.request_stop();
     operations.await?;
-    if let Err(error) = read_final_state(&cluster, &load, recovery_timeout).await {
+    if let Some(transfers) = transfers {
+        transfers.await?;
+    }
+    if let Err(error) = read_final_state(&cluster, &load, ledger.as_deref(), recovery_timeout).await {
         recorder.record_incident(format!("after the load: {error:#}"));
     }
     cluster.record_crashes()?;
@@ -98,11 +108,19 @@ async fn run_scenarios(driver: &mut Driver<'_>, local: &LocalOptions) -> anyhow:
 }
 
 /// Reboots every process, so that the final reads come from the disks, and then compares the disks.
-async fn read_final_state(cluster: &LocalCluster, load: &Load, timeout: Duration) -> anyhow::Result<()> {
+async fn read_final_state(
+    cluster: &LocalCluster,
+    load: &Load,
+    ledger: Option<&LedgerLoad>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
     for arguments in ["local fault kill --target nodes --reboot", "local fault kill --target witness", "local heal"] {
         cluster.run_command(arguments).await?;
     }
     record_final_reads(load, timeout).await;
+    if let Some(ledger) = ledger {
+        ledger.record_final_state(timeout).await?;
+    }
     cluster.run_command("local down").await?;
     for group in load.groups.iter().map(|group| group.id) {
         let [first_node_id, second_node_id] = load.client.get_replica_node_ids(group);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::history::{Attempt, Body, Event, History, Request};
+use crate::ledger_history::{LedgerEvent, TransferReply};
 
 /// Returns the number of replies of each kind, and of the errors with each code.
 pub fn count_outcomes(history: &History) -> BTreeMap<String, u64> {
@@ -24,6 +25,14 @@ pub fn count_outcomes(history: &History) -> BTreeMap<String, u64> {
                 (Request::Scan { .. }, _) => count_outcome("scan"),
                 (Request::Trim { .. }, _) => count_outcome("trim"),
                 _ => count_outcome("get"),
+            },
+            Event::Ledger(LedgerEvent::Snapshot { contents, .. }) => {
+                count_outcome(if contents.credits_in_transit.is_empty() { "snapshot" } else { "snapshot.in_transit" })
+            }
+            Event::Ledger(LedgerEvent::Transfer(transfer)) => match transfer.replies.first() {
+                Some(TransferReply::Committed { copies, .. }) => count_outcome(&format!("transfer.copies_{copies}")),
+                Some(TransferReply::Declined { code, .. }) => count_outcome(&format!("transfer.{code:?}")),
+                None => count_outcome("transfer.unknown"),
             },
             Event::Window(_) => count_outcome("window"),
             Event::ForcedRecovery { .. } => count_outcome("forced_recovery"),

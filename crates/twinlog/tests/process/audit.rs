@@ -9,12 +9,17 @@ use twinlog_audit::schedule::Scenario::{self, *};
 use twinlog_audit::summary::count_outcomes;
 
 async fn audit_scenarios(seed: u64, node_count: u32, scenarios: &[Scenario]) {
+    audit_load(seed, node_count, scenarios, false).await;
+}
+
+async fn audit_load(seed: u64, node_count: u32, scenarios: &[Scenario], has_transfers: bool) {
     let settings =
         ["shard.max_rejoin_delay=250ms", "storage.checkpoint_mb=1", "shard.bulk_transfer_threshold_bytes=4096"];
     let local = LocalOptions {
         program: env!("CARGO_BIN_EXE_twinlog").into(),
         previous_program: None,
         uses_tls: scenarios.contains(&RetryLoop),
+        has_transfers,
         node_count,
         settings: settings.map(str::to_owned).to_vec(),
         scenarios: scenarios.to_vec(),
@@ -47,6 +52,9 @@ async fn audit_scenarios(seed: u64, node_count: u32, scenarios: &[Scenario]) {
     ] {
         assert!(counts.contains_key(outcome), "the history has no {outcome}: {counts:?}");
     }
+    for outcome in ["transfer.copies_2", "transfer.HoldNotOpen", "snapshot"] {
+        assert_eq!(counts.contains_key(outcome), has_transfers, "{outcome} in {counts:?}");
+    }
     assert_moved_write_is_rejected(history);
 }
 
@@ -72,6 +80,11 @@ async fn promises_hold_in_every_scenario() {
         audit_scenarios(3, 2, &[DiskLoss, SurvivorLoss, Corruption, WitnessDiskLoss]),
         audit_scenarios(4, 4, &[Overlap, StoreLoss, NodeReplacement, RackCut]),
     );
+}
+
+#[tokio::test]
+async fn transfers_conserve_money() {
+    audit_load(10, 4, &[RackCut, ForgottenLeader, SurvivorLoss, NodeOutage], true).await;
 }
 
 #[tokio::test]

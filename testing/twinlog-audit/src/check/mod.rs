@@ -7,6 +7,7 @@
 mod appends;
 mod final_state;
 mod identities;
+mod ledger;
 mod log;
 mod reads;
 mod replies;
@@ -54,6 +55,14 @@ pub enum Check {
     NotApplied,
     /// `copies` and `two_copy_offset` are true.
     Copies,
+    /// No append of a transfer creates or destroys money.
+    Conservation,
+    /// Each debited credit has exactly one outcome, which the replies report.
+    Credits,
+    /// A hold resolves once, and expires from its deadline on.
+    Holds,
+    /// A snapshot is balanced, and is the state of every log at its logical time.
+    Snapshots,
     /// An isolated group acknowledges nothing.
     Isolation,
     /// A copy of a node serves nothing.
@@ -174,6 +183,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
         report.group = Some(group_id);
         check_group(&group, &history.events, &mut report);
     }
+    ledger::check_ledger(&history.events, &mut report);
     report.violations
 }
 

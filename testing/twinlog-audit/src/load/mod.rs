@@ -197,7 +197,7 @@ impl Load {
         *self.unlisted_node_id.lock().unwrap() = node_id;
     }
 
-    fn is_stopping(&self) -> bool {
+    pub fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
     }
 

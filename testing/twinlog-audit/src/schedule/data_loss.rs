@@ -153,7 +153,11 @@ impl Driver<'_> {
         let is_unavailable = |group: u32| {
             status["unavailable_groups"].as_array().into_iter().flatten().any(|entry| entry["group"] == group)
         };
-        for group in self.list_groups(lost_node_id).into_iter().filter(|&group| is_unavailable(group)) {
+        let is_affected =
+            |group| lost_node_id.is_none_or(|node_id| self.load.client.get_replica_node_ids(group).contains(&node_id));
+        for group in
+            (0..self.load.client.get_group_count()).filter(|&group| is_affected(group) && is_unavailable(group))
+        {
             let [first_node_id, second_node_id] = self.load.client.get_replica_node_ids(group);
             let kept_node_id = if Some(first_node_id) == lost_node_id { second_node_id } else { first_node_id };
             self.load.client.recorder.record_event(Event::ForcedRecovery { group });

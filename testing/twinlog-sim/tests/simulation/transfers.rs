@@ -98,6 +98,18 @@ fn unavailable_group_fills_only_its_own_channel_and_shows_in_the_status() -> Tes
 }
 
 #[test]
+fn tail_that_lacks_earlier_entries_releases_no_credit() -> TestResult {
+    let mut config = create_config(0, 6, 18, 1000.0);
+    config.storage.tail_disk_percent = 0;
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Pending));
+    simulation.set_request_rate(0.0);
+    simulation.finish()
+}
+
+#[test]
 fn forced_recovery_from_the_fenced_replica_loses_no_money() -> TestResult {
     for seed in 0..4 {
         let mut simulation = start_cluster(create_config(seed, 2, 3, 200.0))?;

@@ -3,6 +3,7 @@
 mod expiring_keys;
 mod fixture;
 mod identities;
+mod ledger;
 mod record_fields;
 mod scans;
 
