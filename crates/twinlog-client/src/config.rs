@@ -21,7 +21,7 @@ pub struct ClientConfig {
     pub timeout: Duration,
     /// After a leader has left a group's calls unanswered for this long, the client asks the other
     /// replica whether it leads. If the leader has answered no other group either, it asks after a
-    /// quarter of this time, which is just before that replica campaigns. Default: 300 ms.
+    /// sixth of this time, which is when the nodes detect a rack cut. Default: 300 ms.
     pub hedge_delay: Duration,
     /// The memory limit of calls without a result. A call counts as its encoded size plus 512 bytes.
     /// Default: 128 MiB.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use twinlog_consensus::{GroupId, MonotonicTime, NodeId, WriteId};
+use twinlog_consensus::{GroupId, MonotonicTime, WriteId};
 use twinlog_storage::WriteSequence;
 
 use crate::replica_handle::ReplicaHandle;
@@ -36,14 +36,15 @@ pub(crate) struct GroupScheduler {
     /// Groups that wait only for that budget. Reconciling each of them at every tick would saturate the loop.
     groups_awaiting_transfer: BTreeSet<GroupId>,
     /// Groups that have not been told yet that their link to a node works again.
-    delayed_resynchronizations: BTreeSet<(GroupId, NodeId)>,
+    delayed_resynchronizations: BTreeSet<(MonotonicTime, GroupId)>,
 }
 
 impl GroupScheduler {
     /// Returns when work is due that cannot wait for the next tick.
     pub fn get_next_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         let replica_deadline = self.replica_deadlines.first().map(|(deadline, _)| *deadline);
-        replica_deadline.into_iter().chain(self.ready_groups.front().map(|_| now)).min()
+        let resynchronization_time = self.delayed_resynchronizations.first().map(|(due_at, _)| *due_at);
+        replica_deadline.into_iter().chain(resynchronization_time).chain(self.ready_groups.front().map(|_| now)).min()
     }
 
     pub fn push_ready_group(&mut self, group_id: GroupId) {
@@ -115,11 +116,12 @@ impl GroupScheduler {
         (0..self.transfer_budget).map_while(|_| self.groups_awaiting_transfer.pop_first()).collect()
     }
 
-    pub fn delay_resynchronization(&mut self, group_id: GroupId, node_id: NodeId) {
-        self.delayed_resynchronizations.insert((group_id, node_id));
+    pub fn delay_resynchronization(&mut self, due_at: MonotonicTime, group_id: GroupId) {
+        self.delayed_resynchronizations.insert((due_at, group_id));
     }
 
-    pub fn pop_resynchronization(&mut self) -> Option<(GroupId, NodeId)> {
-        self.delayed_resynchronizations.pop_first()
+    pub fn pop_due_resynchronization(&mut self, now: MonotonicTime) -> Option<GroupId> {
+        self.delayed_resynchronizations.first().filter(|(due_at, _)| *due_at <= now)?;
+        self.delayed_resynchronizations.pop_first().map(|(_, group_id)| group_id)
     }
 }

@@ -3,11 +3,17 @@
 //! A node is pinged only while it leaves calls unanswered, so an idle connection carries no traffic.
 
 /// A node is pinged only after this much silence, so that an overloaded one spends no time on pings.
-const MIN_SILENCE_MS: u64 = 70;
+const MIN_SILENCE_MS: u64 = 45;
 /// A node is silent if it answers no ping within this time plus two of its shortest round trips.
 const PING_TIMEOUT_MS: u64 = 75;
+/// That timeout starts no sooner than after this much silence.
+const MIN_TIMEOUT_START_MS: u64 = 70;
 /// The slowest link on which a ping behind a large batch does not time out.
 const MIN_BYTES_PER_MS: u64 = 1000;
+/// The first answer about a node that decides no call redirects all its groups, so further probes would only load the
+/// nodes that take over.
+const MAX_PROBES_PER_PERIOD: u32 = 16;
+const PROBE_PERIOD_MS: u64 = 20;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 enum State {
@@ -30,6 +36,8 @@ pub struct Health {
     min_round_trip_ms: Option<u64>,
     /// A sent batch may be in transit until this time.
     transfer_end_ms: u64,
+    /// The start of the last period of probes about this node's groups, and their number.
+    probe_period: (u64, u32),
 }
 
 impl Health {
@@ -62,6 +70,15 @@ impl Health {
         }
     }
 
+    /// Returns true if another replica may be asked about a group of this node, which decides no call.
+    pub fn acquire_probe(&mut self, now_ms: u64) -> bool {
+        if now_ms >= self.probe_period.0 + PROBE_PERIOD_MS {
+            self.probe_period = (now_ms, 0);
+        }
+        self.probe_period.1 += 1;
+        self.probe_period.1 <= MAX_PROBES_PER_PERIOD
+    }
+
     pub fn record_sent_batch(&mut self, now_ms: u64, byte_count: usize) {
         self.transfer_end_ms = self.transfer_end_ms.max(now_ms + byte_count as u64 / MIN_BYTES_PER_MS);
     }
@@ -72,7 +89,9 @@ impl Health {
         if has_recent_contact || self.ping_times_ms.is_some() || !self.is_reachable() {
             return None;
         }
-        let deadline_ms = now_ms.max(self.transfer_end_ms) + PING_TIMEOUT_MS + 2 * self.min_round_trip_ms.unwrap_or(0);
+        let start_ms = self.contact_time_ms.map_or(now_ms, |time_ms| now_ms.max(time_ms + MIN_TIMEOUT_START_MS));
+        let deadline_ms =
+            start_ms.max(self.transfer_end_ms) + PING_TIMEOUT_MS + 2 * self.min_round_trip_ms.unwrap_or(0);
         self.ping_times_ms = Some((now_ms, deadline_ms));
         Some(deadline_ms)
     }

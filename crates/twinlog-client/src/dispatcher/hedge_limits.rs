@@ -8,17 +8,25 @@ const MIN_PROBES_PER_PERIOD: u64 = 20;
 const PERIOD_MS: u64 = 1000;
 /// A longer delay was probably an outage, and says no more about the next one.
 const MAX_DELAY_MS: u64 = 400;
+const SLOW_LEADER_PERIOD_COUNT: u64 = 2;
 
 pub struct HedgeLimits {
     period_index: u64,
     /// The probes that may be sent, multiplied by [`CALLS_PER_PROBE`].
     probe_tokens: u64,
     largest_delay_ms: u64,
+    /// The last period in which a probe has confirmed the leader that the client knew.
+    needless_probe_period: Option<u64>,
 }
 
 impl HedgeLimits {
     pub fn new() -> Self {
-        Self { period_index: 0, probe_tokens: MIN_PROBES_PER_PERIOD * CALLS_PER_PROBE, largest_delay_ms: 0 }
+        Self {
+            period_index: 0,
+            probe_tokens: MIN_PROBES_PER_PERIOD * CALLS_PER_PROBE,
+            largest_delay_ms: 0,
+            needless_probe_period: None,
+        }
     }
 
     pub fn advance_time(&mut self, now_ms: u64) {
@@ -42,6 +50,15 @@ impl HedgeLimits {
             self.probe_tokens -= CALLS_PER_PROBE;
         }
         has_tokens
+    }
+
+    pub fn record_needless_probe(&mut self) {
+        self.needless_probe_period = Some(self.period_index);
+    }
+
+    /// Returns whether a leader has recently been slow without having lost its group.
+    pub fn has_slow_leader(&self) -> bool {
+        self.needless_probe_period.is_some_and(|index| self.period_index <= index + SLOW_LEADER_PERIOD_COUNT)
     }
 
     /// Records how long a working node took to answer a ping, or how late a timer ran.

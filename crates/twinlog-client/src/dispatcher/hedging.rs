@@ -17,7 +17,9 @@ use crate::{CallResult, ErrorCode, Request};
 /// The hedge delay for a node that has lost another group without telling this client.
 const ISOLATED_HEDGE_DELAY_MS: u64 = 5;
 /// A node that decides no call of any group is probed after the hedge delay divided by this.
-const SILENT_NODE_DIVISOR: u64 = 4;
+const SILENT_NODE_DIVISOR: u64 = 6;
+/// The same while leaders are slow.
+const STALLED_NODE_DIVISOR: u64 = 4;
 /// The interval between probes doubles from the first value to the second.
 const MIN_PROBE_INTERVAL_MS: u64 = 50;
 const MAX_PROBE_INTERVAL_MS: u64 = 400;
@@ -28,7 +30,16 @@ const MAX_PROBE_TIMEOUT_MS: u64 = 30_000;
 impl Dispatcher {
     /// Returns after how long without a decided call a node counts as stalled.
     pub(super) fn get_node_stall_ms(&self) -> u64 {
+        self.hedge_delay_ms / STALLED_NODE_DIVISOR
+    }
+
+    pub(super) fn get_min_probe_delay_ms(&self) -> u64 {
         self.hedge_delay_ms / SILENT_NODE_DIVISOR
+    }
+
+    fn lacks_recent_progress(&self, node_id: u32) -> bool {
+        let progress_time_ms = self.links.get(&node_id).map_or(0, |link| link.congestion.get_progress_time_ms());
+        self.now_ms >= progress_time_ms + self.get_min_probe_delay_ms()
     }
 
     /// Starts to measure the silence of the group's target.
@@ -47,7 +58,9 @@ impl Dispatcher {
         let link = &self.links[target_node_id];
         let max_delay_ms = if link.health.is_isolated() { ISOLATED_HEDGE_DELAY_MS } else { self.hedge_delay_ms };
         let progress_time_ms = link.congestion.get_progress_time_ms().max(hedge.start_time_ms);
-        (progress_time_ms + self.get_node_stall_ms()).min(hedge.start_time_ms + max_delay_ms)
+        let min_delay_ms =
+            if self.hedge_limits.has_slow_leader() { self.get_node_stall_ms() } else { self.get_min_probe_delay_ms() };
+        (progress_time_ms + min_delay_ms).min(hedge.start_time_ms + max_delay_ms)
     }
 
     fn schedule_hedge(&mut self, group: u32, due_time_ms: u64) {
@@ -148,9 +161,14 @@ impl Dispatcher {
         if hedge.probed_node_id.is_some_and(|node_id| node_id != *target_node_id) {
             return;
         }
-        let is_isolated = self.links[target_node_id].health.is_isolated();
+        let target_node_id = *target_node_id;
+        let is_early =
+            self.lacks_recent_progress(target_node_id) && self.now_ms < hedge.start_time_ms + self.hedge_delay_ms;
         let Some(node_id) = self.find_other_replica(group, hedge.probe_count) else { return };
-        if !is_isolated && !self.hedge_limits.acquire_probe() {
+        let health = &mut self.links.entry(target_node_id).or_default().health;
+        if !health.is_isolated()
+            && ((is_early && !health.acquire_probe(self.now_ms)) || !self.hedge_limits.acquire_probe())
+        {
             return;
         }
         let hedge = &mut self.groups[group as usize].hedge;
@@ -171,10 +189,29 @@ impl Dispatcher {
         let Some(leader_node_id) = leader_node_id else { return };
         let is_stale = result.get_header().is_some_and(|header| state.observe_header(&header).is_lt());
         let silent_node_id = state.target_node_id;
+        if leader_node_id == silent_node_id && node_id != silent_node_id {
+            self.hedge_limits.record_needless_probe();
+        }
         if is_stale || leader_node_id == silent_node_id || !self.check_reachable(leader_node_id) {
             return;
         }
-        self.links.entry(silent_node_id).or_default().health.set_isolated(true);
+        let health = &mut self.links.entry(silent_node_id).or_default().health;
+        let was_healthy = health.is_reachable() && !health.is_isolated();
+        health.set_isolated(true);
+        self.redirect_group(group, leader_node_id);
+        if was_healthy && self.lacks_recent_progress(silent_node_id) {
+            // A node that has lost one group and answers none has probably lost all. A wrong guess costs one redirect.
+            for group in 0..self.groups.len() as u32 {
+                if self.groups[group as usize].target_node_id == silent_node_id
+                    && let Some(node_id) = self.find_other_replica(group, 0)
+                {
+                    self.redirect_group(group, node_id);
+                }
+            }
+        }
+    }
+
+    fn redirect_group(&mut self, group: u32, leader_node_id: u32) {
         self.switch_target(group, leader_node_id);
         let state = &mut self.groups[group as usize];
         (state.window, state.retry_time_ms) = (Window::Unlimited, 0);

@@ -33,7 +33,7 @@ pub enum Timer {
 impl Dispatcher {
     /// Ensures that a sweep reaches the newest call, and that it expires in time.
     pub(super) fn watch_new_call(&mut self, call_id: CallId, deadline_ms: u64) {
-        let sweep_time_ms = (self.now_ms + self.get_node_stall_ms()).next_multiple_of(TIMER_RESOLUTION_MS);
+        let sweep_time_ms = (self.now_ms + self.get_min_probe_delay_ms()).next_multiple_of(TIMER_RESOLUTION_MS);
         if self.first_unswept_id.is_none() {
             self.first_unswept_id = Some(call_id);
             self.start_timer(sweep_time_ms, Timer::Sweep);
@@ -54,7 +54,7 @@ impl Dispatcher {
         let Some(first_id) = self.first_unswept_id.take() else { return };
         for call_id in (first_id.0..=self.last_call_id).map(CallId) {
             let Some(call) = self.calls.get(&call_id) else { continue };
-            let slow_time_ms = call.get_submission_time_ms() + self.get_node_stall_ms();
+            let slow_time_ms = call.get_submission_time_ms() + self.get_min_probe_delay_ms();
             if slow_time_ms > self.now_ms {
                 self.first_unswept_id = Some(call_id);
                 return self.start_timer(slow_time_ms.next_multiple_of(TIMER_RESOLUTION_MS), Timer::Sweep);

@@ -378,6 +378,9 @@ impl RoutedCall<'_> {
         let query_timeout = LEADER_QUERY_TIMEOUT.max((now - self.times.arrival_time) * 3);
         let times = CallTimes { arrival_time: now, deadline: self.times.deadline.min(now + query_timeout) };
         let mut query = Request::create_leader_query(self.group, &self.metadata);
+        if let Request::GetLeader(request) = &mut query {
+            request.from_node = true;
+        }
         match backend.forwarder.get_link(&self.metadata, node_id, LinkKind::Calls) {
             None => {
                 query.set_no_forward(false);

@@ -18,12 +18,17 @@ use twinlog_shard::ConnectionKind;
 
 use super::{
     event::{PeerConnection, PeerEvent, PeerEventSender},
-    handshake::{HandshakeError, Hello, PeerIdentity, accept_handshake, exchange_hellos, initiate_handshake},
+    handshake::{
+        HandshakeError, Hello, PeerIdentity, accept_handshake, exchange_hellos, initiate_handshake, is_arbiter,
+    },
 };
 
 /// Covers one retransmission of the SYN. A longer wait would follow the kernel's exponential backoff.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// When an outage ends, the pending dials of both nodes succeed together. The arbiter's gets this long to complete its
+/// handshake, which cancels the other.
+const ARBITER_PRECEDENCE: Duration = Duration::from_millis(50);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(2);
 /// A restarted peer dials by itself, so this delay is not part of its recovery time.
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
@@ -95,6 +100,9 @@ impl Connector {
         let handshake_start_time = Instant::now();
         let connect = self.network.connect(address, ServerIdentity::Node);
         let mut connection = timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from)??;
+        if !is_arbiter(self.identity.node_id, node_id) && handshake_start_time.elapsed() >= ARBITER_PRECEDENCE {
+            sleep(ARBITER_PRECEDENCE).await;
+        }
         let handshake = initiate_handshake(&mut connection, self.create_hello(kind), node_id);
         let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
         Ok(PeerConnection { connection, peer, handshake_start_time })

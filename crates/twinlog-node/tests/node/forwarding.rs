@@ -24,7 +24,8 @@ async fn every_node_serves_every_unary_call() {
         assert_eq!(read.get_ref().records[0].value, value);
         let trim = client.trim(TrimRequest { before_offset: offset, ..TrimRequest::default() }).await.unwrap();
         assert_eq!(trim.get_ref().start_offset, offset);
-        let leader = client.get_leader(GetLeaderRequest { group: 1, no_forward: false }).await.unwrap().into_inner();
+        let leader =
+            client.get_leader(GetLeaderRequest { group: 1, ..GetLeaderRequest::default() }).await.unwrap().into_inner();
         assert_eq!(leader.header.unwrap().leader_node_id, cluster.metadata.groups[1].primary_node_id);
         assert_eq!(client.get_metadata(GetMetadataRequest {}).await.unwrap().into_inner(), cluster.metadata);
     }

@@ -15,6 +15,8 @@ use self::transfer_queue::TransferQueue;
 #[derive(Default)]
 pub(crate) struct CatchUpScheduler {
     pub next_round_at: MonotonicTime,
+    /// The time of the first round after a pause.
+    pub rounds_started_at: MonotonicTime,
     /// The node of the last round, so that peers are served round-robin.
     pub last_node_id: NodeId,
     pub(super) entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,

@@ -297,7 +297,10 @@ impl FailureDetector {
     /// Returns when the detector must be updated next.
     pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
         let check_time = self.ping_timer.get_check_time(now, config).filter(|_| self.is_timing_ping(now, config));
-        check_time.into_iter().chain(self.silence_deadline).min()
+        let campaign_time = self.failure.and_then(|failure| failure.ping).map(|UnansweredPing { timeouts, .. }| {
+            self.last_frame_at + timeouts.peer_timeout + timeouts.campaign_delay
+        });
+        check_time.into_iter().chain(self.silence_deadline).chain(campaign_time.filter(|time| *time > now)).min()
     }
 
     /// Returns the jitter of the link or of this node, whichever is larger.

@@ -3,6 +3,7 @@
 //! Consensus makes the first four safe at any time, so these functions only choose the time. They have no side effects:
 //! `group::reconcile` collects their inputs and acts on their results.
 
+pub(crate) mod catch_up;
 pub(crate) mod failover;
 pub(crate) mod failure;
 pub(crate) mod heartbeats;

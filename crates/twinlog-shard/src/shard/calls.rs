@@ -13,13 +13,11 @@ use crate::group::Group;
 use crate::interface::ClientId;
 
 /// Returns whether `request` shows that a client reaches this rack now. Nodes repeat other reads by themselves, for
-/// subscriptions and forwarded calls. Their query for the leader has a `max_bytes`, and that of the client library has none.
+/// subscriptions and forwarded calls.
 fn is_sent_by_client(request: &Request) -> bool {
     matches!(
         request,
-        Request::Append(_)
-            | Request::Get(_)
-            | Request::Read(api::ReadRequest { from_offset: u64::MAX, max_bytes: 0, .. })
+        Request::Append(_) | Request::Get(_) | Request::GetLeader(api::GetLeaderRequest { from_node: false, .. })
     )
 }
 

@@ -11,6 +11,7 @@ use twinlog_storage::{ReadId, StorageError};
 
 use super::Shard;
 use crate::group::replication::Phase;
+use crate::policy::catch_up::get_catch_up_bytes_per_second;
 
 /// The paced bytes of one round. They prolong one loop iteration and one flush of the peer.
 const ROUND_BYTES: usize = 32 << 10;
@@ -18,6 +19,8 @@ const ROUND_BYTES: usize = 32 << 10;
 const MAX_ENTRY_READS: usize = 16;
 /// Unused time that later rounds may make up for, since timers fire late.
 const MAX_BURST: Duration = Duration::from_millis(2);
+/// After this time without a round, the rate starts low again.
+const MAX_ROUND_PAUSE: Duration = Duration::from_secs(2);
 
 /// Puts a group whose catch-up a disk read has interrupted before all others.
 const STARTED_PRIORITY: u64 = u64::MAX;
@@ -96,9 +99,13 @@ impl Shard {
             }
         }
         let paced_bytes = used_bytes.saturating_sub(credit_bytes) as f64;
+        if context.now.monotonic > context.catch_up.next_round_at + MAX_ROUND_PAUSE {
+            context.catch_up.rounds_started_at = context.now.monotonic;
+        }
+        let duration = context.now.monotonic.duration_since(context.catch_up.rounds_started_at);
         let earliest_start = MonotonicTime(context.now.monotonic.0.saturating_sub(MAX_BURST.as_nanos() as u64));
         context.catch_up.next_round_at = context.catch_up.next_round_at.max(earliest_start)
-            + Duration::from_secs_f64(paced_bytes / context.config.catch_up_bytes_per_second as f64);
+            + Duration::from_secs_f64(paced_bytes / get_catch_up_bytes_per_second(&context.config, duration) as f64);
         context.catch_up.last_node_id = node_id;
     }
 }

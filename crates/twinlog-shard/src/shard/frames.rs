@@ -114,6 +114,7 @@ impl Shard {
         }
         let is_unavailable = matches!(message.body, MessageBody::Unavailable);
         if let Some(group) = self.groups.get_mut(group_id) {
+            group.run_delayed_resynchronization(&mut self.context);
             if is_unavailable {
                 group.handle_unavailable_replica(&mut self.context);
             }

@@ -7,6 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
 
 use super::Shard;
+use super::rack_cut::MIN_SILENT_PEER_COUNT;
 use crate::interface::{ConnectionKind, LinkId, Output};
 use crate::lifecycle::Lifecycle;
 use crate::peers::report::LinkReport;
@@ -22,9 +23,6 @@ const MAX_BULK_SILENCE: Duration = Duration::from_secs(30);
 /// A file operation outside the WAL that takes this long counts like a flush that does not finish. Such a disk serves
 /// no read and frees no memory, so the peers must take over.
 const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Resynchronizing more groups at once delays the heartbeats of both nodes, which causes the next suspicion.
-const MAX_IMMEDIATE_RESYNCHRONIZATIONS: usize = 4096;
-const RESYNCHRONIZATIONS_PER_TICK: usize = 256;
 
 impl Shard {
     pub(crate) fn handle_link_established(&mut self, link_id: LinkId, kind: ConnectionKind, remote: ProcessId) {
@@ -205,6 +203,7 @@ impl Shard {
             }
             self.notify_groups_of_peer(node_id, change != FailureChange::TimeoutsChanged);
         }
+        self.continue_resynchronizations();
     }
 
     /// Reconciles the groups of each node whose disk has become full or has space again.
@@ -233,6 +232,7 @@ impl Shard {
     pub(crate) fn check_links(&mut self) {
         let has_slow_flush = self.get_flush_duration() >= self.context.config.disk_stall_timeout / 4;
         let context = &mut self.context;
+        let can_detect_cut = context.peers.nodes.len() >= MIN_SILENT_PEER_COUNT;
         let mut silent_link_ids = BTreeSet::new();
         for peer in context.peers.nodes.values_mut() {
             let now = context.now.monotonic;
@@ -244,7 +244,9 @@ impl Shard {
             let has_failure = has_slow_flush || peer.detector.is_suspected();
             link.is_report_due |= now >= link.heartbeat_due_at
                 || (has_failure && now >= link.sent_at + context.config.heartbeat_interval);
-            peer.detector.check_heartbeat(now, &context.config);
+            if can_detect_cut {
+                peer.detector.check_heartbeat(now, &context.config);
+            }
             // A large frame would start again from its first byte on a new connection.
             if peer.detector.get_unexpected_silence(now).min(now.duration_since(link.partial_frame_at))
                 >= context.config.link_timeout
@@ -358,48 +360,5 @@ impl Shard {
         let duration = start_time.map_or(Duration::ZERO, |start_time| context.now.monotonic.duration_since(start_time));
         let stall = self.context.peers.disk_stall;
         if stall >= BACKGROUND_STALL_TIMEOUT { duration.max(stall) } else { duration }
-    }
-
-    /// Resynchronizes some of the groups that [`Self::notify_groups_of_peer`] has left out.
-    pub(crate) fn continue_resynchronizations(&mut self) {
-        let context = &mut self.context;
-        for _ in 0..RESYNCHRONIZATIONS_PER_TICK {
-            let Some((group_id, node_id)) = context.scheduler.pop_resynchronization() else { return };
-            if let Some((group, remote)) = self.groups.get_mut(group_id).zip(context.peers.get_healthy_replica(node_id))
-            {
-                group.resynchronize_with(context, remote);
-                group.request_reconcile(context);
-            }
-        }
-    }
-
-    /// Reconciles the groups that involve `node_id`. If its link became usable or unusable, they resynchronize.
-    fn notify_groups_of_peer(&mut self, node_id: NodeId, has_link_changed: bool) {
-        let context = &mut self.context;
-        let healthy_replica = context.peers.get_healthy_replica(node_id);
-        let mut resynchronization_count = 0;
-        self.groups.for_each_group(|group| {
-            if !group.list_related_replicas().any(|replica_id| replica_id.node_id == node_id) {
-                return;
-            }
-            if has_link_changed {
-                group.reconcile.handle_link_change();
-                resynchronization_count += 1;
-                match healthy_replica {
-                    // A replaced disk must end the reports of two copies at once.
-                    Some(remote)
-                        if resynchronization_count > MAX_IMMEDIATE_RESYNCHRONIZATIONS
-                            && group.replica.get_peer() == Some(remote) =>
-                    {
-                        context.scheduler.delay_resynchronization(group.id, node_id);
-                        return;
-                    }
-                    Some(remote) => group.resynchronize_with(context, remote),
-                    None => group
-                        .step_replica(context, |replica, step_context| replica.handle_link_lost(step_context, node_id)),
-                }
-            }
-            group.request_reconcile(context);
-        });
     }
 }

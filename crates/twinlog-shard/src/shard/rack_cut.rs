@@ -8,10 +8,10 @@ use twinlog_core::ClusterVersion;
 use super::Shard;
 use crate::context::ShardContext;
 use crate::peers::{Peer, RackNotice};
-use crate::policy::rack::{TakeoverStage, is_rack_preferred};
+use crate::policy::rack::is_rack_preferred;
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
-const MIN_SILENT_PEER_COUNT: usize = 2;
+pub(super) const MIN_SILENT_PEER_COUNT: usize = 2;
 
 impl ShardContext {
     /// Returns an empty name for a node that the metadata does not list.
@@ -100,8 +100,13 @@ impl Shard {
         if has_checked_peers {
             context.update_cut();
         }
-        let has_unfinished_fence =
-            || self.groups.list_groups().any(|group| group.replica.get_commit_mode() == Some(CommitMode::Fencing));
+        // A term without an entry shows a fence that the other rack's vote has rejected.
+        let has_unfinished_fence = || {
+            self.groups.list_groups().map(|group| &group.replica).any(|replica| {
+                replica.get_commit_mode() == Some(CommitMode::Fencing)
+                    || replica.get_epoch().term > replica.get_log().get_last_position().epoch.term
+            })
+        };
         if context.peers.rack_cut.advance_stage(now, &context.config, has_unfinished_fence) {
             context.notify_own_rack(true);
         }
@@ -111,7 +116,7 @@ impl Shard {
             context.peers.send_to_own_rack(notice);
         }
         let stage = context.peers.rack_cut.get_stage();
-        if stage != previous_stage && stage != TakeoverStage::Waiting {
+        if stage > previous_stage {
             self.groups.for_each_group(|group| group.request_reconcile(context));
         }
     }

@@ -38,11 +38,11 @@ fn leader_that_answers_within_the_hedge_delay_causes_no_probe() {
 }
 
 #[test]
-fn node_that_answers_no_group_is_probed_after_a_quarter_of_the_hedge_delay() {
+fn node_that_answers_no_group_is_probed_after_a_sixth_of_the_hedge_delay() {
     let mut client = TestClient::new();
     client.submit_appends(1);
     client.receive_one_call(NODE_A);
-    client.advance_time(74);
+    client.advance_time(49);
     assert_eq!(client.receive_calls(NODE_B), []);
     client.advance_time(10);
     client.receive_one_call(NODE_B);
@@ -56,16 +56,17 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
     client.advance_time(300);
     let probe = client.receive_one_call(NODE_B);
     client.send_reply(NODE_B, &probe, create_redirect(NODE_A));
-    client.advance_time(50);
+    client.advance_time(100);
     let probe = client.receive_one_call(NODE_B);
-    client.advance_time(150);
+    client.advance_time(100);
     client.send_reply(NODE_B, &probe, create_probe_success(NODE_B, 2));
     assert_eq!(client.receive_calls(NODE_B).len(), 100);
 
-    // The other groups of the silent node do not wait for the whole hedge delay.
+    // The other groups of the silent node need no probe.
     client.submit(create_append(1));
-    client.advance_time(15);
-    assert!(matches!(client.receive_one_call(NODE_B).request, Some(Request::Read(ReadRequest { group: 1, .. }))));
+    assert!(
+        matches!(client.receive_one_call(NODE_B).request, Some(Request::Append(append)) if append.group == Some(1))
+    );
 }
 
 #[test]
@@ -77,7 +78,7 @@ fn probe_is_a_get_leader_call_from_format_version_5() {
     client.receive_calls(NODE_A);
     client.advance_time(80);
     let probe = client.receive_one_call(NODE_B);
-    assert_eq!(probe.request, Some(GetLeaderRequest { group: 0, no_forward: true }.into()));
+    assert_eq!(probe.request, Some(GetLeaderRequest { group: 0, no_forward: true, from_node: false }.into()));
     client.send_reply(NODE_B, &probe, CallResult::GetLeader(GetLeaderReply { header: Some(create_header(NODE_B, 2)) }));
     assert_eq!(client.receive_calls(NODE_B).len(), 3);
 }

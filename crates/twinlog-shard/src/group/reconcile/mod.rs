@@ -33,6 +33,8 @@ pub(crate) struct ReconcileState {
     pub is_converged: bool,
     /// Set from a change until the next reconciliation.
     pub has_status_changed: bool,
+    /// The peer whose link has returned, until the replica is told.
+    pub delayed_peer: Option<ReplicaId>,
     /// The time at which a leader's group ceased to be paired.
     pub single_copy_since: Option<MonotonicTime>,
     leading_since: Option<MonotonicTime>,
@@ -90,6 +92,14 @@ impl Group {
     /// Tells the replica that messages to and from `remote` may have been lost.
     pub fn resynchronize_with(&mut self, context: &mut ShardContext, remote: ReplicaId) {
         self.step_replica(context, |replica, step_context| replica.handle_link_established(step_context, remote));
+    }
+
+    /// Must precede each message on the new link: a campaign against a failed leader would otherwise outlast the rejoin.
+    pub fn run_delayed_resynchronization(&mut self, context: &mut ShardContext) {
+        if let Some(peer) = self.reconcile.delayed_peer.take() {
+            self.resynchronize_with(context, peer);
+            self.request_reconcile(context);
+        }
     }
 
     /// Makes a leader ask again later, because only its message makes a node create a replica.
