@@ -129,6 +129,23 @@ fn pause_of_all_nodes_during_a_flush_is_no_failure() -> TestResult {
     (0..8).try_for_each(|_| assert_no_suspicion(&mut simulation, &pauses, 1000))
 }
 
+/// Each node loses over 5% of its time, alone, with its rack or with all nodes.
+#[test]
+fn cpu_steal_causes_no_failover() -> TestResult {
+    let mut simulation = start_cluster(create_config(0))?;
+    for (node_id, duration_ms) in (0..8).zip([30, 5, 20, 35, 10, 25, 15, 30]) {
+        for stride in [8, 2, 1] {
+            for node_id in (node_id % stride..8).step_by(stride as usize) {
+                simulation.inject_fault(Fault::Pause { node_id }, Duration::from_millis(duration_ms));
+            }
+            simulation.run_for(SECOND / 8)?;
+        }
+    }
+    let statistics = simulation.take_statistics();
+    assert_eq!((count_register_calls(&statistics), statistics.get_count("single_copy_appends")), (0, 0));
+    Ok(())
+}
+
 #[test]
 fn slow_flushes_of_a_whole_rack_are_no_cut() -> TestResult {
     let faults = [1, 3, 5, 7].map(|node_id| Fault::SlowDisk { node_id, delay: Duration::from_millis(150) });
