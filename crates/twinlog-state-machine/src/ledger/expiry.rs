@@ -38,6 +38,8 @@ pub struct HoldExpiry {
     batch: Vec<TimerQueue>,
     /// The timestamp at the start of that batch.
     batch_time_ms: u64,
+    /// A hold that a request has found open after its deadline. Corruption may have destroyed its timer.
+    overdue_hold_id: Option<Box<[u8]>>,
 }
 
 impl HoldExpiry {
@@ -47,7 +49,13 @@ impl HoldExpiry {
 
     /// Returns the earliest timestamp at which a timer can be due, or `None` if the group has no timer.
     pub fn find_next_due_ms(&self, ledger: &LedgerState) -> Option<u64> {
-        ledger.get_timer_queues().iter().map(|queue| self.get_hint(queue).min_due_ms).min()
+        let due_times_ms = ledger.get_timer_queues().iter().map(|queue| self.get_hint(queue).min_due_ms);
+        due_times_ms.chain(self.overdue_hold_id.as_ref().map(|_| 0)).min()
+    }
+
+    /// Makes the next batch give the hold `hold_id` a new timer, if it is still open.
+    pub fn report_overdue_hold(&mut self, hold_id: &[u8]) {
+        self.overdue_hold_id = Some(hold_id.into());
     }
 
     /// Selects timers that may be due at `timestamp_ms`.
@@ -66,6 +74,7 @@ impl HoldExpiry {
 
     /// Visits the keys that the batch needs, as far as `rows` show them.
     pub fn visit_keys(&self, rows: &Rows, mut visit: impl FnMut(RowKey)) {
+        self.overdue_hold_id.iter().for_each(|hold_id| visit(RowKey::for_hold(hold_id)));
         for TimerQueue { delay_ms, numbers } in &self.batch {
             for number in numbers.clone() {
                 visit(RowKey::for_timer(*delay_ms, number));
@@ -97,6 +106,11 @@ impl HoldExpiry {
             has_more |= hint.min_due_ms == 0;
             self.hints.insert(delay_ms, hint);
         }
+        if let Some(hold_id) = self.overdue_hold_id.take()
+            && let Some((hold_offset, _)) = transaction.rows.find_hold(&hold_id)
+        {
+            transaction.add_rounded_timer(&hold_id, hold_offset, 0);
+        }
         has_more
     }
 
@@ -104,6 +118,8 @@ impl HoldExpiry {
         let rows = transaction.rows;
         // A later hold with the same ID has a timer of its own.
         match rows.find_hold(hold_id).filter(|(offset, _)| *offset == hold_offset) {
+            // A hold that was overdue can have two timers.
+            Some((offset, _)) if transaction.has_closed_hold(offset) => {}
             Some(row @ (_, hold)) if hold.has_expired(self.batch_time_ms) => {
                 transaction.close_hold(hold_id, row, 0);
                 transaction.counts.expired_holds += 1;

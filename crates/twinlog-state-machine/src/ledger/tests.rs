@@ -1,14 +1,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::LogIndex;
+use twinlog_consensus::{Entry, LogIndex};
 use twinlog_core::{Decoder, StoredVersion};
 use twinlog_proto::v1::{AppendRequest, Credit, NewHold, Payer};
 
 use super::*;
 use crate::{
     AppliedState, ChannelPosition, Command, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, Fingerprint,
-    HoldRef, SystemRecord, TimerRef,
+    HoldRef, IndexValue, LeaderState, LogView, Record, RowKey, SystemRecord, TimerRef,
 };
 
 const CREDIT: CreditRef = CreditRef { key: b"k", amount: 30, requires_existing: true, headers: b"\x01a\x01b" };
@@ -110,6 +110,76 @@ fn every_field_of_a_transfer_changes_the_fingerprint() {
     assert_eq!(fingerprints.collect::<std::collections::BTreeSet<_>>().len(), requests.len());
     let attempt = AppendRequest { credit_wait_ms: 5, ..requests[0].clone() };
     assert_eq!(Fingerprint::from_request(&attempt), Fingerprint::from_request(&requests[0]));
+}
+
+/// A log whose entries are all applied.
+#[derive(Default)]
+struct TestLog {
+    state: AppliedState,
+    records: Vec<Record>,
+}
+
+impl LogView for TestLog {
+    fn get_applied_state(&self) -> (LogIndex, &AppliedState) {
+        (LogIndex(0), &self.state)
+    }
+
+    fn get_entries_after(&self, _: LogIndex) -> impl Iterator<Item = &Entry> {
+        std::iter::empty()
+    }
+}
+
+impl TestLog {
+    /// Logs a transaction at `timestamp_ms` that sees every row.
+    fn log_transaction(&mut self, timestamp_ms: u64, fill_transaction: impl FnOnce(&mut Transaction<'_>)) {
+        let mut latest_values = std::collections::BTreeMap::new();
+        for record in &self.records {
+            let key = match SystemRecord::parse(&record.key, &record.value, record.is_tombstone) {
+                Ok(system_record) => system_record.get_key().unwrap(),
+                Err(_) => RowKey::for_balance(&record.key),
+            };
+            latest_values.insert(key, (!record.is_tombstone).then(|| IndexValue::Record(record.clone().into())));
+        }
+        latest_values.entry(RowKey::for_balance(b"k")).or_default();
+        let mut keys = RowKeys::default();
+        latest_values.keys().for_each(|key| keys.insert(key.clone()));
+        let rows =
+            Rows::new(&mut LeaderState::new(self), self, keys, &mut latest_values.into_values().collect::<Vec<_>>());
+        let mut transaction =
+            Transaction::new(0, &self.state, &rows, CommandHeader::new(StoredVersion::V5, timestamp_ms));
+        fill_transaction(&mut transaction);
+        if let Some(command) = transaction.into_command(&mut CommandEncoder::default()) {
+            self.state.apply(LogIndex(1), &Command::verify(&command).unwrap());
+            self.records.extend(crate::record::iterate_command_records(&command, 0));
+        }
+    }
+
+    fn expire_holds(&mut self, expiry: &mut HoldExpiry, timestamp_ms: u64) {
+        expiry.start_batch(self.state.get_ledger(), timestamp_ms);
+        self.log_transaction(timestamp_ms, |transaction| _ = expiry.apply_batch(transaction));
+    }
+}
+
+#[test]
+fn hold_whose_timer_is_lost_expires_once_after_requests_have_found_it() {
+    let (mut log, mut expiry) = (TestLog::default(), HoldExpiry::default());
+    log.log_transaction(100, |transaction| {
+        transaction.open_hold(b"k", &NewHold::new("h", 1, Duration::from_millis(50)))
+    });
+    log.records.pop();
+    log.expire_holds(&mut expiry, 200);
+    assert_eq!(
+        (log.state.get_ledger().get_open_hold_count(), expiry.find_next_due_ms(log.state.get_ledger())),
+        (1, None)
+    );
+    for _ in 0..2 {
+        expiry.report_overdue_hold(b"h");
+        log.expire_holds(&mut expiry, 300);
+    }
+    log.expire_holds(&mut expiry, 400);
+    // The key is absent, so each expiry would leave a rejected credit.
+    let ledger = log.state.get_ledger();
+    assert_eq!((ledger.get_open_hold_count(), ledger.count_rejected_credits()), (0, 1));
 }
 
 /// A source whose entries 1 and 2 each have a credit for group 7.

@@ -36,6 +36,7 @@ pub struct Transaction<'a> {
     key_states: SmallVec<[Option<KeyState>; 4]>,
     /// The delay of each timer that the transaction has started.
     new_timer_delays_ms: SmallVec<[u64; 2]>,
+    closed_hold_offsets: SmallVec<[u64; 2]>,
     first_offset: u64,
     next_offset: u64,
     encoded_records: Vec<u8>,
@@ -52,6 +53,7 @@ impl<'a> Transaction<'a> {
             timer_queues: state.get_ledger().get_timer_queues(),
             key_states: rows.list_key_states(),
             new_timer_delays_ms: SmallVec::new(),
+            closed_hold_offsets: SmallVec::new(),
             first_offset: state.get_next_offset(),
             next_offset: state.get_next_offset(),
             encoded_records: Vec::with_capacity(256),
@@ -197,11 +199,16 @@ impl<'a> Transaction<'a> {
         self.add_system_record(SystemRecord::Timer { delay_ms, number, timer: Some(timer) });
     }
 
+    pub(super) fn has_closed_hold(&self, hold_offset: u64) -> bool {
+        self.closed_hold_offsets.contains(&hold_offset)
+    }
+
     /// Deletes the hold whose record is at `hold_offset`, and returns all but `captured_amount` to its key (X18).
     pub(super) fn close_hold(&mut self, id: &[u8], (hold_offset, hold): (u64, HoldRef<'_>), captured_amount: i64) {
         let record = SystemRecord::ClosedHold { id, hold, has_expired: hold.has_expired(self.header.timestamp_ms) };
         let change = LoggedChange { delta: -hold.credit.amount, previous_offset: Some(hold_offset) };
         self.add_system_record_with(record, RecordRef { change: Some(change), ..RecordRef::default() });
+        self.closed_hold_offsets.push(hold_offset);
         if captured_amount < hold.credit.amount {
             self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None, 0);
         }

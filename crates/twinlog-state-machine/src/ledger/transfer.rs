@@ -77,6 +77,12 @@ impl<'a> Transfer<'a> {
         }
     }
 
+    /// Returns the ID of the transfer's hold if that is still open although its timer should have ended it.
+    pub fn find_overdue_hold(&self, rows: &Rows, timestamp_ms: u64) -> Option<&[u8]> {
+        let Some(Funding::HoldId(hold_id)) = &self.request.funding else { return None };
+        rows.find_hold(hold_id)?.1.has_expired(timestamp_ms).then_some(&hold_id[..])
+    }
+
     fn compute_debit(&self) -> i64 {
         i64::try_from(self.request.compute_debit()).expect("a valid debit fits into a balance")
     }

@@ -43,6 +43,9 @@ impl Group {
         evaluation: Evaluation,
     ) -> (Bytes, Result<api::AppendReply, api::Error>) {
         let header = self.prepare_command_header(context);
+        if let Some(hold_id) = transfer.find_overdue_hold(rows, header.timestamp_ms) {
+            self.report_overdue_hold(hold_id);
+        }
         let transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
         let (command, result) = append.encode_transfer(&mut context.encoder, transaction, evaluation, transfer);
         let reply = result.map(|(reply, counts)| {

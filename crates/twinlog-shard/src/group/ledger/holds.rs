@@ -38,6 +38,12 @@ impl Group {
         }
     }
 
+    pub(in crate::group) fn report_overdue_hold(&mut self, hold_id: &[u8]) {
+        if let Some(ledger) = &mut self.ledger {
+            ledger.expiry.report_overdue_hold(hold_id);
+        }
+    }
+
     pub(super) fn record_timer_entry(&mut self) {
         if let Some(ledger) = &mut self.ledger {
             ledger.timer_index = self.replica.get_log().get_last_index();

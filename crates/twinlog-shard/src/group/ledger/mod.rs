@@ -127,9 +127,12 @@ impl Group {
         if ledger.timers_since_settlement == 0 {
             ledger.receiver.evict_idle_channels();
             ledger.release_unused_memory();
-            if ledger.timer_index <= self.replica.get_commit_index() && self.can_serve_calls(context) {
-                self.settle_credits(context);
-            }
+        }
+        if ledger.timer_index <= self.replica.get_commit_index()
+            && (ledger.timers_since_settlement == 0 || ledger.exceeds_memory_share(context, 2))
+            && self.can_serve_calls(context)
+        {
+            self.settle_credits(context);
         }
         self.mark_ready(context);
     }

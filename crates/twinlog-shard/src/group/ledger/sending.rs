@@ -21,6 +21,13 @@ const NODE_OUTBOX_DIVISOR: u64 = 16;
 const BACKLOG_AGE: Duration = Duration::from_secs(2);
 
 impl LedgerLeader {
+    /// Returns whether the group's outbox, or those of the node, take the `divisor`-th part of their limit.
+    pub(super) fn exceeds_memory_share(&self, context: &ShardContext, divisor: usize) -> bool {
+        let max_node_bytes = (context.storage.get_memory_budget_bytes() / NODE_OUTBOX_DIVISOR) as usize;
+        self.charged_bytes >= MAX_GROUP_OUTBOX_BYTES / divisor
+            || context.channels.outbox_bytes >= max_node_bytes / divisor
+    }
+
     /// Queues the deliveries that the channel to `destination_group` needs and does not have in progress.
     fn schedule_deliveries(&mut self, context: &mut ShardContext, destination_group: GroupId) {
         self.sender.schedule_deliveries(destination_group.0, |kind| {
@@ -51,11 +58,7 @@ impl Group {
     ) -> Result<(), api::Error> {
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return Ok(()) };
         let state = leader.state.get_ledger();
-        let max_node_bytes = (context.storage.get_memory_budget_bytes() / NODE_OUTBOX_DIVISOR) as usize;
-        let exceeds_share = |divisor: usize| {
-            state.get_outbox_bytes() >= MAX_GROUP_OUTBOX_BYTES / divisor
-                || context.channels.outbox_bytes >= max_node_bytes / divisor
-        };
+        let exceeds_share = |divisor| ledger.exceeds_memory_share(context, divisor);
         if ledger.sender.get_pending_count() + MAX_CREDITS <= context.config.max_credits_per_channel
             && !exceeds_share(2)
         {
