@@ -43,11 +43,6 @@ The history takes up to 3 bytes per group until the second rebuild, and then 4: 
 - A node that the store lists at another address merges no nodes or groups, because a copy of the cluster looks the same. Any other node with that cache does.
 - At format version 4 the rules of 0.4.0 apply.
 
-## Deltas
-
-The items with a version above N are the delta from version N, removed nodes included. A merge and a rebuild are the exceptions, since
-they keep old versions, so a reader from before either needs the whole metadata. Generations have no version yet.
-
 ## Size
 
 Deleting the cluster commands' code for releases 0.1 to 0.3, together with the change to accessors, removed 239 lines and added 181.

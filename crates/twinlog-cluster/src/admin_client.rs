@@ -7,7 +7,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
@@ -37,16 +41,25 @@ const MAX_CONCURRENT_UPDATES: usize = 256;
 /// The status of 100,000 replicas and the metadata of 1,000,000 groups are below this size.
 const MAX_REPLY_BYTES: usize = 64 << 20;
 
+type StatusReader = Box<dyn Fn(GetNodeStatusRequest) -> BoxFuture<'static, Result<NodeStatus, String>> + Send + Sync>;
+
 /// A client of the `Admin` service of any number of nodes. It keeps one connection per node.
 pub struct AdminClient {
     network: Network,
     channels: Mutex<HashMap<String, Channel>>,
+    local_node: Option<(u32, StatusReader)>,
 }
 
 impl AdminClient {
     /// Creates a client without connecting to any node.
     pub fn new(network: Network) -> Self {
-        Self { network, channels: Mutex::default() }
+        Self { network, channels: Mutex::default(), local_node: None }
+    }
+
+    /// Gets the reports of `node_id`, which runs in this process, from `read_status`. Behind a NAT, a node may not reach
+    /// its own address.
+    pub fn with_local_node(self, node_id: u32, read_status: StatusReader) -> Self {
+        Self { local_node: Some((node_id, read_status)), ..self }
     }
 
     /// Returns the state of the cluster to which any of `endpoints` belongs.
@@ -263,6 +276,9 @@ impl AdminClient {
         node: &NodeDescriptor,
         request: GetNodeStatusRequest,
     ) -> Result<NodeStatus, String> {
+        if let Some((_, read_status)) = self.local_node.as_ref().filter(|(node_id, _)| *node_id == node.node_id) {
+            return read_status(request).await;
+        }
         let call_timeout = REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
         let status =
             self.fetch_status(&node.client_address, request, call_timeout).await.map_err(|error| match error {

@@ -15,7 +15,7 @@ mod status;
 mod test_support;
 
 pub use admin_client::AdminClient;
-pub use controller::{ControllerConfig, run_controller};
+pub use controller::{ControllerConfig, is_controller, run_controller};
 pub use error::ClusterError;
 pub use metadata::changes::MetadataChange;
 pub use metadata::merge::{CachedMetadata, merge_metadata};

@@ -16,7 +16,7 @@ use twinlog_witness::Witness;
 use crate::{
     NodeConfig, NodeError,
     clock::Clock,
-    controller::start_controller,
+    controller::host_controller,
     disk::resolve_marker_path,
     error::convert_task_result,
     event_loop::{ShardIo, TimeFile, run_event_loop},
@@ -26,6 +26,7 @@ use crate::{
     peer::{PeerEvent, PeerIdentity, PeerTransport},
     shard_handle::{Event, EventSender, ShardChannels},
     startup::{MountCheck, check_own_address},
+    status::StatusReporter,
 };
 
 /// What the shard needs apart from the cluster metadata.
@@ -36,6 +37,7 @@ pub(crate) struct ShardLauncher {
     pub channels: ShardChannels,
     pub channel_transport: Arc<ChannelTransport>,
     pub metrics: Arc<NodeMetrics>,
+    pub status: Arc<StatusReporter>,
     pub witness: Witness,
     pub network: Network,
     pub mount_check: MountCheck,
@@ -53,9 +55,14 @@ impl ShardLauncher {
         // Unlike the cache, this has only versions that the shard may use.
         let (metadata_sender, shard_metadata) = watch::channel(metadata.clone());
         let ProcessId { replica_id: ReplicaId { node_id, storage_id }, boot_id } = process_id;
-        let _controller =
-            start_controller(&config, node_id.0, network.clone(), shard_metadata.clone(), metrics.clone())
-                .map_err(NodeError::SpawnThread)?;
+        let controller = host_controller(
+            config.clone(),
+            node_id.0,
+            network.clone(),
+            shard_metadata.clone(),
+            metrics.clone(),
+            self.status,
+        );
 
         let identity = PeerIdentity { cluster_id: metadata.cluster_id, node_id, storage_id, boot_id };
         let (cache, events) = (sync.get_cache().clone(), channels.events.clone());
@@ -88,6 +95,7 @@ impl ShardLauncher {
         let shard = Shard::new(setup, clock.read_time());
 
         let mut checks = JoinSet::new();
+        checks.spawn(controller);
         let allow_links = move || send_peer_event(PeerEvent::OwnAddressChecked);
         checks.spawn(check_own_address(
             sync.clone(),

@@ -164,6 +164,7 @@ impl Node {
             channels,
             channel_transport: backend.channel_transport.clone(),
             metrics,
+            status: status.clone(),
             witness,
             network,
             mount_check,

@@ -1,4 +1,3 @@
-# Expected failure: see journal/open-problems.md.
 """With two nodes that cannot reach their own client addresses, as behind a NAT, a blocked leader keeps its groups.
 
 Steps:

@@ -68,8 +68,7 @@ impl Default for ControllerConfig {
 /// `cached_metadata` is the node's copy of the metadata. Each round calls `report_slow_nodes` with their number.
 /// `take_remote_poll` returns whether another node's controller has polled this one since it was last called.
 ///
-/// Every node calls this, and only the first two nodes of each rack that hold replicas do any work.
-/// They need no election, because each edit is a compare-and-swap.
+/// It works only while [`is_controller`] holds. Controllers need no election, because each edit is a compare-and-swap.
 pub async fn run_controller(
     config: ControllerConfig,
     node_id: u32,
@@ -119,14 +118,14 @@ async fn run_round(
     detectors: &mut Detectors,
     report_slow_nodes: impl Fn(usize),
 ) -> Result<(), ClusterError> {
-    let used_node_ids = list_used_nodes(metadata);
-    let mut racks = split_into_racks(&metadata.nodes)?;
-    racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
-    if !is_controller(&racks, host.node_id) {
+    if !is_controller(metadata, host.node_id) {
         *detectors = Detectors::default();
         report_slow_nodes(0);
         return Ok(());
     }
+    let used_node_ids = list_used_nodes(metadata);
+    let mut racks = split_into_racks(&metadata.nodes)?;
+    racks.iter_mut().for_each(|rack| rack.retain(|node_id| used_node_ids.contains(node_id)));
     // A slow node that has lost its replicas still needs an operator.
     let is_watched = |node_id| used_node_ids.contains(&node_id) || detectors.slow_nodes.is_watched(node_id);
     let mut nodes: Vec<_> = metadata.nodes.iter().filter(|node| is_watched(node.node_id)).collect();
@@ -136,7 +135,7 @@ async fn run_round(
     }
     let request =
         GetNodeStatusRequest { controller_node_id: Some(host.node_id), ..GetNodeStatusRequest::new_without_replicas() };
-    let mut reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &request).await;
+    let reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &request).await;
     let (now, timeout) = (Instant::now(), config.dead_node_timeout);
     let conditions = assess_nodes(metadata, &reports);
     let failed_node_ids = list_failed_nodes(&conditions, &reports, &mut detectors.dead_nodes);
@@ -184,11 +183,8 @@ async fn run_round(
     }
     detectors.metadata_version = Some(metadata.version);
 
-    // Behind a NAT, a healthy node may not reach its own address.
-    reports.retain(|id, report| *id != host.node_id || report.is_ok());
     // After a failed edit, the next round finds the same changes.
     let mut detector = detectors.unreachable_leaders.clone();
-    let conditions = assess_nodes(metadata, &reports);
     let poll = LeaderPoll { host, metadata, racks: &racks, conditions: &conditions, switched_groups: &switched_groups };
     let changes = detector.record_poll(poll, now, timeout);
     if !changes.is_empty() {
@@ -202,9 +198,19 @@ async fn run_round(
     Ok(())
 }
 
-/// `racks` has the nodes that hold replicas.
-pub(crate) fn is_controller(racks: &[Vec<u32>; 2], node_id: u32) -> bool {
-    racks.iter().any(|rack| rack.iter().take(CONTROLLERS_PER_RACK).any(|id| *id == node_id))
+/// Returns whether `node_id` is among the first nodes of its rack that hold replicas.
+pub fn is_controller(metadata: &ClusterMetadata, node_id: u32) -> bool {
+    let (mut earlier_node_ids, mut is_used) = (BTreeSet::new(), false);
+    for used_id in metadata.list_placements().flat_map(|(_, placement)| placement.list_node_ids()) {
+        is_used |= used_id == node_id;
+        if used_id < node_id && !metadata.spans_racks(&[used_id, node_id]) {
+            earlier_node_ids.insert(used_id);
+        }
+        if earlier_node_ids.len() >= CONTROLLERS_PER_RACK {
+            return false;
+        }
+    }
+    is_used
 }
 
 fn log_plan(goal: &MoveGoal, plan: &MovePlan) {

@@ -92,10 +92,13 @@ impl UnreachableLeaderDetector {
             }
         }
         let settled_groups = metadata.list_placements().filter(|(_, placement)| placement.leaving_node_id.is_none());
+        let mut controller_ids =
+            BTreeSet::from_iter(metadata.displaced_leaders.values().map(|leader| leader.controller_node_id));
+        controller_ids.retain(|node_id| is_controller(metadata, *node_id));
         for (group, GroupPlacement { secondary_node_id: node_id, .. }) in settled_groups {
             let Some(displaced) = metadata.displaced_leaders.get(&group) else { continue };
             // Only that controller has seen the failure. If it is gone, a node must still not judge its own client port.
-            let is_gone = !is_controller(racks, displaced.controller_node_id)
+            let is_gone = !controller_ids.contains(&displaced.controller_node_id)
                 || conditions.get(&displaced.controller_node_id).is_some_and(|node| node.fault.is_some());
             let is_responsible = displaced.controller_node_id == host.node_id || (is_gone && node_id != host.node_id);
             if displaced.node_id == node_id && is_responsible && reachable_ids.contains(&node_id) {

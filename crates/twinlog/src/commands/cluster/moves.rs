@@ -176,7 +176,10 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
             wait_for_tails(&editor, options, *node_id).await?;
         }
     }
-    let metadata = editor.apply_changes(&procedure.last_changes).await?;
+    let metadata = match &procedure.last_changes[..] {
+        [] => editor.load_metadata().await?.metadata,
+        changes => editor.apply_changes(changes).await?,
+    };
     let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
     editor.distribute_metadata(&metadata, |_| true).await;
