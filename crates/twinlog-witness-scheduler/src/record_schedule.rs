@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinlog_consensus::RecordCallLimits;
 
 /// The most probes, and the most campaign reads, that all nodes together have in the queue of a slow store.
-const SLOW_CALL_BUDGET: usize = 256;
+const SLOW_CALL_BUDGET: usize = 64;
 
 /// How often a node writes its record. The default is that of the CAS service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

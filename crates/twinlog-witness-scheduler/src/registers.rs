@@ -26,8 +26,8 @@ const MAX_LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SILENCE_FACTOR: u32 = 4;
 /// The window is reset after the scheduler has been idle for this long.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_millis(100);
-/// A store counts as slow for this long after a slow reply, or for the latency of that reply if it is longer.
-const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
+/// A reply shows a fast or a slow store for this long, or for its own latency if that is longer.
+const LATENCY_RETENTION: Duration = Duration::from_secs(1);
 /// The most batches that are remembered only to measure the latency of their reply.
 const MAX_UNTRACKED_BATCHES: usize = 256;
 
@@ -120,6 +120,7 @@ pub struct RegisterScheduler {
     last_latency: Duration,
     /// Until when the last reply that took longer than `min_timeout` counts.
     slow_until: MonotonicTime,
+    fast_call_count: usize,
     /// When the first batch was sent after a moment without any queued or unanswered call.
     busy_since: Option<MonotonicTime>,
     is_held: bool,
@@ -156,6 +157,7 @@ impl RegisterScheduler {
             round_trip: RoundTripEstimate::default(),
             last_latency: Duration::ZERO,
             slow_until: MonotonicTime::default(),
+            fast_call_count: 0,
             busy_since: None,
             is_held: false,
             last_send_time: MonotonicTime::default(),
@@ -200,6 +202,7 @@ impl RegisterScheduler {
         let sent_at = batch.as_ref().map(|batch| batch.sent_at).or_else(|| self.untracked_batches.remove(&result.id));
         let Some(sent_at) = sent_at else { return };
         if is_answered {
+            self.fast_call_count = self.count_fast_calls(now) + result.replies.len();
             self.record_answer(now, sent_at);
         }
         let Some(batch) = batch else { return };
@@ -267,9 +270,10 @@ impl RegisterScheduler {
         oldest_batch.map_or(Duration::ZERO, |batch| now.duration_since(batch.sent_at)).max(self.last_latency)
     }
 
-    /// Returns whether a recent or an outstanding batch has taken longer than `min_timeout`.
-    pub fn is_store_slow(&self, now: MonotonicTime) -> bool {
-        now < self.slow_until || self.get_current_latency(now) > self.config.min_timeout
+    /// Returns how many calls the store has just answered, or 0 if a recent or outstanding batch took over `min_timeout`.
+    pub fn count_fast_calls(&self, now: MonotonicTime) -> usize {
+        let is_slow = now < self.slow_until || self.get_current_latency(now) > self.config.min_timeout;
+        if is_slow || now > self.last_reply_time + LATENCY_RETENTION { 0 } else { self.fast_call_count }
     }
 
     /// Returns false if the last batch has failed, or if outstanding calls have had no reply for `timeout`.
@@ -347,7 +351,7 @@ impl RegisterScheduler {
         self.round_trip.record_reply(now, sent_at);
         self.last_latency = latency;
         if latency > self.config.min_timeout {
-            self.slow_until = now + latency.max(MIN_SLOW_DURATION);
+            self.slow_until = now + latency.max(LATENCY_RETENTION);
         }
         self.last_reply_time = now;
         self.loss_check_count = 0;

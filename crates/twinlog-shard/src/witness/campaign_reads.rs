@@ -1,4 +1,4 @@
-//! Limits the register reads with which followers start their campaigns, while the witness is slow.
+//! Limits the register reads with which followers start their campaigns, until the witness has proved fast.
 //!
 //! In a rack cut each of them only shows the other replica's fence. In the queue of a saturated witness they would delay
 //! the record writes and the probes for which the fenced groups wait. See `journal/slow-witness.md`.
@@ -6,20 +6,26 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{GroupId, RegisterReply};
 use twinlog_witness_scheduler::Priority;
 
 /// The reads that the scheduler has not received yet. `T` is the recipient of a reply.
 pub(super) struct CampaignReads<T> {
     queued_reads: BTreeMap<(Reverse<Priority>, GroupId), Vec<T>>,
     groups_in_flight: BTreeSet<GroupId>,
-    /// Set from a vote until no read is queued.
+    voting_groups: BTreeSet<GroupId>,
+    /// Set from a successful vote until no read is queued.
     is_unlimited: bool,
 }
 
 impl<T> CampaignReads<T> {
     pub fn new() -> Self {
-        Self { queued_reads: BTreeMap::new(), groups_in_flight: BTreeSet::new(), is_unlimited: false }
+        Self {
+            queued_reads: BTreeMap::new(),
+            groups_in_flight: BTreeSet::new(),
+            voting_groups: BTreeSet::new(),
+            is_unlimited: false,
+        }
     }
 
     pub fn queue_read(&mut self, group_id: GroupId, caller: T, priority: Priority) {
@@ -38,13 +44,17 @@ impl<T> CampaignReads<T> {
         }
     }
 
-    /// Reports that a follower writes the witness's vote. Its leader has not fenced, so the queued reads can win too.
-    pub fn record_vote(&mut self) {
-        self.is_unlimited = !self.queued_reads.is_empty();
+    /// Reports that the follower of `group_id` writes the witness's vote.
+    pub fn record_vote(&mut self, group_id: GroupId) {
+        self.voting_groups.insert(group_id);
     }
 
-    pub fn record_reply(&mut self, group_id: GroupId) {
+    /// A successful vote shows a leader that has not fenced, so the queued reads can win too.
+    pub fn record_reply(&mut self, group_id: GroupId, reply: &RegisterReply) {
         self.groups_in_flight.remove(&group_id);
+        if self.voting_groups.remove(&group_id) && matches!(reply, RegisterReply::Written(_)) {
+            self.is_unlimited = !self.queued_reads.is_empty();
+        }
     }
 
     /// Removes the reads of the most urgent group, unless `max_group_count` groups have one in flight.
@@ -68,14 +78,18 @@ mod tests {
     }
 
     #[test]
-    fn reads_are_limited_until_a_vote_and_ordered_by_priority() {
+    fn reads_are_limited_until_a_successful_vote_and_ordered_by_priority() {
         let mut reads = CampaignReads::new();
         (0..6).for_each(|id| reads.queue_read(GroupId(id), (), Priority::Idle));
         reads.raise_priority(GroupId(4), Priority::ClientsWaiting);
         assert_eq!(pop_group_ids(&mut reads), [4, 0]);
-        reads.record_reply(GroupId(0));
+        reads.record_reply(GroupId(0), &RegisterReply::Missing);
         assert_eq!(pop_group_ids(&mut reads), [1]);
-        reads.record_vote();
+        reads.record_vote(GroupId(0));
+        reads.record_reply(GroupId(0), &RegisterReply::Conflict);
+        assert!(pop_group_ids(&mut reads).is_empty());
+        reads.record_vote(GroupId(0));
+        reads.record_reply(GroupId(0), &RegisterReply::Written(twinlog_consensus::RegisterVersion("".into())));
         assert_eq!(pop_group_ids(&mut reads), [2, 3, 5]);
         reads.queue_read(GroupId(6), (), Priority::Idle);
         assert!(pop_group_ids(&mut reads).is_empty());

@@ -21,6 +21,9 @@ use self::record_waits::RecordWaits;
 pub(crate) use self::rollback::{RollbackDriver, STARTUP_CHECK_TIMEOUT};
 use crate::interface::Output;
 
+/// Each call that the witness has just answered quickly allows this many more campaign reads in flight.
+const READS_PER_FAST_CALL: usize = 2;
+
 /// Schedules every call of the node on the witness. Drain [`Self::poll_event`] after each call with a [`WitnessIo`].
 pub(crate) struct WitnessDriver {
     registers: RegisterScheduler,
@@ -92,7 +95,7 @@ impl WitnessDriver {
         if request == RegisterRequest::Read {
             return self.campaign_reads.queue_read(group_id, caller, priority);
         }
-        self.campaign_reads.record_vote();
+        self.campaign_reads.record_vote(group_id);
         self.call_register(group_id, caller, request, priority);
     }
 
@@ -178,7 +181,7 @@ impl WitnessDriver {
 
     pub fn poll_register_reply(&mut self) -> Option<(RegisterCaller, RegisterReply)> {
         let (group_id, reply) = self.registers.poll_reply()?;
-        self.campaign_reads.record_reply(group_id);
+        self.campaign_reads.record_reply(group_id, &reply);
         let callers = self.register_callers.get_mut(&group_id).expect("the scheduler answers only submitted calls");
         let caller = callers.pop_front().expect("an empty queue of callers is removed");
         if callers.is_empty() {
@@ -227,7 +230,7 @@ impl WitnessDriver {
 
     fn submit_campaign_reads(&mut self, now: MonotonicTime) {
         let max_group_count =
-            if self.registers.is_store_slow(now) { self.rollback.get_slow_call_limit() as usize } else { usize::MAX };
+            self.rollback.get_slow_call_limit() as usize + self.registers.count_fast_calls(now) * READS_PER_FAST_CALL;
         while let Some((group_id, priority, callers)) = self.campaign_reads.pop_reads(max_group_count) {
             for caller in callers {
                 self.call_register(group_id, caller, RegisterRequest::Read, priority);
