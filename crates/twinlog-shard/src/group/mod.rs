@@ -76,7 +76,10 @@ impl Group {
         create_replica: impl FnOnce(&mut Context) -> Replica,
     ) -> Self {
         let mut outputs = Vec::new();
-        let replica = create_replica(&mut create_context(context, &mut outputs));
+        let mut replica = create_replica(&mut create_context(context, &mut outputs));
+        if context.config.tail_takeover {
+            replica.set_tail_use(consensus::TailUse::Takeover);
+        }
         let mut group = Self {
             id: handle.group_id,
             incarnation: handle.incarnation,
@@ -229,7 +232,7 @@ impl Group {
                 Output::InputWasStale(StaleInput::Message) => context.counters.stale_messages += 1,
                 Output::InputWasStale(StaleInput::RegisterReply) => context.counters.stale_register_replies += 1,
                 Output::ProgressReset { follower } => self.stop_stream(context, follower),
-                Output::SendToHolder { holder, request } => self.send_to_holder(context, holder, *request),
+                Output::SendToHolder { holder, request } => self.send_seal_request(context, holder, *request),
                 Output::ReadsConfirmed => self.calls.request_reply_check(),
                 Output::StatusChanged => {
                     self.calls.request_reply_check();

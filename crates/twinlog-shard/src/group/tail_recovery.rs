@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{LogPosition, MonotonicTime, Replica, ReplicaId, TailCheck, TailCheckResult};
+use twinlog_consensus::{LogPosition, MonotonicTime, Replica, ReplicaId, TailCheck, TailCheckResult, TailRequest};
 use twinlog_proto::v1 as api;
 
 use super::Group;
@@ -36,9 +36,6 @@ impl Group {
     pub(super) fn await_seal(&mut self, context: &mut ShardContext) {
         let wait = self.seal_wait.take();
         let Some(holder) = self.replica.get_awaited_holder() else { return };
-        if context.config.tail_takeover {
-            self.replica.set_tail_use(twinlog_consensus::TailUse::Takeover);
-        }
         let (now, log_end) = (context.now.monotonic, self.replica.get_log().get_last_position());
         let is_local = holder.node_id == context.get_node_id();
         if !is_local {
@@ -65,6 +62,13 @@ impl Group {
             context.holder_candidates.watch_node(holder);
         } else {
             self.request_reconcile_at_tick(context);
+        }
+    }
+
+    /// Sends the replica's request for a part of a tail, or leaves it to [`Self::await_seal`] to repeat it.
+    pub(super) fn send_seal_request(&self, context: &mut ShardContext, holder: ReplicaId, request: TailRequest) {
+        if can_store_tail_part(context) {
+            self.send_to_holder(context, holder, request);
         }
     }
 

@@ -228,10 +228,12 @@ fn forced_recovery_appends_the_tail_that_the_campaign_has_left() {
 }
 
 #[test]
-fn candidate_commits_the_tail_before_its_election() {
+fn candidate_commits_only_the_committed_part_of_the_tail_before_its_election() {
     let mut group = TestGroup::start_tail_epoch(Repair);
     group.assert_commits(A);
     let expected_index = group.get_replica(A).get_commit_index();
+    group.hold(Hold::Flushes(A));
+    group.run(Action::Append(A));
     group.run(Action::Wipe(A));
     group.campaign_alone(B);
     group.hold(Hold::Requests(B));
@@ -257,7 +259,7 @@ fn holder_that_is_reverted_to_a_tail_without_commands_elects_no_peer() {
 
 #[test]
 fn survivor_serves_nothing_once_a_clone_of_its_holder_has_elected_the_peer() {
-    for try_call in [TestGroup::try_read, TestGroup::try_commit] {
+    for call in [Action::Read(A), Action::Append(A)] {
         let mut group = start_idle_tail_with_holder_backup();
         let to_survivor = Hold::MessagesBetween { source: HOLDER, destination: A };
         group.hold(to_survivor);
@@ -265,8 +267,15 @@ fn survivor_serves_nothing_once_a_clone_of_its_holder_has_elected_the_peer() {
         group.run(Action::SetHolder { node: B, holder: Some(SECOND_HOLDER) });
         group.campaign_alone(B);
         group.assert_solo(B);
+        let get_progress =
+            |group: &TestGroup| (group.get_replica(A).get_commit_index(), group.world.get_served_read_count());
+        let (expected, clone_message_count) = (get_progress(&group), group.list_held_actions(to_survivor).len());
         group.run(Action::Holder(HOLDER, HolderAction::SwapMemory));
-        group.release(to_survivor);
-        assert!(!try_call(&mut group, A));
+        group.run(call);
+        while let Some(&delivery) = group.list_held_actions(to_survivor).get(clone_message_count) {
+            group.run(delivery);
+        }
+        assert_eq!(get_progress(&group), expected);
+        assert!(group.get_replica(A).get_holder_progress().unwrap().is_rejected);
     }
 }
