@@ -123,6 +123,8 @@ pub enum TailCheckResult {
     Missing,
     #[error("starts after the end of this replica's log")]
     Gap,
+    #[error("cannot be read; see that node's log")]
+    Unreadable,
     #[error("is corrupt, or on a disk that was rolled back")]
     RolledBack,
 }
@@ -151,6 +153,8 @@ pub enum BlockedReason {
     Unverified,
     #[error("the replica waits for the tail on {holder}, which shows whether its log is complete")]
     AwaitingHolder { holder: ReplicaId },
+    #[error("the tail on {holder} does not show that the replica's log is complete")]
+    UnsupportedByTail { holder: ReplicaId },
     #[error("the peer may have committed alone in epoch {last_epoch}, so the replica waits for it")]
     Fenced { last_epoch: Epoch },
     #[error("the replica waits for its peer or for the witness")]

@@ -109,8 +109,10 @@ pub struct TailUsage {
 /// Why a read of a tail has no entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TailReadError {
-    /// The first entry cannot be read.
+    /// The first entry is corrupt.
     Corrupt,
+    /// The file system has returned an error. The entry may be intact.
+    Unreadable,
     /// Another attempt can succeed, unless the tail no longer has the entry.
     Transient,
 }
@@ -122,8 +124,10 @@ pub enum TailEvent {
     EntriesRead { key: TailKey, result: Result<Entries, TailReadError> },
     /// These tails must advance their bases to their commit positions, because the budget is exceeded (T8).
     TrimDue(Vec<TailKey>),
-    /// The scrub has found entries of this tail that cannot be read.
+    /// The scrub has found entries of this tail that are corrupt.
     Corrupt(TailKey),
+    /// The file system has returned an error to the scrub of this tail.
+    Unreadable(TailKey),
 }
 
 /// Something that the owner of storage must act on.

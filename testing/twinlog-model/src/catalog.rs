@@ -260,7 +260,7 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         new("tail-clone", Repair, WITH_CLONE, &[(Campaign, 1), (Append, 1), (Read, 1), (HolderFailure, 1)]),
         new("tail-holder-revert", Repair, WITH_HOLDER_BACKUP, &[(Append, 1), (HolderCopy, 1), (Campaign, 1)]),
         new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
-        new("tail-consent", Repair, SOLO, &[(Append, 1), (Campaign, 1), (TakeoverConsent, 1), (Reboot, 1)]),
+        new("tail-consent", Repair, SOLO, &[(Append, 1), (Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
         new("tail-cut", Repair, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
         new("tail-flushes", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])
             .with_delayed_flush()

@@ -146,10 +146,13 @@ impl Replica {
             (_, Some(register)) if is_refused && !self.is_admitted_by(register) => {
                 Some(BlockedReason::Fenced { last_epoch: register.last_epoch })
             }
-            _ if is_refused => Some(
-                self.get_awaited_holder()
-                    .map_or(BlockedReason::Unverified, |holder| BlockedReason::AwaitingHolder { holder }),
-            ),
+            _ if is_refused => Some(match (self.get_awaited_holder(), self.get_tail_check()) {
+                (Some(holder), _) => BlockedReason::AwaitingHolder { holder },
+                (None, Some(check)) if self.hard_state.verification == Verification::Verified => {
+                    BlockedReason::UnsupportedByTail { holder: check.holder }
+                }
+                (None, _) => BlockedReason::Unverified,
+            }),
             _ => needs_quorum.then_some(BlockedReason::NoQuorum),
         }
     }

@@ -44,8 +44,8 @@ enum RecoveryPurpose {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum RecoveryPhase {
-    /// The holder has been asked for the entries after `after_index`.
-    Fetching { after_index: LogIndex },
+    /// The holder has been asked for the entries after `after_index`. `has_read_failed` if it could not read them last time.
+    Fetching { after_index: LogIndex, has_read_failed: bool },
     /// The holder has failed.
     Skipped,
     /// The replica cannot or may not append the tail.
@@ -71,6 +71,7 @@ impl Replica {
     pub fn get_tail_check(&self) -> Option<TailCheck> {
         let recovery = self.tail_recovery.as_ref()?;
         let result = match recovery.phase {
+            RecoveryPhase::Fetching { has_read_failed: true, .. } => Some(TailCheckResult::Unreadable),
             RecoveryPhase::Fetching { .. } | RecoveryPhase::Skipped => None,
             RecoveryPhase::Stopped(result) | RecoveryPhase::Appended(_, result) => Some(result),
         };
@@ -97,7 +98,7 @@ impl Replica {
     pub(super) fn advance_tail_recovery(&mut self, context: &mut Context) {
         let scope = self.find_recovery_scope();
         if scope != self.tail_recovery.as_ref().map(|recovery| recovery.scope) {
-            let phase = RecoveryPhase::Fetching { after_index: self.commit_index };
+            let phase = RecoveryPhase::Fetching { after_index: self.commit_index, has_read_failed: false };
             self.tail_recovery = scope.map(|scope| Box::new(TailRecovery { scope, phase, commit_index: LogIndex(0) }));
             self.request_seal(context);
             context.outputs.push(Output::StatusChanged);
@@ -110,7 +111,7 @@ impl Replica {
     }
 
     pub(super) fn request_seal(&self, context: &mut Context) {
-        if let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index }, .. }) =
+        if let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index, .. }, .. }) =
             self.tail_recovery.as_deref()
         {
             let body = TailRequestBody::Seal { after_index, is_takeover: scope.purpose != RecoveryPurpose::Repair };
@@ -127,7 +128,7 @@ impl Replica {
         tail_id: TailId,
         sealed: SealedTail,
     ) {
-        let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index }, .. }) =
+        let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index, .. }, .. }) =
             self.tail_recovery.as_deref()
         else {
             return context.report_stale_message();
@@ -157,6 +158,8 @@ impl Replica {
         let mut predecessor = scope.log_end;
         if scope.log_end >= last {
             entries = Entries::new();
+        } else if entries.is_empty() && previous < last {
+            return RecoveryPhase::Fetching { after_index, has_read_failed: true };
         } else {
             let present_count = entries.iter().take_while(|entry| self.is_entry_present(entry.get_position())).count();
             predecessor = entries.drain(..present_count).next_back().map_or(previous, |entry| entry.get_position());
@@ -184,7 +187,7 @@ impl Replica {
             }
         }
         if self.log.get_last_position() < last {
-            RecoveryPhase::Fetching { after_index: received_end.index }
+            RecoveryPhase::Fetching { after_index: received_end.index, has_read_failed: false }
         } else {
             RecoveryPhase::Appended(state, result)
         }
@@ -276,11 +279,14 @@ impl Replica {
     fn enter_recovery_phase(&mut self, context: &mut Context, phase: RecoveryPhase) {
         let Some(recovery) = &mut self.tail_recovery else { return };
         (recovery.phase, recovery.scope.log_end) = (phase, self.log.get_last_position());
-        if matches!(phase, RecoveryPhase::Fetching { .. }) {
-            self.request_seal(context);
-        } else {
-            self.resume_refused_witness_vote();
-            context.outputs.push(Output::StatusChanged);
+        match phase {
+            // The caller repeats the request periodically.
+            RecoveryPhase::Fetching { has_read_failed: true, .. } => {}
+            RecoveryPhase::Fetching { .. } => self.request_seal(context),
+            _ => {
+                self.resume_refused_witness_vote();
+                context.outputs.push(Output::StatusChanged);
+            }
         }
     }
 }

@@ -224,7 +224,7 @@ impl Holder {
         }
     }
 
-    /// Answers `read` with `entries`, of which there is at least one. `None` means that the first is corrupt.
+    /// Answers `read` with `entries`, which are empty after an I/O error. `None` means that the first is corrupt.
     pub fn handle_entries_read(&mut self, context: &mut HolderContext, read: TailRead, entries: Option<Entries>) {
         if entries.is_none() && self.get_tail(read.key).is_some_and(|tail| tail.stored.base <= read.previous) {
             self.invalidate_tail(context, read.key);

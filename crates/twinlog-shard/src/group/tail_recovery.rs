@@ -92,7 +92,9 @@ impl Group {
         let TailCheck { holder, result } = self.replica.get_tail_check()?;
         let (state, predicate) = match (result, context.peers.get_failure(holder).map(|failure| failure.cause)) {
             (Some(result @ TailCheckResult::Complete), _) => (Complete, result.to_string()),
-            (Some(result @ TailCheckResult::RolledBack), _) => (Unavailable, result.to_string()),
+            (Some(result @ (TailCheckResult::RolledBack | TailCheckResult::Unreadable)), _) => {
+                (Unavailable, result.to_string())
+            }
             (Some(result), _) => (Incomplete, result.to_string()),
             (None, Some(FailureCause::ReplacedDisk)) => (Unavailable, "was lost with that node's disk".into()),
             (None, Some(_)) => (Unavailable, "is unreachable; start or reconnect that node".into()),

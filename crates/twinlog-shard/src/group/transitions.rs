@@ -133,7 +133,9 @@ fn describe_blocked_reason(status: &Status, has_entries: bool) -> Option<&'stati
         BlockedReason::RecoveryInProgress => Some("a forced recovery is in progress"),
         BlockedReason::RolledBack => Some("the replica's log is incomplete"),
         BlockedReason::Unverified => Some("the replica needs its peer after a reboot"),
-        BlockedReason::AwaitingHolder { .. } => Some("the replica needs the holder of its tail after a reboot"),
+        BlockedReason::AwaitingHolder { .. } | BlockedReason::UnsupportedByTail { .. } => {
+            Some("the replica needs the holder of its tail after a restart")
+        }
         BlockedReason::Fenced { .. } => Some("the peer has fenced this replica"),
         BlockedReason::InvalidRegister(_) | BlockedReason::RegisterNotRead | BlockedReason::NoQuorum => None,
     }

@@ -133,14 +133,26 @@ impl HolderDriver {
                 if let Some(read) =
                     self.executor.reads.finish_read(key).filter(|_| result != Err(TailReadError::Transient))
                 {
-                    self.step_holder(io, |holder, context| holder.handle_entries_read(context, read, result.ok()));
+                    let entries = (result != Err(TailReadError::Corrupt)).then(|| result.unwrap_or_default());
+                    self.step_holder(io, |holder, context| holder.handle_entries_read(context, read, entries));
                 }
             }
             TailEvent::TrimDue(keys) => {
                 self.step_holder(io, |holder, context| keys.into_iter().for_each(|key| holder.trim_tail(context, key)));
             }
-            TailEvent::Corrupt(key) => self.step_holder(io, |holder, context| holder.invalidate_tail(context, key)),
+            // A running leader writes another tail. Otherwise this one is needed, and the error may end.
+            TailEvent::Unreadable(key) if !self.has_running_leader(io.peers, key) => {}
+            TailEvent::Corrupt(key) | TailEvent::Unreadable(key) => {
+                self.step_holder(io, |holder, context| holder.invalidate_tail(context, key))
+            }
         }
+    }
+
+    fn has_running_leader(&self, peers: &PeerTable, key: TailKey) -> bool {
+        let leader = self.holder.get_tail(key).and_then(|tail| tail.leader);
+        leader.is_some_and(|leader| {
+            peers.find_healthy_peer(leader.replica_id).is_some_and(|peer| peer.last_process == Some(leader))
+        })
     }
 
     /// Starts to read the parts of sealed tails that candidates wait for.

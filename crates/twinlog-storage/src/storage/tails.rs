@@ -108,9 +108,10 @@ impl TailManager {
             }
             TailCompletion::Verified { key, base_index, result } => {
                 self.is_verifying = false;
-                if result.is_err_and(|error| classify_error(context, key, base_index, &error) == TailReadError::Corrupt)
-                {
-                    context.events.push_back(Event::Tail(TailEvent::Corrupt(key)));
+                match result.map_err(|error| classify_error(context, key, base_index, &error)) {
+                    Err(TailReadError::Corrupt) => context.events.push_back(Event::Tail(TailEvent::Corrupt(key))),
+                    Err(TailReadError::Unreadable) => context.events.push_back(Event::Tail(TailEvent::Unreadable(key))),
+                    Err(TailReadError::Transient) | Ok(()) => {}
                 }
             }
         }
@@ -124,7 +125,7 @@ fn classify_error(context: &mut Context, key: TailKey, base_index: LogIndex, err
     }
     tracing::error!(group_id = %key.group_id, %error, "entries of a tail cannot be read");
     context.counters.detected_corruption += 1;
-    TailReadError::Corrupt
+    if error.kind == ReadErrorKind::Corrupt { TailReadError::Corrupt } else { TailReadError::Unreadable }
 }
 
 /// Frees what deletions and trims have left unused. Beyond the budget, it asks for a trim of the oldest tails.

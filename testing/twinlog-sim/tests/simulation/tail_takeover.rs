@@ -1,7 +1,7 @@
 //! A fenced peer that a tail elects (T5, T9).
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use twinlog_consensus::{CommitMode, Replica};
+use twinlog_consensus::{CommitMode, Replica, TailCheckResult};
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
@@ -65,6 +65,24 @@ fn idle_survivor_replaces_a_holder_that_does_not_reach_the_witness() -> TestResu
     simulation.start_fault(Fault::Cut { from: Target::Node(holder.replica_id.node_id.0), to: Target::Witness });
     simulation.run_until("A commits", SECOND * 2, |simulation| Ok(append_on_node(simulation, NODE_A)? == Ok(1)))?;
     assert_ne!(simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder), Some(holder));
+    simulation.finish()
+}
+
+#[test]
+fn read_errors_of_the_holder_only_delay_a_takeover() -> TestResult {
+    let (mut simulation, cut) = start_idle_tail(0, true, RACK_CUT)?;
+    let node_id = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).unwrap().replica_id.node_id.0;
+    simulation.set_request_rate(300.0);
+    simulation.run_for(SECOND * 10)?;
+    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+    simulation.run_for(SECOND)?;
+    let read_errors = simulation.start_fault(Fault::ReadErrors { node_id });
+    simulation.end_fault(cut);
+    simulation.run_for(SECOND * 5)?;
+    let check = simulation.get_replica(NODE_B, 0).and_then(Replica::get_tail_check);
+    assert_eq!(check.and_then(|check| check.result), Some(TailCheckResult::Unreadable));
+    simulation.end_fault(read_errors);
+    simulation.run_until("the peer leads", SECOND * 2, |simulation| Ok(is_peer_leading(simulation)))?;
     simulation.finish()
 }
 
