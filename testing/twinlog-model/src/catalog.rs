@@ -29,6 +29,7 @@ const SOLO_WITH_BACKUP: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::F
 const CAUGHT_UP: &[Action] = &[ELECT, Action::Fence(0), Action::BackUpDisk(0)];
 const SOLO_WITH_LEARNER: &[Action] =
     &[ELECT, Action::Fence(0), Action::SetLearner { leader: 0, learner: Some(2) }, Action::BackUpDisk(0)];
+const SOLO_WITH_COMMAND: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::Append(0)];
 /// Like `SOLO`, with a backup of the holder's memory from before any command.
 const WITH_HOLDER_BACKUP: &[Action] =
     &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::Holder(FIRST_HOLDER, HolderAction::BackUpMemory)];
@@ -260,7 +261,7 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         new("tail-clone", Repair, WITH_CLONE, &[(Campaign, 1), (Append, 1), (Read, 1), (HolderFailure, 1)]),
         new("tail-holder-revert", Repair, WITH_HOLDER_BACKUP, &[(Append, 1), (HolderCopy, 1), (Campaign, 1)]),
         new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
-        new("tail-consent", Repair, SOLO, &[(Append, 1), (Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
+        new("tail-consent", Repair, SOLO_WITH_COMMAND, &[(Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
         new("tail-cut", Repair, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
         new("tail-flushes", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])
             .with_delayed_flush()
