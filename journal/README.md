@@ -105,4 +105,5 @@ One file for each design decision, with the options that were tried and their fi
 - [Continuing an interrupted `append --records-file`](resumable-import.md)
 - [The layers of the shard](shard-structure.md)
 - [Where the tail came from](tail-latency.md)
+- [Channels for transfers](transfer-channels.md)
 - [Unary calls beyond a node's capacity](unary-overload.md)
