@@ -57,9 +57,11 @@ impl<T> CampaignReads<T> {
         }
     }
 
-    /// Removes the reads of the most urgent group, unless `max_group_count` groups have one in flight.
+    /// Removes the reads of the most urgent group, unless `max_group_count` groups have one in flight. A follower that holds
+    /// more than leader queries is exempt, because only the read lets it serve or redirect those calls.
     pub fn pop_reads(&mut self, max_group_count: usize) -> Option<(GroupId, Priority, Vec<T>)> {
-        if !self.is_unlimited && self.groups_in_flight.len() >= max_group_count {
+        let is_exempt = self.queued_reads.first_key_value()?.0.0 == Reverse(Priority::ClientsWaiting);
+        if !is_exempt && !self.is_unlimited && self.groups_in_flight.len() >= max_group_count {
             return None;
         }
         let ((Reverse(priority), group_id), callers) = self.queued_reads.pop_first()?;
@@ -81,7 +83,7 @@ mod tests {
     fn reads_are_limited_until_a_successful_vote_and_ordered_by_priority() {
         let mut reads = CampaignReads::new();
         (0..6).for_each(|id| reads.queue_read(GroupId(id), (), Priority::Idle));
-        reads.raise_priority(GroupId(4), Priority::ClientsWaiting);
+        reads.raise_priority(GroupId(4), Priority::ClientsAsking);
         assert_eq!(pop_group_ids(&mut reads), [4, 0]);
         reads.record_reply(GroupId(0), &RegisterReply::Missing);
         assert_eq!(pop_group_ids(&mut reads), [1]);
@@ -93,5 +95,7 @@ mod tests {
         assert_eq!(pop_group_ids(&mut reads), [2, 3, 5]);
         reads.queue_read(GroupId(6), (), Priority::Idle);
         assert!(pop_group_ids(&mut reads).is_empty());
+        reads.raise_priority(GroupId(6), Priority::ClientsWaiting);
+        assert_eq!(pop_group_ids(&mut reads), [6]);
     }
 }
