@@ -273,7 +273,7 @@ pub fn warn_of_partial_end(offset: u64) {
     print_warning(format_args!("the output is incomplete: it ends inside an append, after offset {offset}"));
 }
 
-fn print_warning(message: std::fmt::Arguments<'_>) {
+pub fn print_warning(message: std::fmt::Arguments<'_>) {
     let _closed_stderr = writeln!(io::stderr(), "warning: {message}");
 }
 

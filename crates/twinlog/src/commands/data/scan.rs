@@ -10,7 +10,7 @@ use serde_json::json;
 use twinlog_client::{Client, Record, RecordFilter, ReplyHeader, ScanReply, ScanRequest, SystemRow, TrialBalance};
 
 use super::page_spool::PageSpool;
-use super::record_format::{RecordSource, ScanSummary, write_json_line, write_text_line};
+use super::record_format::{RecordSource, ScanSummary, print_warning, write_json_line, write_text_line};
 use super::scan_reader::ScanReader;
 use super::transfer_format::{convert_row_to_json, describe_row};
 use super::{CONCURRENT_GROUP_COUNT, CommonArguments, convert_to_bytes, is_out_of_range, select_groups};
@@ -154,6 +154,11 @@ impl<W: Write> Printer<'_, W> {
                     .try_for_each(|row| self.print_row(group, &row))?;
                 self.print_summary(&summary)?;
             }
+        }
+        if trial_balance.compute_total() != 0 {
+            print_warning(format_args!(
+                "the total is not 0. It counts every key whose value is an integer, and only transfers keep it: select their accounts with --prefix"
+            ));
         }
         self.print_trial_balance(snapshot.logical_time, trial_balance).map_err(convert_incomplete_output_error)
     }

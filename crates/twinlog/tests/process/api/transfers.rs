@@ -161,6 +161,9 @@ async fn commands_move_money_and_refuse_bad_input_without_a_change() {
     wait_until("the refund", CONDITION_TIMEOUT, async || shell.get_text("get alice") == "40\n").await.unwrap();
     let sums = shell.get_json("scan --all --summary");
     assert_eq!([&sums["balance_sum"], &sums["rejected_sum"], &sums["total"]], [-20, 0, 0]);
+    shell.get_text("append --key counter --add 1");
+    let output = shell.run_with_input("scan --all --summary", b"");
+    assert!(output.stdout.ends_with(b"= 1\n") && convert_to_text(&output.stderr).contains("--prefix"), "{output:?}");
 
     let group = &shell.get_json("locate alice")["group"];
     shell.get_text(&format!("export --group {group} --output export.jsonl"));
