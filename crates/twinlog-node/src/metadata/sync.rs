@@ -31,7 +31,7 @@ use crate::{NodeError, clock::Clock};
 /// The generation of each group that this node leads in a later one than the metadata has.
 pub(crate) type Generations = BTreeMap<u32, u64>;
 
-/// The poll interval of a node without metadata. A node whose disk was emptied gets its metadata this way.
+/// The poll interval of a node without metadata, after a failure. A node whose disk was emptied gets its metadata this way.
 const UNINITIALIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A store that needs longer for a read and a write could not take a failover either.
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -71,6 +71,8 @@ pub(crate) struct MetadataSync {
     checked_mount: OnceLock<MountDigest>,
     /// The checksum of the latest stored metadata that agreed with this node's. It saves each poll the comparison.
     confirmed_checksum: AtomicU64,
+    /// The checksum of the stored metadata that this node cannot join, and why. It saves each poll the download.
+    join_failure: Mutex<Option<(u64, String)>>,
     /// Why the latest poll or check of the store failed.
     store_error: Mutex<Option<String>>,
 }
@@ -85,6 +87,7 @@ impl MetadataSync {
             refresh_request: Notify::new(),
             checked_mount: OnceLock::new(),
             confirmed_checksum: AtomicU64::new(0),
+            join_failure: Mutex::new(None),
             store_error: Mutex::new(None),
         })
     }
@@ -284,8 +287,9 @@ impl MetadataSync {
             }
             last_error = error;
             let interval = match self.cache.get_current() {
-                Some(_) => poll_interval,
-                None => poll_interval.min(UNINITIALIZED_POLL_INTERVAL),
+                None if last_error.is_some() => poll_interval.min(UNINITIALIZED_POLL_INTERVAL),
+                // `cluster init` sends the metadata to the nodes of an empty store.
+                _ => poll_interval,
             };
             let interval = interval.mul_f64(rand::random_range(0.5..1.5));
             let version = self.cache.get_current().map(|metadata| metadata.version);
@@ -339,6 +343,13 @@ impl MetadataSync {
     async fn refresh_from_store(&self) -> Result<(), String> {
         // Before the read, so that a push during it does not make the store seem to be behind.
         let (current, start_time) = (self.cache.get_current(), Instant::now());
+        let join_failure = self.join_failure.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        if let Some((rejected_checksum, reason)) = join_failure.filter(|_| current.is_none()) {
+            let head = self.witness.get_metadata_checksum().await.map_err(|error| error.to_string())?;
+            if head.is_some_and(|(_, checksum)| checksum == rejected_checksum) {
+                return Err(reason);
+            }
+        }
         let poll = self.witness.poll_metadata(current.as_deref()).await.map_err(|error| error.to_string())?;
         let Some((summary, checksum, newer)) = poll else {
             return if current.is_none() { Ok(()) } else { Err("the store holds no cluster metadata".into()) };
@@ -354,7 +365,13 @@ impl MetadataSync {
         let Some(stored) = newer else { return Ok(()) };
         // Before the adoption, which fails on a full disk until retention has freed space.
         self.publish_stored_policy(start_time, &stored.metadata);
-        self.adopt_metadata(stored.metadata).await.map_err(|error| error.message)
+        self.adopt_metadata(stored.metadata).await.map_err(|error| {
+            if current.is_none() && error.code() == ErrorCode::InvalidArgument {
+                *self.join_failure.lock().unwrap_or_else(PoisonError::into_inner) =
+                    Some((checksum, error.message.clone()));
+            }
+            error.message
+        })
     }
 
     /// Tells the shard that the store has held the retention policy of `metadata` after `start_time`.

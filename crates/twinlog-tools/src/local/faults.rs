@@ -192,7 +192,10 @@ impl LocalCluster {
     /// Starts each process that is new or that a past fault has ended, and returns their indexes.
     async fn start_processes(&self, state: &mut ClusterFile) -> Result<Vec<usize>> {
         let mut started_indexes = Vec::new();
-        for (index, entry) in state.processes.iter_mut().enumerate() {
+        // The witness goes first, or thousands of nodes would retry their first poll meanwhile.
+        let mut processes = Vec::from_iter(state.processes.iter_mut().enumerate());
+        processes.rotate_left(state.endpoints.len());
+        for (index, entry) in processes {
             // The checker relies on a pause: the process must not run during it, not even to exit or to restart.
             if has_fault(&state.faults, entry, FaultKind::halts_process) {
                 continue;

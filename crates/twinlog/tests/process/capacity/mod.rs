@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod key_runs;
+mod many_producers;
 mod memtables;
 mod producers;
 mod small_disk;
