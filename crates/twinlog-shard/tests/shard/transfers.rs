@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{CommitMode, GroupId};
 use twinlog_proto::v1::CreditState::{Applied, Pending, Rejected};
 use twinlog_proto::v1::{
     self as api, AppendRequest, Credit, CreditState, ErrorCode, NewHold, NewRecord, Payer, call::Request,
@@ -265,4 +265,29 @@ fn message_of_another_cluster_or_with_a_flipped_bit_is_rejected() {
         let reply = pair.execute_call(LEADER, Request::Deliver(request));
         assert_eq!(if let Reply::Error(error) = reply { Some(error.code()) } else { None }, expected_code);
     }
+}
+
+#[test]
+fn backlog_of_one_merchant_drains_quickly_and_shares_entries() {
+    let mut pair = ShardPair::start(21);
+    pair.fail_over_to(LEADER);
+    pair.run_for(SECOND);
+    let create_call = |number: u32| {
+        let transfer = create_transfer(&number.to_string(), [create_credit(20, "shop", 1)]);
+        let request = AppendRequest { group: Some(number % 20), credit_wait_ms: 0, ..transfer };
+        api::Call { id: u64::MAX, request: Some(request.into()), ..Default::default() }
+    };
+    pair.submit_calls(LEADER, (0..20_000).map(create_call).collect());
+    pair.run_for(SECOND);
+    assert_eq!(pair.get_balance(20, "shop"), None);
+
+    pair.is_link_cut = false;
+    pair.replace_links();
+    while (0..21).any(|group| pair.get_commit_mode(LEADER, GroupId(group)) != Some(CommitMode::Paired)) {
+        pair.run_for(Duration::from_millis(1));
+    }
+    pair.run_for(Duration::from_millis(200));
+    assert_eq!(pair.get_balance(20, "shop"), Some(20_000));
+    let entry_count = pair.nodes[LEADER].shard.get_storage().get_log(GroupId(20)).unwrap().get_last_index().0;
+    assert!(entry_count < 200, "the merchant's group has {entry_count} entries");
 }
