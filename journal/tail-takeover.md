@@ -52,10 +52,17 @@ A fenced replica dials the holder throughout a cut. It is not reconciled while t
 
 ## What the checks found
 
-The model's walks found two stalls, both errors of the model: a superseded copy of H never took over its record, and never read it by itself.
+The model's walks first found two stalls, both errors of the model: a superseded copy of H never took over its record, and never read it by itself.
 
 - Three new mutations survived at first. In the test of a cloned holder, the clone's rejection reached A before A tried anything, so the test could not fail.
+- One walk in 115,000 found a wrong count of copies. A restored A committed a part of its tail that ended in a paired epoch, restarted, and took that part for replicated. It now commits only up to solo entries.
 - In 4 of 2,500 simulator seeds, one I/O error on H made its tail old for good, and an intact A that had restarted was blocked. Only corruption does that now. After an I/O error H
   sends the tail's positions without entries, which is all that an intact A needs, and any other candidate asks again.
 - `recover` planned a forced recovery for a peer that had just rebooted and had not read its register yet. It now waits up to 5 s for that.
 - On a busy machine with a debug build, B appended a tail of 300 MB in about 5 s with 87 MB of resident memory, and `recover` took about 2 s for 500 groups.
+
+## Not fixed: a crash after the fence of a withdrawn move
+
+`WITH_LEARNER` with the budgets `Pair 1, CallTimeout 1` and the failover check shows it in 10 steps. The move's write times out, the learner needs longer for the withdrawal than
+the witness for two calls, and the leader crashes after its fence. Without that fence, the first two faults alone would stall the group. Writing the old pair instead changes
+what `find_move_leader` trusts after a reboot, also on nodes of 0.4.0, and was not built.

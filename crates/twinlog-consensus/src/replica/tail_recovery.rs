@@ -105,7 +105,11 @@ impl Replica {
         }
         // Uncommitted entries stay in memory, and a tail can be far larger than that.
         let commit_index = self.tail_recovery.as_ref().map(|it| it.commit_index.min(self.disk.durable_index));
-        if let Some(commit_index) = commit_index.filter(|index| *index > self.commit_index) {
+        // After a restart, a committed entry of a paired epoch would count as being on both replicas.
+        let is_solo = |index| {
+            self.log.get_runs().iter().rfind(|run| run.first_index <= index).is_some_and(|run| run.start.is_solo)
+        };
+        if let Some(commit_index) = commit_index.filter(|&index| index > self.commit_index && is_solo(index)) {
             self.update_indexes(context, commit_index, self.peer_index);
         }
     }

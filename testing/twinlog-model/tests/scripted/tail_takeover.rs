@@ -279,3 +279,25 @@ fn survivor_serves_nothing_once_a_clone_of_its_holder_has_elected_the_peer() {
         assert!(group.get_replica(A).get_holder_progress().unwrap().is_rejected);
     }
 }
+
+#[test]
+fn survivor_that_restarts_during_its_repair_counts_no_second_copy() {
+    let mut group = TestGroup::start_with_holders(3, Repair);
+    group.run(Action::BackUpDisk(A));
+    group.run(Action::Disconnect(A, B));
+    group.run(Action::Append(A));
+    group.run(Action::Fence(A));
+    group.assert_commits(A);
+    group.restart(A, RestartKind::OldDisk);
+    group.hold(Hold::MessagesFrom(HOLDER));
+    group.campaign_alone(A);
+    let peer_index = group.get_replica(B).get_log().get_last_index();
+    while group.get_replica(A).get_log().get_last_index() == peer_index {
+        group.deliver_newest_message(HOLDER);
+    }
+    group.restart(A, RestartKind::Crash);
+    group.release(Hold::MessagesFrom(HOLDER));
+    group.campaign_alone(A);
+    group.assert_solo(A);
+    assert!(group.get_replica(A).get_replicated_index() <= peer_index);
+}
