@@ -36,6 +36,17 @@ impl Shard {
         }
     }
 
+    /// Answers a call that the driver has not passed on. The error gets the header of `group_id`, which makes a client
+    /// limit only that group.
+    pub fn reject_call(&mut self, client_id: ClientId, call_id: u64, mut error: api::Error, group_id: Option<GroupId>) {
+        let context = &mut self.context;
+        error.header =
+            group_id.and_then(|group_id| self.groups.get(group_id)).map(|group| group.create_header(context));
+        context.counters.calls += 1;
+        context.counters.overloaded_calls += 1;
+        context.refuse_call(context.create_caller(Some(client_id), call_id, 0), error);
+    }
+
     fn admit_call(&mut self, mut caller: Caller, request: Option<Request>) -> Result<(), api::Error> {
         let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;

@@ -23,23 +23,6 @@ pub(crate) struct StatusRequest {
 }
 
 impl Shard {
-    /// Answers a call that the driver has not passed on. The error gets the header of `group_id`, which makes a client
-    /// limit only that group.
-    pub fn reject_call(
-        &mut self,
-        client_id: crate::ClientId,
-        call_id: u64,
-        mut error: api::Error,
-        group_id: Option<GroupId>,
-    ) {
-        let context = &mut self.context;
-        error.header =
-            group_id.and_then(|group_id| self.groups.get(group_id)).map(|group| group.create_header(context));
-        context.counters.calls += 1;
-        context.counters.overloaded_calls += 1;
-        context.refuse_call(context.create_caller(Some(client_id), call_id, 0), error);
-    }
-
     pub(crate) fn start_status_request(&mut self, request_id: u64, mut request: api::GetNodeStatusRequest) {
         request.groups.sort_unstable();
         let replica_count = if request.groups.is_empty() { self.groups.get_ids().len() } else { 0 };
