@@ -94,6 +94,9 @@ One file for each design decision, with the options that were tried and their fi
 - [Producers of 10,000 clients](forgetting-producers.md)
 - [Forwarding to a leader that may be unreachable](forwarding.md)
 - [The cost of a call in the front end, and its behaviour under overload](front-end.md)
+- [The stalls of unary calls, and the cost of forwarding](forwarding-cost.md)
+- [A saturated group beside others](group-isolation.md)
+- [One iteration for each flush](poll-pacing.md)
 - [Huge pages](huge-pages.md)
 - [Idempotency keys and expiring records](idempotency-keys.md)
 - [One memory budget](memory-budget.md)
