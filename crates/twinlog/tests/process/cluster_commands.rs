@@ -219,6 +219,27 @@ async fn rebuilt_store_lets_groups_fail_over_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn store_is_rebuilt_from_the_delta_on_the_disk_of_an_unrelated_node() {
+    let cluster = TestCluster::start_with_options(&create_options(2, 256, create_setup_without_timeouts())).await;
+    let address = cluster.start_extra_node("rack-a").await.unwrap().address;
+    run_cluster_command(&cluster, &format!("add-node {address} --no-rebalance")).unwrap();
+    assert!(cluster.get_directory().join("node-0/metadata-delta").exists());
+
+    let outage = cluster.inject("kill --target nodes").await;
+    cluster.inject("kill --target node:2").await;
+    let wipe = cluster.inject("wipe --target witness").await;
+    for fault in [wipe, outage] {
+        cluster.undo_fault(fault).await.unwrap();
+    }
+    let has_restarted = |status: &ClusterStatus| status.nodes[..2].iter().all(|node| node.is_reachable);
+    cluster.wait_for_status("nodes 0 and 1 to answer", has_restarted).await;
+    assert_eq!(run_cluster_command(&cluster, "rebuild-store --timeout 120s").unwrap()["rebuilt_count"], 256);
+    let client = cluster.connect_client().await;
+    assert_eq!(client.get_metadata().nodes[2].client_address, address);
+    append_value(&client, 0, "after").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn operator_finds_the_busiest_group_and_moves_it_and_its_leader() {
     let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
     let client = cluster.connect_client().await;
