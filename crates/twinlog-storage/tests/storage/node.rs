@@ -23,6 +23,8 @@ use crate::scans::ModelScan;
 pub const GROUP: GroupId = GroupId(0);
 pub const OTHER_GROUP: GroupId = GroupId(1);
 pub const ALL_VALUES: KeyDetail = KeyDetail::Value { max_bytes: usize::MAX };
+/// This many records of the tests fit into one reply.
+const MIN_FULL_PAGE_RECORD_COUNT: usize = 19_000;
 
 pub struct TestNode {
     pub storage: Storage,
@@ -212,9 +214,19 @@ impl TestNode {
         assert!(log.get_unapplied_entries().eq(&model.entries[unapplied_range]));
 
         let start_offset = expected.state.get_start_offset().max(trim_offset.min(expected.state.get_next_offset()));
-        let records =
-            self.read_records(group_id, start_offset, ReadLimits { max_records: usize::MAX, max_bytes: usize::MAX });
-        assert_eq!(records.unwrap(), expected.records[start_offset as usize..]);
+        let mut unread = &expected.records[start_offset as usize..];
+        // A read also ends at the size limit of a reply.
+        loop {
+            let from_offset = (expected.records.len() - unread.len()) as u64;
+            let limits = ReadLimits { max_records: usize::MAX, max_bytes: usize::MAX };
+            let records = self.read_records(group_id, from_offset, limits).unwrap();
+            let page;
+            (page, unread) = unread.split_at(records.len().max(MIN_FULL_PAGE_RECORD_COUNT).min(unread.len()));
+            assert_eq!(records, page);
+            if unread.is_empty() {
+                break;
+            }
+        }
 
         let mut keys: Vec<_> =
             expected.records.iter().map(|record| record.key.to_vec()).chain([b"absent".to_vec()]).collect();
