@@ -46,3 +46,12 @@ A copy that is made while a checkpoint runs must take over that checkpoint's fil
 In a profile of a surviving node at 100,000 payments/s on a busy machine, `Holder::handle_request` and `TailTable::apply_write` together took 1.3% of the samples.
 The leader's side took more: 1.2% for comparing the replica's status around each acknowledgement and probe. Those two inputs now skip that in a committed solo epoch, as a peer's acknowledgement does.
 The gain was not measured by itself.
+
+## Measurements
+
+One run on a busy machine, with one group and `memory_budget_mb = 256`: 16 clients appended 1,000 values of 1 MB in 12 s with no change of holder, whose memory peaked at 149 MB.
+After the survivor was killed, the restarted peer took over from that tail in 6.4 s, and peaked at 137 MB.
+
+The latency targets are not shown. A shortened `authorizations-rack-cut` on a quiet machine, with a cut of only 2 s, had a p99 of 9.5, 16.2 and 10.7 ms on one replica, against 6.5, 7.2 and 6.8 while healthy.
+Two runs of `holder-failures` at 50,000 payments/s on an overloaded machine stalled for 306 and 524 ms with a paused holder, and for 1 s with a killed one.
+In both, calls failed 2 to 3 s after the kill, and other holders were replaced too. Whether the machine or the backfill caused that is not known.
