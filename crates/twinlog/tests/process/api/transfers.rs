@@ -24,6 +24,14 @@ fn create_deposit(idempotency_key: impl ToString, credits: impl IntoIterator<Ite
     }
 }
 
+/// Returns another group that has `node_count` nodes in common with group 0.
+fn find_group_with_shared_nodes(metadata: &ClusterMetadata, node_count: usize) -> u32 {
+    let list_node_ids = |group: u32| metadata.groups[group as usize].list_node_ids();
+    let count_shared_nodes =
+        |group| list_node_ids(group).filter(|id| list_node_ids(0).any(|other| other == *id)).count();
+    (1..8).find(|group| count_shared_nodes(*group) == node_count).unwrap()
+}
+
 #[tokio::test]
 async fn generated_stub_of_any_node_credits_every_group_once() {
     let cluster = start_without_failover(4, 8, &[]).await;
@@ -52,12 +60,9 @@ async fn unavailable_group_delays_only_its_own_credits() {
     let cluster = TestCluster::start(4, 8).await;
     let client = cluster.connect_client().await;
     let metadata = client.get_metadata();
-    let list_node_ids = |group: u32| metadata.groups[group as usize].list_node_ids();
-    let count_shared_nodes =
-        |group| list_node_ids(group).filter(|id| list_node_ids(0).any(|other| other == *id)).count();
-    let stopped_group = (1..8).find(|group| count_shared_nodes(*group) == 0).unwrap();
-    let running_group = (1..8).find(|group| count_shared_nodes(*group) == 2).unwrap();
-    for node_id in list_node_ids(stopped_group) {
+    let stopped_group = find_group_with_shared_nodes(&metadata, 0);
+    let running_group = find_group_with_shared_nodes(&metadata, 2);
+    for node_id in metadata.groups[stopped_group as usize].list_node_ids() {
         cluster.inject(&format!("pause --target node:{node_id}")).await;
     }
 
@@ -168,4 +173,38 @@ async fn commands_move_money_and_refuse_bad_input_without_a_change() {
     let group = &shell.get_json("locate alice")["group"];
     shell.get_text(&format!("export --group {group} --output export.jsonl"));
     shell.assert_fails(&format!("append --group {group} --records-file export.jsonl"), "would lose the money in holds");
+}
+
+#[tokio::test]
+async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_reconciled() {
+    let shell = Shell::new(TestCluster::start(4, 8).await);
+    let (cluster, client) = (&shell.cluster, shell.cluster.connect_client().await);
+    let metadata = client.get_metadata();
+    let group = find_group_with_shared_nodes(&metadata, 0);
+    let credit = Credit::new("shop", 5).with_group(group);
+    client.append(create_deposit("lost", [credit.clone()])).await.unwrap();
+    // The system record after the debit and its outbox record settles the credit.
+    wait_until("the settlement", CONDITION_TIMEOUT, async || read_log(&client, 0).await.len() > 2).await.unwrap();
+    let placement = metadata.groups[group as usize];
+    for node_id in placement.list_node_ids() {
+        cluster.inject(&format!("wipe --target node:{node_id}")).await;
+    }
+    cluster.heal_faults().await.unwrap();
+    let recovery = format!(
+        "cluster recover --group {group} --keep-node {} --accept-data-loss --timeout 2m",
+        placement.primary_node_id
+    );
+    let has_recovered = async || shell.run_with_input(&recovery, b"").status.success();
+    wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
+
+    let request = create_deposit("later", [credit]);
+    client.append(AppendRequest { credit_wait_ms: 0, ..request.clone() }).await.unwrap();
+    cluster.wait_for_status("a stopped channel", |status| status.transfers.stopped_channel_count == 1).await;
+    assert_eq!(get_balance(&client, group, "shop").await, None);
+    let status = shell.get_text("cluster status");
+    let command = status.split('`').find_map(|text| text.strip_prefix("twinlog credits ")).unwrap();
+    shell.assert_fails(&format!("credits {command}9"), "CONDITION_FAILED");
+    shell.get_text(&format!("credits {command}"));
+    assert_eq!(Vec::from_iter(client.append(request).await.unwrap().credit_states()), [CreditState::Applied]);
+    assert_eq!(get_balance(&client, group, "shop").await, Some(5));
 }
