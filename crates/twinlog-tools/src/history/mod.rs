@@ -102,6 +102,8 @@ pub struct Operation {
     pub duration_us: u32,
     /// The time from the scheduled time to `start_us`.
     pub delay_us: u32,
+    /// The time from `start_us` to the send. It belongs to the call, because another client's repeat can apply it meanwhile.
+    pub permit_wait_us: u32,
     /// The time that the leader states for the last attempt, or 0 if it states none.
     pub leader_time_us: u32,
     /// The first offset of a write, or the group's next offset that a read reported.

@@ -301,9 +301,7 @@ impl<S: Submitter> RecordingClient<S> {
         let recorder = self.recorder.clone();
         self.client.submit_with_wait_time(request, self.timeout.saturating_sub(delay), move |result, wait| {
             if !wait.is_zero() {
-                let operation = &mut lock_mutex(&recorder).stream.operations[index];
-                operation.start_us += wait.as_micros() as u64;
-                operation.delay_us += wait.as_micros() as u32;
+                lock_mutex(&recorder).stream.operations[index].permit_wait_us = wait.as_micros() as u32;
             }
             if lock_mutex(&recorder).complete_operation(index, result).is_success() {
                 on_success(index);
@@ -315,5 +313,42 @@ impl<S: Submitter> RecordingClient<S> {
         let is_drained = async || self.lock_recorder().in_flight_count == 0;
         wait_until("the client to complete its calls", self.timeout + DRAIN_MARGIN, is_drained).await?;
         Ok(std::mem::take(&mut self.lock_recorder().stream))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_proto::v1::{ClusterMetadata, Error, HashRangeMap};
+
+    use super::*;
+    use crate::workload::Workload;
+
+    struct DelayingSubmitter;
+
+    impl Submitter for DelayingSubmitter {
+        fn submit_request(&self, _: Request, _: Duration, callback: impl FnOnce(CallResult) + Send + 'static) {
+            callback(CallResult::Error(Error::invalid_argument("rejected by the test")));
+        }
+
+        fn submit_with_wait_time(
+            &self,
+            request: Request,
+            timeout: Duration,
+            callback: impl FnOnce(CallResult, Duration) + Send + 'static,
+        ) {
+            self.submit_request(request, timeout, |result| callback(result, Duration::from_micros(700)));
+        }
+    }
+
+    #[test]
+    fn wait_for_a_permit_is_recorded_and_does_not_move_the_start_of_the_call() {
+        let workload = Workload::parse_toml(include_str!("../../../../workloads/demo.toml")).unwrap();
+        let metadata = ClusterMetadata { hash_ranges: Some(HashRangeMap::create_even(1)), ..Default::default() };
+        let context = LoadContext::new(LoadPlan::new(workload, metadata.into()), Default::default()).unwrap();
+        let client = RecordingClient::new(&context, StreamRole::Load, 0, DelayingSubmitter);
+        let call = client.lock_recorder().start_append(CallTime { scheduled_us: 10, start_us: 30 }, 0, 0, 100);
+        client.submit_call(call, |_| {});
+        let operation = &client.lock_recorder().stream.operations[0];
+        assert_eq!((operation.start_us, operation.delay_us, operation.permit_wait_us), (30, 20, 700));
     }
 }

@@ -168,7 +168,8 @@ impl Totals {
             totals.kinds[sample.kind_index].record_latency(sample.outcome, sample.latency_us);
             totals.kinds[sample.kind_index].record_leader_time(operation.leader_time_us);
             if operation.kind != OperationKind::TransferAppend {
-                totals.send_delay.record_latency(sample.outcome, operation.delay_us.into());
+                let delay_us = u64::from(operation.delay_us) + u64::from(operation.permit_wait_us);
+                totals.send_delay.record_latency(sample.outcome, delay_us);
             }
             if counts_as_append(operation) {
                 totals.seconds[second].append_latency.record_latency(sample.outcome, sample.latency_us);
