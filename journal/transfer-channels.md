@@ -70,4 +70,7 @@ Neither was a loss. Both stalled a channel without a report, in about 1 of 200 s
 - A source whose tail briefly lost its protection dropped its deliveries, and afterwards scheduled only those of new credits. Credits with an acknowledgement of one copy were never confirmed.
 - After a loss of two copies, a sequence could equal that of an open rejected credit. The channel waited for that hold. Now the new hold's ID gets a suffix.
 
+One seed in 8,000 reconciled a channel whose `received` row was lost on both replicas. A rejected credit came again, and replaced its hold. Its rejection row now marks it as a duplicate.
+An applied credit has no such row, since that would be an idempotency key per credit. So the operator has to compare the pending credits with the destination's log in that case.
+
 A review found that a lost timer left its hold open for ever, since a void after the deadline is rejected. Such a request now starts a new timer.

@@ -63,10 +63,10 @@ impl RowKey {
     }
 
     /// The row exists at both ends of a channel if the credit was rejected. Unlike the hold, it is never deleted.
-    pub(crate) fn for_rejection(origin: CreditOrigin, generation: u64) -> Self {
+    pub(crate) fn for_rejection(origin: CreditOrigin, checksum: u32) -> Self {
         Self::new(
             KIND_REJECTION,
-            &[&origin.source_group.to_le_bytes(), &origin.sequence.to_le_bytes(), &generation.to_le_bytes()],
+            &[&origin.source_group.to_le_bytes(), &origin.sequence.to_le_bytes(), &checksum.to_le_bytes()],
         )
     }
 
@@ -220,10 +220,10 @@ pub enum SystemRecord<'a> {
         number: u64,
         timer: Option<TimerRef<'a>>,
     },
-    /// `generation` is that of the debit, or 0 in the log that has the debit.
+    /// `checksum` is that of the credit's position, or 0 in the log that has the debit.
     Rejection {
         origin: CreditOrigin,
-        generation: u64,
+        checksum: u32,
     },
 }
 
@@ -258,7 +258,7 @@ impl<'a> SystemRecord<'a> {
             }
             KIND_REJECTION => Self::Rejection {
                 origin: CreditOrigin { source_group: key.read_u32()?, sequence: key.read_u64()? },
-                generation: key.read_u64()?,
+                checksum: key.read_u32()?,
             },
             _ => return Err(DecodeError("the kind of a system record is unknown")),
         })
@@ -272,7 +272,7 @@ impl<'a> SystemRecord<'a> {
             Self::Received { source_group, .. } => RowKey::for_received_position(source_group),
             Self::Hold { id, .. } | Self::ClosedHold { id, .. } => RowKey::for_hold(id),
             Self::Timer { delay_ms, number, .. } => RowKey::for_timer(delay_ms, number),
-            Self::Rejection { origin, generation } => RowKey::for_rejection(origin, generation),
+            Self::Rejection { origin, checksum } => RowKey::for_rejection(origin, checksum),
         })
     }
 

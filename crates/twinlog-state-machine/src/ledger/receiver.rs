@@ -96,10 +96,10 @@ impl CreditReceiver {
             visit(RowKey::for_received_position(source_group));
             rows.find_position(&RowKey::for_received_position(source_group))
         });
-        for (ChannelPosition { sequence, generation, .. }, credit) in delivery.iterate_credits() {
+        for (ChannelPosition { sequence, checksum, .. }, credit) in delivery.iterate_credits() {
             visit(RowKey::for_balance(credit.key));
-            if received.is_some_and(|received| sequence <= received.sequence) {
-                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }, generation));
+            if !self.trusts_predecessors(delivery) || received.is_some_and(|received| sequence <= received.sequence) {
+                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }, checksum));
             }
             if delivery.is_source_recovered {
                 visit(RowKey::for_rejected_hold(CreditOrigin { source_group, sequence }));
@@ -138,19 +138,18 @@ impl CreditReceiver {
         let (mut received, mut is_match, mut rejected_sequences) = (old_position, false, Vec::new());
         for (index, (position, credit)) in delivery.iterate_credits().enumerate() {
             let origin = CreditOrigin { source_group, sequence: position.sequence };
-            let rejection = SystemRecord::Rejection { origin, generation: position.generation };
-            let is_rejected = if index >= first_new_index {
+            let rejection = SystemRecord::Rejection { origin, checksum: position.checksum };
+            let mut is_rejected = new_rejections.contains(&rejection)
+                || rows.find_record(&RowKey::for_rejection(origin, position.checksum)).is_some();
+            if index >= first_new_index {
                 received = position;
-                let is_applied = transaction.apply_credit(credit, Some(origin), position.generation);
-                if !is_applied {
+                // After the reconciliation of a lost position, a rejected credit can seem new.
+                if !is_rejected && !transaction.apply_credit(credit, Some(origin), position.generation) {
                     transaction.add_system_record(rejection);
                     new_rejections.push(rejection);
+                    is_rejected = true;
                 }
-                !is_applied
-            } else {
-                new_rejections.contains(&rejection)
-                    || rows.find_record(&RowKey::for_rejection(origin, position.generation)).is_some()
-            };
+            }
             rejected_sequences.extend(is_rejected.then_some(position.sequence));
             is_match |= position == received;
         }

@@ -289,7 +289,7 @@ impl CreditSender {
                 self.last_logged_rejection = self.last_logged_rejection.max(sequence);
                 SystemRecord::Rejection {
                     origin: CreditOrigin { source_group: transaction.group, sequence },
-                    generation: 0,
+                    checksum: 0,
                 }
             } else if let Some((destination_group, position)) = self.settlements.pop() {
                 SystemRecord::Settled { destination_group, position, is_reconciliation: false }

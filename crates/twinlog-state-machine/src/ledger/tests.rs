@@ -49,8 +49,8 @@ fn system_records_have_their_golden_bytes() {
             b"\x05\x06h",
         ),
         (
-            SystemRecord::Rejection { origin: CreditOrigin { source_group: 7, sequence: 9 }, generation: 1 },
-            b"\x05\x07\0\0\0\x09\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0",
+            SystemRecord::Rejection { origin: CreditOrigin { source_group: 7, sequence: 9 }, checksum: 1 },
+            b"\x05\x07\0\0\0\x09\0\0\0\0\0\0\0\x01\0\0\0",
             b"",
         ),
     ];

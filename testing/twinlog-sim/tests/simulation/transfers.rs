@@ -44,6 +44,11 @@ fn one_seed_reproduces_a_run_with_transfers() {
     }
 }
 
+#[test]
+fn reconciliation_of_a_lost_position_rejects_no_credit_twice() -> TestResult {
+    run_transfer_seed(11274).map(drop)
+}
+
 fn create_config(seed: u64, node_count: u32, group_count: u32, request_rate: f64) -> SimulationConfig {
     let config = SimulationConfig::new(seed, node_count, group_count);
     SimulationConfig { transfer_share: 1.0, channel_message_loss: 0.0, request_rate, ..config }
