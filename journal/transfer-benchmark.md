@@ -6,6 +6,16 @@ A trial balance of 0 is weak evidence: a credit to the wrong account passes it. 
 credit with its outbox record, and recomputes each snapshot at its logical time. A snapshot is kept as one additive digest per group, which needs no map of balances.
 15 mutations of a recorded history each produce their violation (`faults/transfers.rs`).
 
+Five builds without one rule each ran 7 s through a crash and a rack cut. The unchanged build had no violation.
+
+| Build | Violations |
+|---|---|
+| Applies a repeated credit | 287 |
+| Decides a transfer without the uncommitted entries | 4,354 |
+| Keeps the remainder of a hold | 366 |
+| The snapshot applies records beyond its logical time | 106 |
+| The snapshot counts the last received credit as in transit | 162 |
+
 Credit latency and backlog come from the records' timestamps. `credit_wait_ms` would change the load, and the status is sampled only each second.
 
 Each transfer also logs a receipt of `record_bytes`, as a payment does. Captures and voids come on top of the rate, so 150,000/s are 164,000 calls/s.
