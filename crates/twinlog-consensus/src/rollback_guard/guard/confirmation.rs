@@ -134,7 +134,7 @@ impl RollbackGuard {
         self.last_call_at + self.config.call_spacing
     }
 
-    pub(super) fn is_write_requested(&self) -> bool {
+    fn is_write_requested(&self) -> bool {
         self.requests.min_counter > self.get_confirmed_counter()
     }
 

@@ -26,6 +26,8 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
 /// The same for a holder that waits for the witness (T9), which it may not reach.
 const HOLDER_RECORD_TIMEOUT: Duration = Duration::from_secs(1);
+/// The holder can need a read and then a write, and each can wait for a call in flight.
+const HOLDER_ROUND_TRIPS: u32 = 4;
 
 /// What the shard tracks about the holder of one replica.
 #[derive(Default)]
@@ -211,7 +213,10 @@ impl Group {
         let confirmed_at = *replacement.confirmed_at.get_or_insert(now);
         let start_time = confirmed_at + confirmed_at.duration_since(replacement.requested_at).min(MAX_REDIAL_DELAY);
         let must_wait = if is_delayed && !is_rejected && context.holder_candidates.is_usable(holder) {
-            now < start_time + HOLDER_RECORD_TIMEOUT
+            // While the witness delays this node's own calls too, another fence would only lengthen its queue.
+            let call_duration = context.witness.get_rollback_guard().get_slow_round_trip() * HOLDER_ROUND_TRIPS;
+            now < start_time + HOLDER_RECORD_TIMEOUT + call_duration
+                || context.witness.get_waits().is_confirmation_overdue(now, HOLDER_RECORD_TIMEOUT / 2)
         } else {
             now < start_time + RECONNECT_TIMEOUT
                 && context.peers.nodes.get(&holder.replica_id.node_id).is_some_and(|peer| peer.link.is_none())

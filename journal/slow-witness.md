@@ -1,0 +1,55 @@
+# A rack cut through a slow witness
+
+## Problem
+
+With 1,000 operations/s, 4,000 fences take 4 s, but `rack-cut-limited-witness` stalled for 8.2 s. With replies 3 s late as well,
+`rack-cut-saturated-witness` did not settle in 18 s. The method was a log of each request at the CAS service, by node.
+
+## What each call buys
+
+| Call | Count | Buys |
+|---|---|---|
+| Fence | 4,000 | The right to commit alone. |
+| A follower's read before its campaign | 4,000 | A takeover if the leader is dead, and a redirect for calls that wait at the follower. Otherwise nothing. |
+| Record write | 1 per node | The first commit of every new epoch. |
+| Probe | 1 per node and batch | Each acknowledgement. It can start only after the fence. |
+| Loss check | About 6 per node | Tells a lost reply from a queue. |
+
+The reads did not delay the fences, which was all that `register-scheduler.md` had asked of them. They delayed the record write and the first probe, by 4 s.
+The floor with late replies is 4 s of fences, 3 s for their reply and 3 s for a probe.
+
+## Changes
+
+Single runs on a busy machine, stall in s. Its load changed far more than the code did, so each row has the healthy p99 in ms.
+
+| Change | Healthy p99 | Limited | Saturated |
+|---|---|---|---|
+| At most 256 campaign reads of the cluster in flight once the witness is slow. Any vote releases them. | 100 to 140 | 6.0 | Over 20 |
+| Probes overlap on a slow witness too, because one at a time costs 7 + 2 × 3 s | 10, 9, 30 | 7.6 (third run) | 11.7, 15.5, 18.6 |
+| A slow witness is not silent, so a node sheds no calls at a quarter of its memory. One run had 230,000 such rejections. | 23, 50 | 5.1, 8.9 | 20.1 (second run) |
+| The limit is 64, holds until the witness has proved fast, and only a successful vote lifts it | | See below | |
+
+## On a quiet machine
+
+Three runs at `7411153f`, with both workloads at once and the limited one shortened to 14 s. No call failed, and **both targets are missed**.
+
+| Workload | Stall (s) | Target | Changes of holder |
+|---|---|---|---|
+| Limited | 6.6, 6.7, 6.8 | 5 | 660 to 768 |
+| Saturated | 19.2 in each, so it does not settle within the cut | 12 | About 1,060 |
+
+That build has T9, which the run of 11.7 s lacked. A holder now reads its record for a leader query, and then writes it before it acknowledges the first command.
+By reading, those calls are serial and each can wait for one in flight, which gives 7 + 4 × 3 s. Leaders also replaced such holders after 1 s. That timeout now follows the
+witness's latency, and a holder's probes overlap its writes. Neither was measured on a quiet machine. For 12 s the holder's write must start at once: beside its read, and behind a write in flight.
+
+## What failed
+
+- Any vote released the reads. But a read that precedes a queued fence leads to a vote that loses.
+- Overlapping probes beside consecutive record writes made 70 calls in 20 round trips, and gained nothing.
+- A limit for all campaign reads stalls a call that has reached the follower, at 8 reads per 3 s. Such followers are exempt. Clients that call
+  any node therefore still cause about one read per group, and the former stall.
+
+## Limits
+
+- On a starved machine (healthy p99 of 2 s) leaders took their holders for failed, and 3,657 more fences queued. The acknowledgement timeout of 100 ms should grow with the witness's latency.
+- If a node dies while the witness is slow, idle groups beyond the limit wait two more round trips.
