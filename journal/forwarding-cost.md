@@ -31,5 +31,5 @@ budget also made the set poll all ready futures in vain after each 128 operation
 That is 55 to 62% of the direct rate, from 50 to 55%, and below the target of 70%. The reported tenth did not appear with this Rust client. A client that pays much more for
 each message, such as one in Python, would explain it.
 
-The forwarder's profile is then led by copies of its futures and by cache misses in them. They are smaller now, which was not measured on the quiet machine. The next step is to
+The forwarder's profile is then led by copies of its futures and by cache misses in them. They are smaller now, without a visible gain: 53 and 57% on a busy machine, against 50% in one earlier run. The next step is to
 forward a batch without a future for each call.

@@ -44,12 +44,15 @@ wait too. Each 10 µs cost at least 0.6 ms of p99. The chosen row takes the firs
 | Before | 69, 65, 66 | 21, 15, 11 | 37, 23, 37 | 410, timeouts, 416 |
 | Chosen | 61, 61, 61 | 9.5, 16, 11 | 18, 42, 26 | 363, timeouts, 346 |
 
-Both rows had the failover to one rack.
+Both rows had the failover to one rack, and the first version of the fair queue (`group-isolation.md`), which is suspected of those stalls.
 
 ## The compiler
 
 Thin LTO with one codegen unit lowers the chosen row to 64, 65 and 65 µs, with the same p99. With it, node-shape.toml takes 576, 590 and 623 µs before its faults, and
 550,000/s is beyond the capacity: 535,000 to 543,000 succeed, at 25 µs. The shard's thread limits that rate, so 700,000/s probably needs several shards per node.
+
+`scripts/build-optimized` adds profile-guided optimization, trained on compiler-training.toml. With LTO it did not finish within 8 minutes on the quiet machine, so it has no
+quiet figure. Without LTO, in concurrent pairs on a busy machine, ten nodes of node-shape.toml took 425, 458 and 414 µs against 538, 567 and 527. Pairs at 60,000/s were too disturbed to compare.
 
 ## Not built
 
