@@ -53,3 +53,4 @@ witness's latency, and a holder's probes overlap its writes. Neither was measure
 
 - On a starved machine (healthy p99 of 2 s) leaders took their holders for failed, and 3,657 more fences queued. The acknowledgement timeout of 100 ms should grow with the witness's latency.
 - If a node dies while the witness is slow, idle groups beyond the limit wait two more round trips.
+- On a busy machine the last build still made 4,030 reads in the saturated workload, stalled for 20 s and failed 6 calls. Before the exemption it made 388. Probably pings time out there, so that clients move their calls to the followers.
