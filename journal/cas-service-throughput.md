@@ -30,3 +30,6 @@ Each request was a Raft entry or a round of heartbeats, each flush a B-tree tran
 
 **The p99 is worse, and misses the target of 10 ms.** The cause is not known. The suspects are the flush of a checkpoint on the shared disk, the growth of the WAL, which
 dominates so short a run, and snapshots for a follower that lags by 200 entries. The default budget of 100,000 calls/s is within the measured rate.
+
+Only this table was measured with the WAL. At `7411153f` a wrapper of a node's store did not forward deferrable writes, and the trait's default method hid that.
+So no real cluster deferred a write or switched the format. No test had used a node, and an outside check found it.

@@ -33,7 +33,7 @@ The node then marks its own disk as rolled back instead of revoking the witness,
 
 ## Result
 
-`workloads/two-nodes.toml` for 7 s, three alternating runs on a quiet machine, in ms. The second build also has the WAL of the CAS service.
+`workloads/two-nodes.toml` for 7 s, three alternating runs on a quiet machine, in ms. In both builds the CAS service ran without its WAL, by a bug (`cas-service-throughput.md`).
 
 | Build | p50 on one copy | p99 | Record writes |
 |---|---|---|---|
