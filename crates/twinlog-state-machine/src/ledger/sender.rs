@@ -229,8 +229,15 @@ impl CreditSender {
             return AcknowledgementEffect::Continue;
         };
         let last_index = channel.pending_sequences.binary_search(&received.sequence).ok();
-        let Some(last_index) = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received)
-        else {
+        let mut last_index = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received);
+        if last_index.is_none() && self.is_recovered && first_index == 0 {
+            // These credits are settled before the channel stops, so that its positions enclose only the lost debits.
+            last_index = channel.find_last_predecessor(ledger, received, self.first_own_sequence);
+            if last_index.is_some() && !has_two_copies {
+                return AcknowledgementEffect::Wait;
+            }
+        }
+        let Some(last_index) = last_index else {
             channel.single_copy_count = 0;
             channel.names_predecessor = true;
             let is_current = |settled: &_| acknowledgement.predecessor == Predecessor::Acknowledged(*settled);
@@ -313,12 +320,8 @@ impl CreditSender {
         assert!(!self.has_unsettled_credits(), "a later settlement would use the position of the destination");
         let Some(StoppedChannel { received, .. }) = self.stopped_channels.remove(&destination_group) else { return };
         let Some(channel) = self.channels.get_mut(&destination_group) else { return };
-        // If the source has lost the received credit, the destination has its predecessors too.
-        let positions = channel.pending_sequences.iter().map(|sequence| get_credit(ledger, *sequence).get_position());
-        let precedes = |(_, position): &(_, ChannelPosition)| {
-            position.generation == received.generation && position.sequence < received.sequence
-        };
-        if let Some((last_index, position)) = positions.enumerate().rfind(precedes) {
+        if let Some(last_index) = channel.find_last_predecessor(ledger, received, u64::MAX) {
+            let position = get_credit(ledger, channel.pending_sequences[last_index]).get_position();
             self.pending_count -= channel.pending_sequences.drain(..=last_index).count();
             transaction.add_system_record(SystemRecord::Settled {
                 destination_group,
@@ -377,6 +380,20 @@ impl CreditSender {
 }
 
 impl Channel {
+    /// Returns the index of the last pending credit below `end_sequence` that precedes `received` in its generation.
+    /// If the source has lost the received credit, the destination has its predecessors too.
+    fn find_last_predecessor(
+        &self,
+        ledger: &LedgerState,
+        received: ChannelPosition,
+        end_sequence: u64,
+    ) -> Option<usize> {
+        self.pending_sequences.iter().rposition(|&sequence| {
+            sequence < received.sequence.min(end_sequence)
+                && get_credit(ledger, sequence).generation == received.generation
+        })
+    }
+
     /// Returns the indexes in `pending_sequences` that a delivery of `kind` starts with.
     fn select_credits(&self, kind: DeliveryKind) -> std::ops::Range<usize> {
         match kind {

@@ -270,3 +270,27 @@ fn reconciliation_keeps_a_credit_unless_the_destination_has_a_later_one_of_its_g
         );
     }
 }
+
+#[test]
+fn stopped_channel_of_a_recovered_source_encloses_no_surviving_debit() {
+    let mut source = TestSource::new();
+    source.sender = CreditSender::new(&source.state, true);
+    let new_record = SystemRecord::Outbox { destination_group: 7, generation: 2, credit: CREDIT };
+    apply_transaction(&mut source.state, 3, |transaction| transaction.add_system_record(new_record));
+    source.sender.add_new_credits(source.state.get_ledger());
+    source.set_protected_index(3);
+    let (log, mut keys) = (TestLog::default(), RowKeys::default());
+    keys.insert(RowKey::for_settled_position(7));
+    source.sender.load_position(7, &Rows::new(&mut LeaderState::new(&log), &log, keys, &mut [None]));
+    let received = ChannelPosition { sequence: 9, generation: 1, checksum: 0 };
+    for (has_two_copies, expected_effect, expected_count) in [
+        (false, AcknowledgementEffect::Wait, 3),
+        (true, AcknowledgementEffect::Continue, 1),
+        (true, AcknowledgementEffect::Stop { is_new: true }, 1),
+    ] {
+        let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
+        assert_eq!(source.acknowledge_delivery(&delivery, received, has_two_copies), expected_effect);
+        assert_eq!(source.sender.get_pending_count(), expected_count);
+    }
+    assert_eq!(source.sender.get_stopped_channels()[&7].settled, source.get_position(1));
+}
