@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use twinlog_client::{Client, Record, ReplyHeader, ScanRequest};
+use twinlog_client::{Client, Record, ReplyHeader, ScanRequest, ScanScope};
+use twinlog_proto::format::ClusterVersion;
 
 use super::output_file::OutputFile;
 use super::range_reader::{RangeArguments, RangeReader};
@@ -146,7 +147,7 @@ async fn has_trimmed_keys(client: &Client, range: RangeArguments) -> anyhow::Res
     Ok(write_trimmed_keys(client, first_key_range, &mut |_, _, _, _, _| Ok(())).await?.count == Some(0))
 }
 
-/// Writes the latest records of keys that are below the trim point, and returns the rest of `range`.
+/// Writes the keys, open holds and pending credits that are below the trim point, and returns the rest of `range`.
 ///
 /// The end of that rest is fixed afterwards, so it has each record that has superseded a key meanwhile.
 async fn write_trimmed_keys(
@@ -160,8 +161,23 @@ async fn write_trimmed_keys(
     if offsets.start == 0 {
         return Ok(range);
     }
-    let mut reader = ScanReader::start(client.clone(), ScanRequest { group: range.group, ..ScanRequest::default() });
-    while let Some(mut page) = reader.read_page().await? {
+    let supports_transfers = client.get_metadata().allows_format_version(ClusterVersion::V5);
+    let scope = if supports_transfers { ScanScope::Snapshot } else { ScanScope::Keys };
+    let selection = ScanRequest { group: range.group, scope: scope.into(), ..ScanRequest::default() };
+    let mut write_trimmed_records = |range: &mut RangeArguments, header, mut records: Vec<Record>| {
+        records.retain(|record| Some(record.offset) < range.from);
+        for record in &mut records {
+            // The rest of its append may be trimmed, so an import must not wait for it.
+            record.last_in_append = true;
+        }
+        if let Some(count) = &mut range.count {
+            records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
+            *count -= records.len() as u64;
+        }
+        write_page(header, &records, true, range.to.filter(|_| range.to == range.from), offsets.end - offsets.start)
+    };
+    let mut reader = ScanReader::start(client.clone(), selection);
+    while let Some(page) = reader.read_page().await? {
         let generation = page.header.unwrap_or_default().generation;
         let expected_generation = range.generation.filter(|generation| *generation != 0).unwrap_or(generation);
         ensure!(
@@ -169,26 +185,15 @@ async fn write_trimmed_keys(
             "group {} is in generation {generation}, expected {expected_generation}",
             range.group
         );
-        page.records.retain(|record| record.offset < page.start_offset);
-        for record in &mut page.records {
-            // The rest of its append may be trimmed, so an import must not wait for it.
-            record.last_in_append = true;
-        }
-        if let Some(count) = &mut range.count {
-            page.records.truncate(usize::try_from(*count).unwrap_or(usize::MAX));
-            *count -= page.records.len() as u64;
-        }
-        write_page(
-            page.header,
-            &page.records,
-            true,
-            range.to.filter(|to| *to == page.start_offset),
-            offsets.end - offsets.start,
-        )?;
         (range.from, range.generation) = (Some(page.start_offset), Some(generation));
+        write_trimmed_records(&mut range, page.header, page.records)?;
         if range.count == Some(0) || page.next_cursor.is_none_or(|cursor| cursor.next_offset >= page.start_offset) {
             break;
         }
+    }
+    if supports_transfers {
+        let credits = client.list_pending_credits(range.group).await?;
+        write_trimmed_records(&mut range, credits.header, credits.records)?;
     }
     Ok(range)
 }

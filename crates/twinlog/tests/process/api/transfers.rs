@@ -81,6 +81,12 @@ async fn unavailable_group_delays_only_its_own_credits() {
     assert!(metrics.contains("\ntwinlog_pending_credits 1"), "{metrics}");
     let output = convert_to_text(&cluster.run_command(&["credits", "pending", "--group", "0"]).stdout);
     assert!(output.contains(&format!("5 to shop in group {stopped_group}\n")), "{output}");
+    let hold = NewHold::new("order", 30, Duration::from_secs(3600));
+    client.append(create_deposit("hold", []).with_hold(hold)).await.unwrap();
+    let end_offset = client.get_offset_range(0).await.unwrap().end.to_string();
+    assert!(cluster.run_command(&["trim", "--group", "0", "--before", &end_offset]).status.success());
+    let export = convert_to_text(&cluster.run_command(&["export", "--group", "0"]).stdout);
+    assert_eq!([r#"{"hold":"#, r#"{"outbox":"#].map(|row| export.matches(row).count()), [1, 1], "{export}");
 
     cluster.heal_faults().await.unwrap();
     assert_eq!(Vec::from_iter(client.append(request).await.unwrap().credit_states()), [CreditState::Applied; 2]);
