@@ -225,7 +225,7 @@ fn credit_waits_for_the_second_copy_of_its_debit_and_only_its_channel_fills() {
 fn seal_raises_the_logical_time_of_later_debits_and_credits_and_needs_two_copies() {
     let mut pair = ShardPair::start(2);
     let create_seal = |lead_ms: u64| api::SealRequest { logical_time: START_UNIX_MS + lead_ms, ..Default::default() };
-    let reply = pair.execute_call(LEADER, create_seal(4 * 3_600_000));
+    let reply = pair.execute_call(LEADER, create_seal(999 * START_UNIX_MS));
     assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::InvalidArgument), "{reply:?}");
     assert!(matches!(pair.execute_call(LEADER, create_seal(60_000)), Reply::Seal(_)));
     assert_eq!(pair.execute_transfer(create_transfer("1", [create_credit(1, "bob", 1)])), Ok(vec![Applied]));
@@ -238,6 +238,14 @@ fn seal_raises_the_logical_time_of_later_debits_and_credits_and_needs_two_copies
     pair.fail_over_to(LEADER);
     let reply = pair.execute_call(LEADER, create_seal(70_000));
     assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::DeadlineExceeded), "{reply:?}");
+}
+
+#[test]
+fn seal_accepts_the_logical_time_of_a_group_whose_clocks_were_a_year_ahead() {
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
+    let request = api::SealRequest { logical_time: START_UNIX_MS + 365 * 86_400_000, ..Default::default() };
+    let reply = pair.execute_call(LEADER, request);
+    assert!(matches!(reply, Reply::Seal(_)), "{reply:?}");
 }
 
 #[test]

@@ -12,8 +12,8 @@ use crate::calls::{Call, Caller, CreditWait, EntryLocation};
 use crate::context::ShardContext;
 use crate::group::Group;
 
-/// How far the logical time of a seal may be ahead of the leader's clock.
-const MAX_SEAL_LEAD_MS: u64 = 3 * 60 * 60 * 1000;
+/// Rejects microseconds. No clock can be the limit: another group keeps the logical time that wrong clocks gave it.
+const MAX_SEAL_LOGICAL_TIME: u64 = 1 << 49;
 
 impl Group {
     /// Returns the keys that the decision of `transfer` or the reply to its repeat needs besides `rows`.
@@ -82,10 +82,10 @@ impl Group {
         let reply = Reply::Seal(api::SealReply { header: Some(header), end_offset: state.get_next_offset() });
         let mut index = Some(self.replica.get_log().get_last_index());
         if state.get_logical_time() <= request.logical_time {
-            let (logical_time, unix_ms) = (request.logical_time, context.clock.estimate_unix_ms(context.now));
-            if logical_time > unix_ms.saturating_add(MAX_SEAL_LEAD_MS).max(state.get_logical_time()) {
+            let logical_time = request.logical_time;
+            if logical_time > MAX_SEAL_LOGICAL_TIME.max(state.get_logical_time()) {
                 let message =
-                    format!("logical_time {logical_time} is more than 3 hours ahead of the leader's clock, {unix_ms}");
+                    format!("logical_time {logical_time} exceeds the limit of {MAX_SEAL_LOGICAL_TIME} milliseconds");
                 return context.refuse_call(caller, api::Error::invalid_argument(message).with_header(header));
             }
             let command = context.encoder.encode_seal(logical_time.saturating_add(1));
