@@ -10,6 +10,7 @@ use twinlog_cluster::{
     execute_takeovers, plan_recovery, plan_takeovers, select_remaining_groups, select_unavailable_groups,
     wait_for_tail_checks,
 };
+use twinlog_proto::format::ClusterVersion;
 
 use super::inspect_selected_cluster;
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -102,6 +103,13 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     );
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
+    }
+    if !is_finished && metadata.allows_format_version(ClusterVersion::V5) {
+        eprintln!(
+            "warning: if a lost record had a second copy or was in a tail, other groups can have the credit of a lost \
+             debit, or the debit of a lost credit. If you use transfers, follow \"Stopped channels\" in docs/transfers.md \
+             after the recovery"
+        );
     }
     if !arguments.dry_run && !is_finished {
         let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), timeout).await?;
