@@ -2,11 +2,14 @@
 //!
 //! A call for a group without a backlog goes first. The backlogged groups take turns with the remaining capacity, and so
 //! do the streams within a group. So only the groups that exceed their share wait, and only their calls are rejected.
+//!
+//! A burst in many groups, as after a failover, is served in the order of arrival. Later calls would otherwise overtake
+//! it until it has drained (journal/failover-to-one-rack.md).
 
 use std::{
     collections::{HashMap, VecDeque},
     hash::Hash,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use foldhash::fast::FixedState;
@@ -22,6 +25,8 @@ const ITERATION_UNITS: usize = 256;
 const MIN_BACKLOG_UNITS: usize = 64;
 /// With more backlogged groups, the whole node is overloaded.
 const MAX_SATURATED_GROUPS: usize = 32;
+/// A burst that delays a call for this long is a lasting overload.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(150);
 
 /// `None` for an invalid call.
 type GroupKey = Option<u32>;
@@ -42,11 +47,42 @@ pub(super) struct DequeuedCalls {
     pub rejected_calls: Vec<RejectedCall>,
 }
 
+impl DequeuedCalls {
+    /// Adds a call that has waited for `delay`, and returns its work units, or 0 if it is rejected.
+    fn add_call(
+        &mut self,
+        client_id: ClientId,
+        mut call: Call,
+        delay: Duration,
+        max_delay: Duration,
+        saturated_group: GroupKey,
+    ) -> usize {
+        let timeout_ms = call.get_effective_timeout_ms();
+        call.timeout_ms = timeout_ms.saturating_sub(delay.as_millis() as u32);
+        let error = if delay > max_delay {
+            create_overload_error()
+        } else if call.timeout_ms == 0 {
+            Error::not_applied(ErrorCode::DeadlineExceeded, format!("the timeout of {timeout_ms} ms ended in a queue"))
+        } else {
+            let units = estimate_call_units(&call);
+            match self.batches.iter_mut().find(|(id, _)| *id == client_id) {
+                Some((_, calls)) => calls.push(call),
+                None => self.batches.push((client_id, vec![call])),
+            }
+            return units;
+        };
+        self.rejected_calls.push(RejectedCall { client_id, call_id: call.id, error, saturated_group });
+        0
+    }
+}
+
 #[derive(Default)]
 pub(super) struct CallQueue {
     /// The work of the current iteration.
     used_units: usize,
     backlog: RoundRobin<GroupKey, RoundRobin<ClientId, VecDeque<(Instant, Call)>>>,
+    /// The calls of the groups outside `backlog`, from when that has `MAX_SATURATED_GROUPS` until this is empty.
+    burst: VecDeque<(Instant, GroupKey, ClientId, Call)>,
 }
 
 impl CallQueue {
@@ -63,51 +99,56 @@ impl CallQueue {
             // Credits complete accepted transfers, so they precede new ones. The windows of their senders bound them.
             let must_wait = !matches!(call.request, Some(Request::Deliver(_)))
                 && (self.used_units >= ITERATION_UNITS
+                    || !self.burst.is_empty()
                     || (!self.backlog.is_empty() && self.backlog.queues.contains_key(&find_call_group(call))));
             self.used_units += if must_wait { 0 } else { estimate_call_units(call) };
             must_wait
         };
         for call in calls.extract_if(.., must_wait).collect::<Vec<_>>() {
-            self.backlog.get_queue(find_call_group(&call)).get_queue(client_id).push_back((now, call));
+            let group = find_call_group(&call);
+            let is_burst = !self.burst.is_empty() || self.backlog.queues.len() == MAX_SATURATED_GROUPS;
+            if is_burst && !self.backlog.queues.contains_key(&group) {
+                self.burst.push_back((now, group, client_id, call));
+            } else {
+                self.backlog.get_queue(group).get_queue(client_id).push_back((now, call));
+            }
         }
         calls
     }
 
     /// Ends the iteration, and returns the backlog's share of it.
     pub fn dequeue_calls(&mut self, now: Instant) -> DequeuedCalls {
-        let (mut dequeued, admitted_units) = (DequeuedCalls::default(), std::mem::take(&mut self.used_units));
-        let is_node_overloaded = self.backlog.queues.len() > MAX_SATURATED_GROUPS;
+        let (mut dequeued, mut admitted_units) = (DequeuedCalls::default(), std::mem::take(&mut self.used_units));
+        if self.burst.front().is_some_and(|(queue_time, ..)| now - *queue_time > MAX_BURST_DELAY) {
+            for (queue_time, group, client_id, call) in std::mem::take(&mut self.burst) {
+                self.backlog.get_queue(group).get_queue(client_id).push_back((queue_time, call));
+            }
+        }
+        let is_node_overloaded = self.backlog.queues.len() > MAX_SATURATED_GROUPS || !self.burst.is_empty();
+        while admitted_units < ITERATION_UNITS
+            && let Some((queue_time, _, client_id, call)) = self.burst.pop_front()
+        {
+            admitted_units += dequeued.add_call(client_id, call, now - queue_time, MAX_BURST_DELAY, None).max(1);
+        }
         let free_units = if is_node_overloaded { ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
         let (max_units, mut used_units) = (free_units.max(MIN_BACKLOG_UNITS), 0);
         while used_units < max_units
             && dequeued.rejected_calls.len() < 4 * max_units
-            && let Some((group, (client_id, (queue_time, mut call)))) = self.backlog.pop_item()
+            && let Some((group, (client_id, (queue_time, call)))) = self.backlog.pop_item()
         {
-            let (delay, timeout_ms) = (now - queue_time, call.get_effective_timeout_ms());
-            call.timeout_ms = timeout_ms.saturating_sub(delay.as_millis() as u32);
-            let error = if delay > MAX_QUEUE_DELAY {
-                create_overload_error()
-            } else if call.timeout_ms == 0 {
-                Error::not_applied(
-                    ErrorCode::DeadlineExceeded,
-                    format!("the timeout of {timeout_ms} ms ended in a queue"),
-                )
-            } else {
-                used_units += estimate_call_units(&call);
-                match dequeued.batches.iter_mut().find(|(id, _)| *id == client_id) {
-                    Some((_, calls)) => calls.push(call),
-                    None => dequeued.batches.push((client_id, vec![call])),
-                }
-                continue;
-            };
-            let saturated_group = group.filter(|_| !is_node_overloaded);
-            dequeued.rejected_calls.push(RejectedCall { client_id, call_id: call.id, error, saturated_group });
+            used_units += dequeued.add_call(
+                client_id,
+                call,
+                now - queue_time,
+                MAX_QUEUE_DELAY,
+                group.filter(|_| !is_node_overloaded),
+            );
         }
         dequeued
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
+        !self.backlog.is_empty() || !self.burst.is_empty()
     }
 }
 
@@ -179,7 +220,7 @@ impl<K: Copy + Eq + Hash, Q: Queue> Queue for RoundRobin<K, Q> {
 
 #[cfg(test)]
 mod tests {
-    use std::{ops::Range, time::Duration};
+    use std::ops::Range;
 
     use twinlog_proto::v1::TrimRequest;
 
@@ -223,6 +264,23 @@ mod tests {
         assert_eq!(admit_calls(&mut queue, now, 2, 5000..5001) + admit_calls(&mut queue, now, 1, 10_000..10_001), 0);
         let call_ids = list_call_ids(&queue.dequeue_calls(now));
         assert!(call_ids.contains(&5000) && call_ids.contains(&10_000), "{call_ids:?}");
+    }
+
+    #[test]
+    fn burst_in_many_groups_is_served_in_order_unless_it_lasts() {
+        for (delay, is_order_expected) in [(Duration::ZERO, true), (MAX_BURST_DELAY * 2, false)] {
+            let (mut queue, now) = (CallQueue::default(), Instant::now());
+            for first_id in (1..=1000).map(|group| group * IDS_PER_GROUP) {
+                admit_calls(&mut queue, now, 1, first_id..first_id + 4);
+            }
+            queue.dequeue_calls(now + delay);
+            assert_eq!(admit_calls(&mut queue, now + delay, 1, 0..1) == 0, is_order_expected);
+            let mut call_ids = Vec::new();
+            while queue.has_backlog() {
+                call_ids.extend(list_call_ids(&queue.dequeue_calls(now + delay)));
+            }
+            assert_eq!(call_ids.last() == Some(&0), is_order_expected);
+        }
     }
 
     #[test]
