@@ -1,0 +1,48 @@
+# Failover to one rack
+
+## Problem
+
+After a cut each leader fenced its peer, so both racks led half of the groups. Half of the calls of a generated client were sent twice, and half of all credits stayed pending.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fence first, then transfer the leadership | Impossible: the entries cannot cross the cut. |
+| One register per cut names the winning rack | No split, but a new key, a round trip before every fence, and a rule for when a cut ends. Not built. |
+| **Each node takes over all its groups, and the racks differ in the time** | Chosen. It changes no protocol rule, since a fence or a campaign is safe at any time. |
+| Waiting calls as the evidence that clients reach a rack | Rejected: they may have been in flight when the clients lost it. Only later appends, gets and queries of clients count. |
+| No notices within the rack | Not built: at 8 calls/s per node, most nodes have no call before the other rack's turn. |
+| Campaigns together with the fences | Not built: a witness with 1,000 operations/s would get three times the calls. The duration of the fences is the test of its speed. |
+
+## In the simulator
+
+| 8 nodes and 64 groups, before the client's changes below | Stall (ms) | Register calls per group |
+|---|---|---|
+| Each leader stays (`failover-timing.md`; calls at 20 nodes) | 61 to 68 | 2.5 |
+| The preferred rack takes over | 80 to 86 | 3.5 |
+| It lacks the clients | 122 to 128 | 3.5 |
+| It lacks the witness | 119 to 131 | 2 |
+
+With 400 groups and replies of the witness delayed by 10, 20 and 30 ms, the preferred rack won 100, 94 and 53% of them, with stalls of 135, 190 and 204 ms.
+
+Of 40 seeds each at 20, 100 and 400 calls/s, the other rack won 12, 10 and 0, because it had the first call, and 0, 1 and 1 ended split. In the split
+that was traced, the preferred rack got its first call just at the other's turn. Without the ping after a late heartbeat, a rack without a call detected the cut too late.
+
+After the heal, the leadership returns at 80 groups per second and node, and no simulated append takes 40 ms meanwhile.
+
+## On real processes
+
+Single runs of instrumented builds on a quiet 32-core machine, in ms. The first version:
+
+| Workload | Failover | Stall of the cut | Of the hung rack | Failed calls | Solo p99 | Catch-up p99 | Paired after the cut |
+|---|---|---|---|---|---|---|---|
+| `authorizations-rack-cut` | One rack | Failed calls; 357 and 443 in shorter runs | 423 | 394 | 11.1 | 33.7 | 4,933 |
+| The same, with 2.7% of steal | Each leader stays | 99 | 374 | 0 | 12.5 | 37.0 | 2,435 |
+| `node-shape`, shortened | One rack | 131 | | 0 | 7.3 | 11.0 | 148 |
+| The same | Each leader stays | 87 | | 0 | 7.4 | 8.4 | 145 |
+
+In the seconds of the leadership's return, p99 was 6.6 to 7.2 ms, as before the cut. At 150,000 payments/s the four surviving shards are 86% busy, so their backlog drains slowly. Reading the code gave two causes:
+
+- Each client asked about each group, which about doubled that backlog. Now the first answer redirects all groups of a silent node, and at most 16 probes per 20 ms concern it.
+- New calls overtook the backlog (`group-isolation.md`), whose calls were rejected after 100 ms. A burst in over 32 groups is now served in the order of arrival.

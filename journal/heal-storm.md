@@ -1,0 +1,34 @@
+# The work after a heal
+
+## Method
+
+A temporary build summed, for each 100 ms, the duration of each part of the shard's loop and of each storage job, beside the latencies and the machine's counters.
+All figures are single runs on a quiet 32-core machine with one disk.
+
+## What the work was
+
+| Workload | p99 of the first intervals after the heal (ms) | Seen then |
+|---|---|---|
+| `authorizations-rack-cut` | 43, 46, then 14 to 27 | Iterations of 8 ms while all groups resynchronize. Later the survivors' shards are 92% busy, and a flush takes 1.5 ms instead of 0.55. |
+| `node-shape` | 17, 22, 7 | The whole catch-up takes 150 ms, and the disk writes 489 MB/s instead of 114. |
+| `many-nodes` | 285 to 693 for a second | A flush takes 20 ms on average. The shared disk completes about 12,500 per second, and the load alone needs 10,000. |
+
+At 600 nodes the benchmark needs 0.6 s to write the fault files, so a fault begins that much after its recorded start.
+
+| Setting, on a shortened `authorizations-rack-cut` | p99 after the first 0.3 s (ms) | Paired after (s) |
+|---|---|---|
+| `transfer_mb_per_s = 70` | 10 to 16 | 8.9 |
+| `bulk_transfer_threshold_bytes = 2048` | 12 to 16, once 24 | 3.8 |
+
+The solo p99 of those runs was 11.7 and 10.4 ms, so no pacing can reach 8 ms while four shards carry the load.
+
+## Changes
+
+1. Groups that commit without the link resynchronize 16 every 4 ms, the most exposed first, and nodes start 4 ms apart.
+2. Catch-up by entries starts at 1 MB/s, and doubles every 200 ms.
+3. After an outage the arbiter's dial goes first, which saves the second handshake.
+
+## What failed
+
+The first version of change 1 skipped the follower's delayed resynchronization if its leader had been first. A simulated leader then lost its group after the rejoin: a campaign
+against a failed leader does not end at that leader's messages. Now any message runs the delayed resynchronization first.

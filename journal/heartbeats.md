@@ -1,0 +1,21 @@
+# Heartbeats in a large cluster
+
+## Problem
+
+600 idle nodes took up to 10 cores. Each has about 17 links with 20 heartbeats per second, which makes 200,000 frames and as many wake-ups.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer `heartbeat_interval` | It needs a longer `fence_timeout`, and is also the resolution of call timeouts. |
+| **Each frame announces the next, and a ping ends the announced silence** | Chosen. Pings already detect every failure for which a client waits. |
+| A timer for each announced heartbeat | Not built: the driver leaves a timer that moves later alone, so each would cost a wake-up. The tick checks instead. |
+
+The interval is 50 ms per 8 nodes, up to 500 ms. An idle group notices the silent failure of one peer up to 450 ms later. An idle rack notices a cut sooner
+than before, because the first late heartbeat starts pings and a notice (`failover-to-one-rack.md`).
+
+The first version counted the interval from the last frame. Nodes that had started together then sent in step, and 80 idle nodes had failed over only 5% of their groups
+after 500 ms. Each link now has a phase from the boot ID.
+
+An unanswered ping is checked every 10 ms instead of every 2.5 ms.
