@@ -33,6 +33,9 @@ One file for each design decision, with the options that were tried and their fi
 - [Catch-up over a long round trip](catch-up-over-a-long-round-trip.md)
 - [The shape of the consensus core](consensus-core.md)
 - [When to suspect a peer](failover-timing.md)
+- [Failover to one rack](failover-to-one-rack.md)
+- [Heartbeats in a large cluster](heartbeats.md)
+- [The work after a heal](heal-storm.md)
 - [Verdicts that no delay can produce](false-verdicts.md)
 - [A late mount, and a flag that is left in place](late-mounts.md)
 - [The record of a node (R17)](node-record.md)
@@ -103,6 +106,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The cost of a write in the node](node-speed.md)
 - [Owners for the node's state](node-structure.md)
 - [One shard per node](one-shard-per-node.md)
+- [Beyond one shard thread](shard-threads.md)
 - [How an expiry names a producer's last sequence](producer-end-markers.md)
 - [Bounding the memory of producers](producer-memory.md)
 - [Continuing an interrupted `append --records-file`](resumable-import.md)
