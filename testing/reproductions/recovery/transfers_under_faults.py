@@ -1,0 +1,142 @@
+# Covered by: stopped_channel_of_a_recovered_source_encloses_no_surviving_debit
+"""The documented repair of a stopped channel reverses credits whose debits have survived.
+
+Steps, under a load of transfers, holds and snapshots:
+1. Kill node 1 of rack-b, and then wipe rack-a. --control cuts the racks, and wipes one survivor.
+2. Recover the unavailable groups, follow "Stopped channels" of docs/transfers.md, and repeat every call.
+
+The arguments `SCENARIO SEED [SETTING=VALUE...]` run another function of SCENARIOS.
+
+Expected: every balance matches the replies, and the trial balance is 0. Duration: about 40 s.
+"""
+
+import sys
+
+from transfers_support import GROUP_COUNT, NODE_COUNT, run_scenario
+
+RACK_CUT = "local fault cut --from rack-a --to rack-b"
+
+
+def inject_random_faults(run, trims=False):
+    for _ in range(10):
+        node = f"node:{run.random.randrange(NODE_COUNT)}"
+        faults = [f"{kind} --target {node}" for kind in ("kill", "pause", "stop", "disk_full", "kill --reboot")]
+        faults += [f"delay --from {node} --to nodes --delay-ms 300 --jitter-ms 300", f"cut --from {node} --to nodes"]
+        faults += ["cut --from rack-a --to rack-b" + flag for flag in ("", " --one-way", " --flap-ms 200")]
+        run.run_step(f"local fault {run.random.choice(faults)}", 1.5)
+        if trims:
+            run.trim_groups()
+        run.run_step("local heal", 1)
+
+
+def trim_during_faults(run):
+    inject_random_faults(run, trims=True)
+
+
+def move_and_wipe(run):
+    for node in range(4):
+        for group in run.random.sample(range(GROUP_COUNT), 3):
+            run.run_step(f"cluster move-group {group} --to {run.random.randrange(NODE_COUNT)}")
+        run.trim_groups()
+        run.cluster.wait_until_paired()
+        run.run_step(f"local fault wipe --target node:{node}", 1)
+        run.run_step("local heal", 1)
+        run.cluster.wait_until_paired()
+
+
+def lose_survivor(run):
+    run.run_step(RACK_CUT, 4)
+    run.run_step("local fault wipe --target node:0", 2)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+
+
+def lose_holder_then_survivor(run):
+    run.run_step(RACK_CUT, 3)
+    run.run_step("local fault kill --target node:2", 4)
+    run.run_step("local fault wipe --target node:0", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+
+
+def reboot_rack_and_lose_survivor(run):
+    run.run_step(RACK_CUT, 4)
+    run.run_step("local fault wipe --target node:0")
+    run.run_step("local fault kill --reboot --target rack-a", 1)
+    run.run_step("local heal", 4)
+    run.recover_groups()
+
+
+def lose_rack_during_cut(run):
+    run.run_step(RACK_CUT, 4)
+    run.run_step("local fault wipe --target rack-a", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+
+
+def lose_rack_while_node_is_down(run):
+    run.run_step("local fault kill --target node:1", 4)
+    run.run_step("local fault wipe --target rack-a", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+    run.repair_channels()
+
+
+def lose_rack_during_catch_up(run):
+    run.run_step("local fault slow_disk --target node:1 --delay-ms 20000")
+    run.run_step(f"{RACK_CUT} --duration-s 3", 5)
+    run.run_step("local fault kill --reboot --target node:1")
+    run.run_step("local fault wipe --target rack-a", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+    run.repair_channels()
+
+
+def lose_survivor_and_holder(run):
+    run.run_step(RACK_CUT, 4)
+    run.run_step("local fault wipe --target node:0")
+    run.run_step("local fault wipe --target node:2", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+    run.repair_channels()
+
+
+def fill_disks(run):
+    for targets in (["node:0", "node:1"], ["rack-b", "node:2"], ["nodes"]):
+        for target in targets:
+            run.run_step(f"local fault disk_full --target {target}", 3)
+        run.run_step("local heal", 3)
+
+
+def reboot_all_nodes(run):
+    for _ in range(3):
+        run.run_step(RACK_CUT, 2)
+        run.run_step("local fault kill --reboot --target nodes")
+        run.run_step("local heal", 5)
+
+
+def add_without_transfer(run):
+    """Tests the checker, which must report a violation."""
+    run.run_step("append --group 0 --key account/0 --add 1")
+
+
+SCENARIOS = (
+    inject_random_faults,
+    trim_during_faults,
+    move_and_wipe,
+    lose_survivor,
+    lose_holder_then_survivor,
+    reboot_rack_and_lose_survivor,
+    lose_rack_during_cut,
+    lose_rack_while_node_is_down,
+    lose_rack_during_catch_up,
+    lose_survivor_and_holder,
+    fill_disks,
+    reboot_all_nodes,
+    add_without_transfer,
+)
+
+
+default_name = "lose_survivor" if "--control" in sys.argv else "lose_rack_while_node_is_down"
+name, seed, *settings = (default_name, 0) if sys.argv[1:] in ([], ["--control"]) else sys.argv[1:]
+run_scenario({scenario.__name__: scenario for scenario in SCENARIOS}[name], int(seed), settings)
