@@ -115,6 +115,33 @@ fn tail_that_lacks_earlier_entries_releases_no_credit() -> TestResult {
 }
 
 #[test]
+fn tail_that_has_outgrown_its_budget_releases_no_credit() -> TestResult {
+    let mut config = create_config(0, 6, 18, 1000.0);
+    (config.storage.tail_disk_percent, config.disk_capacities) = (1, vec![Some(4 << 20); 6]);
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(4 * SECOND)?;
+    assert!(simulation.sum_metric("tail_trims")? > 0);
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Pending));
+    simulation.set_request_rate(0.0);
+    simulation.finish()
+}
+
+#[test]
+fn new_tail_without_a_budget_releases_no_credit() -> TestResult {
+    for (tail_disk_percent, expected_state) in [(10, CreditState::Applied), (0, CreditState::Pending)] {
+        let mut config = create_config(0, 6, 18, 0.0);
+        config.storage.tail_disk_percent = tail_disk_percent;
+        let mut simulation = start_cluster(config)?;
+        simulation.start_fault(RACK_CUT);
+        simulation.run_for(SECOND / 4)?;
+        assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(expected_state));
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn forced_recovery_from_the_fenced_replica_loses_no_money() -> TestResult {
     for seed in 0..4 {
         let mut simulation = start_cluster(create_config(seed, 2, 3, 200.0))?;

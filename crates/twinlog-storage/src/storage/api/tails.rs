@@ -7,6 +7,11 @@ use crate::wal::format::{WalRecord, encode_tail_group};
 use crate::{Storage, TailUsage, WriteSequence};
 
 impl Storage {
+    /// Returns false if `tail_disk_percent` is 0, so that a tail drops its committed entries within a second.
+    pub fn retains_tails(&self) -> bool {
+        self.context.disk.config.tail_disk_percent > 0
+    }
+
     /// Iterates over the tails in ascending order of key, including writes that are not durable yet.
     pub fn iterate_tails(&self) -> impl Iterator<Item = (TailKey, &StoredTail)> {
         self.context.replicas.tails.iterate_tails()
