@@ -46,9 +46,15 @@ pub enum Permission {
     ReplicateWitness,
 }
 
+impl Permission {
+    fn get_error_suffix(self) -> &'static str {
+        if self == Self::Trim { ": trims, snapshots and reconciliations need the role operator" } else { "" }
+    }
+}
+
 /// A request that the role of the caller's certificate does not allow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the certificate has the role {role}, which lacks the permission {permission:?}")]
+#[error("the certificate has the role {role}, which lacks the permission {permission:?}{}", permission.get_error_suffix())]
 pub struct PermissionDenied {
     pub role: Role,
     pub permission: Permission,
