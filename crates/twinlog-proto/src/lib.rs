@@ -4,6 +4,7 @@ mod error;
 pub mod format;
 #[cfg(feature = "grpc")]
 mod grpc_status;
+mod holders;
 pub mod limits;
 mod metadata;
 mod metadata_delta;

@@ -28,21 +28,6 @@ impl ClusterMetadata {
         node_ids.windows(2).any(|pair| get_rack(pair[0]) != get_rack(pair[1]))
     }
 
-    /// Returns the nodes that may hold the tails of `node_id`: the next two active ones in the cyclic order of its rack.
-    /// There are none before format version 5.
-    pub fn list_holder_candidates(&self, node_id: u32) -> Vec<u32> {
-        let own_node =
-            self.find_node(node_id).filter(|_| self.allows_format_version(crate::format::ClusterVersion::V5));
-        let Some(own_node) = own_node else { return Vec::new() };
-        let nodes = self.nodes.iter().filter(|node| {
-            node.rack == own_node.rack && node.node_id != node_id && node.state() == crate::v1::NodeState::Active
-        });
-        let mut node_ids: Vec<_> = nodes.map(|node| node.node_id).collect();
-        node_ids.sort_unstable_by_key(|other_id| other_id.wrapping_sub(node_id));
-        node_ids.truncate(2);
-        node_ids
-    }
-
     /// Returns the number of groups. Their IDs start at 0.
     pub fn get_group_count(&self) -> usize {
         self.groups.len()
