@@ -186,7 +186,7 @@ impl Client {
     /// Like [`Client::execute`], without a future, task or timer per call.
     ///
     /// `callback` is called exactly once. It runs on the client's runtime, or on a thread that is
-    /// inside a method of the client (this one, for an invalid request), so it must not block. It may
+    /// inside a method of the client, so it must not block. It may
     /// submit calls. At `max_pending_bytes` the call fails at once with `OVERLOADED`.
     ///
     /// ```no_run
@@ -262,9 +262,7 @@ impl Client {
             }
         };
         driver.submit(submission, permit);
-        receiver.await.unwrap_or_else(|_| {
-            CallResult::Error(Error::outcome_unknown(ErrorCode::Unspecified, "the callback of another call panicked"))
-        })
+        receiver.await.expect("every callback is called")
     }
 
     fn create_overload_result(&self) -> CallResult {

@@ -151,7 +151,8 @@ impl Driver {
         }
         self.capacity.add_permits(effects.released_bytes);
         for (callback, call_result) in effects.completions {
-            callback(call_result);
+            // A panic would end the task that all other calls need. The panic hook has reported it.
+            let _panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| callback(call_result)));
         }
         result
     }

@@ -202,3 +202,12 @@ async fn messages_above_the_http2_windows_pass_in_both_directions() {
     let records = client.read(ReadRequest::default()).await.unwrap().records;
     assert!(records.len() == 6 && records.iter().all(|found| found.value == record.value));
 }
+
+#[tokio::test]
+async fn panic_of_a_callback_affects_no_other_call() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    client.submit(AppendRequest::default(), LONG_TIMEOUT, |result| panic!("{result:?}"));
+    append_numbers(&client, 0..10).await;
+    append_numbers(&client, 10..20).await;
+}
