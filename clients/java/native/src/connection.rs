@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use twinlog_client::{
-    CallResult, Client, ClientConfig, ClusterMetadata, Error, ErrorCode, Network, Subscription, TlsOptions,
+    CallResult, Client, ClientConfig, ClusterMetadata, Error, ErrorCode, Network, ReadReply, Subscription, TlsOptions,
 };
 
 use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
@@ -79,9 +79,28 @@ struct CommandExecutor {
 }
 
 struct OpenSubscription {
-    replies: Arc<tokio::sync::Mutex<Subscription>>,
+    replies: Arc<tokio::sync::Mutex<ReplySource>>,
     cancellation: CancellationToken,
     _cancellation_guard: DropGuard,
+}
+
+struct ReplySource {
+    subscription: Subscription,
+    /// With the number of replies before it.
+    last_reply: Option<(u64, ReadReply)>,
+}
+
+impl ReplySource {
+    async fn read_reply(&mut self, index: u64) -> Result<ReadReply, Error> {
+        self.last_reply.take_if(|(last_index, _)| *last_index != index);
+        if let Some((_, reply)) = &self.last_reply {
+            return Ok(reply.clone());
+        }
+        self.subscription.clear_error();
+        let reply = self.subscription.receive_records().await.expect("a subscription ends only after an error")?;
+        self.last_reply = Some((index, reply.clone()));
+        Ok(reply)
+    }
 }
 
 impl CommandExecutor {
@@ -121,15 +140,14 @@ impl CommandExecutor {
     fn request_records(&self, id: u64, command: NextRecords) {
         let mut subscriptions = self.subscriptions.lock().unwrap_or_else(PoisonError::into_inner);
         let subscription = subscriptions.entry(command.subscription_id).or_insert_with(|| {
-            let replies = Arc::new(self.client.subscribe(command.request.unwrap_or_default()).into());
+            let subscription = self.client.subscribe(command.request.unwrap_or_default());
+            let replies = Arc::new(ReplySource { subscription, last_reply: None }.into());
             let cancellation = self.cancellation.child_token();
             OpenSubscription { replies, _cancellation_guard: cancellation.clone().drop_guard(), cancellation }
         });
         let replies = subscription.replies.clone();
         self.spawn_read(id, &subscription.cancellation, async move {
-            let mut replies = replies.lock().await;
-            replies.clear_error();
-            let reply = replies.receive_records().await.expect("a subscription ends only after an error")?;
+            let reply = replies.lock().await.read_reply(command.reply_count).await?;
             Ok(CallResult::Read(reply).into())
         });
     }

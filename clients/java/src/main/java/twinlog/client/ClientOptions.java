@@ -3,14 +3,19 @@ package twinlog.client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import twinlog.client.Binding.ConnectOptions;
 
 /** The settings of a {@link Client}. */
 public final class ClientOptions {
+  /** With at most two CPUs, the default executor of CompletableFuture starts a thread for each task. */
+  private static final Executor DEFAULT_EXECUTOR = new ForkJoinPool(
+      Math.max(2, Runtime.getRuntime().availableProcessors()), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null,
+      /* asyncMode= */ true);
+
   private final ConnectOptions.Builder options = ConnectOptions.newBuilder();
-  private Executor executor = new CompletableFuture<Void>().defaultExecutor();
+  private Executor executor = DEFAULT_EXECUTOR;
 
   /** Sets the time limit of a call, with all its retries. Default: 5 s. */
   public ClientOptions setTimeout(Duration timeout) {
@@ -31,7 +36,7 @@ public final class ClientOptions {
   }
 
   /**
-   * Sets what completes the futures, and so runs their dependent actions. Default: that of {@link CompletableFuture}.
+   * Sets what completes the futures, and so runs their dependent actions. Default: a pool that all clients share.
    * {@code Runnable::run} saves a thread switch, but then no action may block.
    */
   public ClientOptions setExecutor(Executor executor) {

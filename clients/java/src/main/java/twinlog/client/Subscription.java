@@ -17,7 +17,7 @@ import twinlog.v1.LogOuterClass.SubscribeRequest;
  */
 public final class Subscription implements AutoCloseable {
   private final Connection connection;
-  private final NextRecords command;
+  private final NextRecords.Builder command;
   /** The latest read. It outlives a cancellation of its copy, {@code delivery}. */
   private CompletableFuture<ReadReply> read = CompletableFuture.completedFuture(null);
   private CompletableFuture<ReadReply> delivery = read;
@@ -25,7 +25,7 @@ public final class Subscription implements AutoCloseable {
 
   Subscription(Connection connection, SubscribeRequest request) {
     this.connection = connection;
-    command = NextRecords.newBuilder().setSubscriptionId(Connection.createId()).setRequest(request).build();
+    command = NextRecords.newBuilder().setSubscriptionId(Connection.createId()).setRequest(request);
   }
 
   /**
@@ -39,6 +39,7 @@ public final class Subscription implements AutoCloseable {
     boolean isDelivered = read.isDone() && !read.isCompletedExceptionally()
         && !delivery.isCompletedExceptionally() && delivery.join() == read.join();
     if (isDelivered || read.isCompletedExceptionally()) {
+      command.setReplyCount(command.getReplyCount() + (isDelivered ? 1 : 0));
       read = connection.submitCommand(
           Command.newBuilder().setNextRecords(command), completion -> completion.getReply().getRead());
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import twinlog.v1.LogOuterClass.AppendReply;
@@ -107,6 +108,24 @@ class ClientTest extends ClusterFixture {
     subscription.close();
     future.exceptionally(error -> null).join();
     assertThrows(IllegalStateException.class, subscription::receiveRecords);
+  }
+
+  @Test
+  void subscriptionRepeatsReplyThatWasLostToLackOfMemory() throws Exception {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    ClientOptions options = createOptions().setExecutor(task -> {
+      if (!hasFailed.getAndSet(true)) {
+        throw new OutOfMemoryError("unable to create native thread");
+      }
+      task.run();
+    });
+    long offset = client.append(createDeposit("heidi", 0)).join().getFirstOffset();
+    var request = SubscribeRequest.newBuilder().setGroup(client.findGroup("heidi")).setFromOffset(offset).build();
+    try (Client other = Client.connect(endpoints, options); Subscription subscription = other.subscribe(request)) {
+      assertThrows(TwinlogException.OutcomeUnknown.class, () -> subscription.pollRecords(TIMEOUT));
+      client.append(createDeposit("heidi", 1)).join();
+      assertEquals(offset, subscription.pollRecords(TIMEOUT).orElseThrow().getRecords(0).getOffset());
+    }
   }
 
   @Test
