@@ -46,3 +46,25 @@ In the seconds of the leadership's return, p99 was 6.6 to 7.2 ms, as before the 
 
 - Each client asked about each group, which about doubled that backlog. Now the first answer redirects all groups of a silent node, and at most 16 probes per 20 ms concern it.
 - New calls overtook the backlog (`group-isolation.md`), whose calls were rejected after 100 ms. A burst in over 32 groups is now served in the order of arrival.
+
+With both changes and those of `heal-storm.md`, no call failed. They were not measured one by one. `authorizations-rack-cut` ended after 38 s:
+
+| Workload | Failover | Stall of the cut | Of the hung rack | Solo p99 | Catch-up p99 | Paired after the cut |
+|---|---|---|---|---|---|---|
+| `authorizations-rack-cut` | One rack | 246 | 226 | 16.8 | 53.3, but 10 to 17 after the cut | 3,913 |
+| The same with transfers from 2 KiB | One rack, and the preferred one hangs | 231 | 336 | 9.0 | 21.9 | 2,819 |
+| `authorizations-rack-cut`, with 2.1% of steal | Each leader stays | 96 | 314 | 13.2 | 21.2 | 1,800 |
+| `node-shape`, shortened | One rack | 133 | | 6.5 | 6.7 | 609 |
+| `many-nodes` | One rack, but it won only 52% | 726 | | 47 | 345 | 2,262 |
+
+In the first row the cut was detected at 50 ms, the first fences succeeded at 65, the campaigns began at 72 to 82 and the first votes came at 99 to 118. The other rack began to fence at 100, so the margin is small.
+The rest of the stall is probably the backlog. At 600 nodes the shared disk made most fences take over 50 ms, so the campaigns did not start.
+
+## Decision
+
+One rack is the default, because transfers work through the whole cut. It is worse in the stall, by 45 ms at the user's load per node and by 150 ms on eight busy nodes, and no better in any latency.
+A cluster without transfers and generated clients should turn it off.
+
+## False failovers
+
+`peak-payments` (400,000/s) acknowledged nothing on one copy while real-time processes took 5% of each CPU in bursts of 2 to 30 ms (one run).

@@ -32,3 +32,19 @@ The solo p99 of those runs was 11.7 and 10.4 ms, so no pacing can reach 8 ms whi
 
 The first version of change 1 skipped the follower's delayed resynchronization if its leader had been first. A simulated leader then lost its group after the rejoin: a campaign
 against a failed leader does not end at that leader's messages. Now any message runs the delayed resynchronization first.
+
+## Results
+
+All three changes together, in a build that also has other work on the commit path. One run each.
+
+| Catch-up p99 (ms), paired after (s) | Before | After |
+|---|---|---|
+| `node-shape`, shortened | 11.0, 0.15 | 6.7, 0.61 |
+| `authorizations-rebuild`, shortened | 10.7, 4.1 | 8.9, 2.9. Every second after the failover is under 10 ms. |
+| `authorizations-rack-cut`, the first intervals after the cut | 43, 46 | 10, 15 |
+| Its whole catch-up, if each leader stays | 37.0, 2.4 | 21.2, 1.8 |
+| The same with one rack | 33.7, 4.9 | 53.3, 3.9. The intervals after the hung rack had 30 to 76 ms, for an unknown reason. |
+| `many-nodes` | 488, 2.8 | 345, 2.3 |
+
+At 600 nodes the disk still saturates, so the stagger gains little there. Next to try: transfers from 2 KiB as the default, which was better in both of its runs on eight nodes but
+was not run on more; deferring the survivors' segment merges, which ran during 45 to 60% of the catch-up; fewer flushes per rejoin.

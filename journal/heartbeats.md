@@ -19,3 +19,7 @@ The first version counted the interval from the last frame. Nodes that had start
 after 500 ms. Each link now has a phase from the boot ID.
 
 An unanswered ping is checked every 10 ms instead of every 2.5 ms.
+
+## Result
+
+The frames of an idle link fall to a tenth. The CPU time of 600 idle processes was not measured. With the 5,000 writes/s of `many-nodes`, the whole machine used 11 cores.
