@@ -122,8 +122,9 @@ pub enum TailReadError {
 pub enum TailEvent {
     /// The result of [`crate::Storage::read_tail`].
     EntriesRead { key: TailKey, result: Result<Entries, TailReadError> },
-    /// These tails must advance their bases to their commit positions, because the budget is exceeded (T8).
-    TrimDue(Vec<TailKey>),
+    /// The budget is exceeded. These are the tails with committed entries, in batches from old to new. The holder trims
+    /// the first batch in which it may trim a tail (T8).
+    TrimDue(Vec<Vec<TailKey>>),
     /// The scrub has found entries of this tail that are corrupt.
     Corrupt(TailKey),
     /// The file system has returned an error to the scrub of this tail.

@@ -29,11 +29,9 @@ impl Shard {
     }
 
     pub(super) fn handle_tail_event(&mut self, event: TailEvent) {
-        if let TailEvent::TrimDue(keys) = &event {
-            self.context.counters.tail_trims += keys.len() as u64;
-        }
         let (holder, io) = self.borrow_holder();
-        holder.handle_storage_event(io, event);
+        let trim_count = holder.handle_storage_event(io, event);
+        self.context.counters.tail_trims += trim_count as u64;
     }
 
     pub(super) fn handle_tail_request(&mut self, sender: ProcessId, group_id: GroupId, request: TailRequest) {

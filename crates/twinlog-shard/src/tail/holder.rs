@@ -127,7 +127,8 @@ impl HolderDriver {
         }
     }
 
-    pub fn handle_storage_event(&mut self, io: HolderIo, event: TailEvent) {
+    /// Returns the number of tails that it has trimmed.
+    pub fn handle_storage_event(&mut self, io: HolderIo, event: TailEvent) -> usize {
         match event {
             TailEvent::EntriesRead { key, result } => {
                 if let Some(read) =
@@ -137,15 +138,26 @@ impl HolderDriver {
                     self.step_holder(io, |holder, context| holder.handle_entries_read(context, read, entries));
                 }
             }
-            TailEvent::TrimDue(keys) => {
-                self.step_holder(io, |holder, context| keys.into_iter().for_each(|key| holder.trim_tail(context, key)));
-            }
+            TailEvent::TrimDue(batches) => return self.trim_oldest_tails(io, batches),
             // A running leader writes another tail. Otherwise this one is needed, and the error may end.
             TailEvent::Unreadable(key) if !self.has_running_leader(io.peers, key) => {}
             TailEvent::Corrupt(key) | TailEvent::Unreadable(key) => {
                 self.step_holder(io, |holder, context| holder.invalidate_tail(context, key))
             }
         }
+        0
+    }
+
+    /// Skips each tail without a running leader, because it may have the only copy of acknowledged writes (T8).
+    fn trim_oldest_tails(&mut self, io: HolderIo, batches: Vec<Vec<TailKey>>) -> usize {
+        for mut keys in batches {
+            keys.retain(|key| self.has_running_leader(io.peers, *key));
+            if !keys.is_empty() {
+                self.step_holder(io, |holder, context| keys.iter().for_each(|key| holder.trim_tail(context, *key)));
+                return keys.len();
+            }
+        }
+        0
     }
 
     fn has_running_leader(&self, peers: &PeerTable, key: TailKey) -> bool {

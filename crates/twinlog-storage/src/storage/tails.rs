@@ -140,9 +140,11 @@ fn free_space(context: &mut Context, lacks_space: bool) {
     if tails.get_stored_bytes() <= budget_bytes && tails.get_manifest().files.len() <= MAX_FILE_COUNT {
         return;
     }
-    let candidates = tails.list_trimmable_tails();
-    if let Some(oldest_file_id) = candidates.iter().map(|(_, file_id)| *file_id).min() {
-        let selected = candidates.into_iter().filter(|(_, file_id)| budget_bytes == 0 || *file_id == oldest_file_id);
-        context.events.push_back(Event::Tail(TailEvent::TrimDue(selected.map(|(key, _)| key).collect())));
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    for (key, file_id) in tails.list_trimmable_tails() {
+        batches.entry(if budget_bytes == 0 { 0 } else { file_id }).or_default().push(key);
+    }
+    if !batches.is_empty() {
+        context.events.push_back(Event::Tail(TailEvent::TrimDue(batches.into_values().collect())));
     }
 }

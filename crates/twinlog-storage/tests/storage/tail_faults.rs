@@ -130,9 +130,9 @@ impl Simulation {
             Event::Durable(sequence) => {
                 self.history.drain(..self.history.partition_point(|(written, _)| *written <= sequence) - 1);
             }
-            Event::Tail(TailEvent::TrimDue(keys)) => {
+            Event::Tail(TailEvent::TrimDue(batches)) => {
                 self.record_coverage("trims for space", 1);
-                keys.into_iter().for_each(|key| self.trim_tail(key));
+                batches[0].iter().for_each(|key| self.trim_tail(*key));
             }
             Event::Tail(TailEvent::EntriesRead { key, result: Ok(entries) }) => {
                 let expected = (self.reads.remove(&key).unwrap()..).map(|index| create_entry(key, index));

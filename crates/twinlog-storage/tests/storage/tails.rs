@@ -57,8 +57,8 @@ fn append_to_tail(node: &mut TestNode, key: TailKey, indexes: RangeInclusive<u64
 fn run_with_trims(node: &mut TestNode, duration: Duration) {
     node.run_for(duration);
     while let Some(event) = node.events.pop_front() {
-        let Event::Tail(TailEvent::TrimDue(keys)) = event else { continue };
-        for key in keys {
+        let Event::Tail(TailEvent::TrimDue(batches)) = event else { continue };
+        for &key in &batches[0] {
             let commit_index = find_tail(node, key).unwrap().commit.index.0;
             node.storage.write_tail(create_update(key, commit_index, commit_index, []));
         }

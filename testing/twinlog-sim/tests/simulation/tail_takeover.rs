@@ -86,6 +86,23 @@ fn read_errors_of_the_holder_only_delay_a_takeover() -> TestResult {
     simulation.finish()
 }
 
+#[test]
+fn holder_without_space_keeps_the_tail_of_a_lost_survivor() -> TestResult {
+    let (mut simulation, cut) = start_idle_tail(0, false, RACK_CUT)?;
+    let node_id = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).unwrap().replica_id.node_id.0;
+    for _ in 0..3 {
+        assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    }
+    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(Fault::FullDisk { node_id, free_bytes: 0 }, SECOND * 5);
+    simulation.run_for(SECOND * 6)?;
+    simulation.end_fault(cut);
+    simulation.finish()?;
+    assert_eq!(simulation.take_statistics().get_count("forced_recoveries"), 0);
+    Ok(())
+}
+
 /// Injects one random fault of a survivor or a holder during a loaded rack cut. No group may need a forced recovery, so
 /// the checker requires every acknowledged write.
 fn run_single_fault_in_a_cut(seed: u64) -> Result<u64, Violation> {
