@@ -133,6 +133,18 @@ fn leaders_stay_without_the_setting_or_on_a_slow_witness() -> TestResult {
 }
 
 #[test]
+fn every_busy_leader_stays_without_the_setting() -> TestResult {
+    let mut config = create_config(0, 4, 8000.0);
+    config.shard.fail_over_to_one_rack = false;
+    let simulation = run_cut(config, &[])?;
+    for (group, placement) in simulation.get_metadata().list_placements() {
+        let mode = simulation.get_replica(placement.primary_node_id, group).and_then(Replica::get_commit_mode);
+        assert_eq!(mode, Some(CommitMode::Solo), "group {group}");
+    }
+    Ok(())
+}
+
+#[test]
 fn leadership_returns_after_the_heal_without_a_stall() -> TestResult {
     let mut simulation = run_cut(create_config(0, 8, 1000.0), &[])?;
     simulation.end_all_faults();
