@@ -109,7 +109,7 @@ impl Simulation {
         let (reports, mut groups) = (self.collect_reports()?, Vec::new());
         for node_id in 0..self.config.node_count {
             for plan in twinlog_cluster::plan_takeovers(self.get_metadata(), &reports, node_id, |_| true) {
-                let request = twinlog_proto::v1::TakeOverFromTailRequest { group: plan.group };
+                let request = twinlog_proto::v1::TakeOverFromTailRequest { group: plan.group, check_only: false };
                 groups.extend(self.call_admin(node_id, AdminRequest::TakeOverFromTail(request))?.map(|_| plan.group));
             }
         }

@@ -67,6 +67,11 @@ impl Replica {
         Ok(())
     }
 
+    /// Makes a refused candidate read its register again, since the survivor may have changed its holder (T6).
+    pub fn repeat_tail_check(&mut self, context: &mut Context) {
+        self.process_input(context, |replica, _| replica.resume_refused_witness_vote());
+    }
+
     /// Returns what a candidate knows of the tail that its register names.
     pub fn get_tail_check(&self) -> Option<TailCheck> {
         let recovery = self.tail_recovery.as_ref()?;

@@ -24,7 +24,7 @@ use crate::lifecycle::Lifecycle;
 use crate::peers::PeerTable;
 use crate::scheduler::GroupScheduler;
 use crate::stages::{StageMonitor, WorkTotals};
-use crate::tail::{HolderCandidates, HolderDriver};
+use crate::tail::{HolderCandidates, HolderDriver, LinkChangeMonitor};
 use crate::time::NodeClock;
 use crate::witness::WitnessDriver;
 
@@ -52,6 +52,7 @@ pub(crate) struct ShardContext {
     pub witness: WitnessDriver,
     pub holder: HolderDriver,
     pub holder_candidates: HolderCandidates,
+    pub link_changes: LinkChangeMonitor,
     pub scheduler: GroupScheduler,
     pub readiness: readiness::Readiness,
     pub encoder: CommandEncoder,

@@ -72,9 +72,18 @@ impl Group {
         }
     }
 
+    /// Makes a replica that its register has refused read that again, because it may name another tail by now.
+    pub(crate) fn repeat_tail_check(&mut self, context: &mut ShardContext) {
+        if !self.replica.is_leader() {
+            self.step_replica(context, Replica::repeat_tail_check);
+        }
+    }
+
     /// Gives an operator's consent to the takeover from a tail, unless that is known not to elect the replica.
     pub(crate) fn allow_takeover(&mut self, context: &mut ShardContext) -> Result<(), api::Error> {
         let result = match self.describe_tail_check(context) {
+            // A tail without a command needs no consent, so it may have elected the replica since the operator's plan.
+            None if self.replica.is_leader() => return Ok(()),
             Some(check)
                 if matches!(check.state(), api::TailCheckState::Unavailable | api::TailCheckState::Incomplete) =>
             {

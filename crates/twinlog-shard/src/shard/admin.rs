@@ -27,7 +27,7 @@ impl Shard {
             AdminRequest::VerifyReplica(request) => self.verify_replica(GroupId(request.group)),
             AdminRequest::RetireReplica(request) => self.retire_replica(request),
             AdminRequest::RecoverReplica(request) => self.recover_replica(request),
-            AdminRequest::TakeOverFromTail(request) => self.take_over_from_tail(GroupId(request.group)),
+            AdminRequest::TakeOverFromTail(request) => self.take_over_from_tail(request),
         };
         match changed_group {
             Ok(group_id) => {
@@ -79,9 +79,14 @@ impl Shard {
         Ok(group_id)
     }
 
-    fn take_over_from_tail(&mut self, group_id: GroupId) -> Result<GroupId, api::Error> {
+    fn take_over_from_tail(&mut self, request: api::TakeOverFromTailRequest) -> Result<GroupId, api::Error> {
+        let group_id = GroupId(request.group);
         let group = self.groups.get_mut(group_id).ok_or_else(|| self.context.create_no_replica_error(group_id))?;
-        group.allow_takeover(&mut self.context)?;
+        if request.check_only {
+            group.repeat_tail_check(&mut self.context);
+        } else {
+            group.allow_takeover(&mut self.context)?;
+        }
         Ok(group_id)
     }
 

@@ -69,6 +69,7 @@ impl Shard {
         let mut context = ShardContext {
             holder: HolderDriver::recover(holder_io, setup.process_id, setup.disk_status),
             holder_candidates: Default::default(),
+            link_changes: Default::default(),
             clock: NodeClock::new(now, setup.config.max_clock_offset, stored_timestamp_ms),
             witness: WitnessDriver::new(registers, probes, rollback),
             config: setup.config,

@@ -83,6 +83,13 @@ impl Shard {
                 }
             });
         }
+        if context.link_changes.poll_change(now, &context.peers) {
+            self.groups.for_each_group(|group| {
+                if group.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer)) {
+                    group.repeat_tail_check(context);
+                }
+            });
+        }
         // The first call to a witness that has become slow times out early.
         let is_witness_available = context.witness.get_rollback_guard().get_store_loss().is_none()
             && context.witness.get_rollback_driver().count_unanswered_calls() <= 1;

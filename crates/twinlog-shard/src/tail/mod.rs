@@ -3,8 +3,10 @@
 mod candidates;
 mod cleanup;
 mod holder;
+mod link_changes;
 mod reads;
 mod record_calls;
 
 pub(crate) use self::candidates::HolderCandidates;
 pub(crate) use self::holder::{HolderDriver, HolderIo, LocalMessage};
+pub(crate) use self::link_changes::LinkChangeMonitor;

@@ -103,6 +103,20 @@ fn holder_without_space_keeps_the_tail_of_a_lost_survivor() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn peer_takes_over_from_a_holder_that_was_chosen_after_its_refusal() -> TestResult {
+    let (mut simulation, cut) = start_idle_tail(0, true, RACK_CUT)?;
+    let first_holder = simulation.get_replica(NODE_B, 0).and_then(Replica::get_awaited_holder).unwrap();
+    simulation.start_fault(Fault::Kill { node_id: first_holder.node_id.0 });
+    simulation.run_for(SECOND)?;
+    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    simulation.inject_fault(Fault::Wipe { node_id: NODE_A }, SECOND);
+    simulation.run_for(SECOND * 2)?;
+    simulation.end_fault(cut);
+    simulation.run_until("the peer leads", SECOND * 6, |simulation| Ok(is_peer_leading(simulation)))?;
+    simulation.finish()
+}
+
 /// Injects one random fault of a survivor or a holder during a loaded rack cut. No group may need a forced recovery, so
 /// the checker requires every acknowledged write.
 fn run_single_fault_in_a_cut(seed: u64) -> Result<u64, Violation> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use twinlog_consensus::BlockedReason;
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, ReplicaStatus, TailCheckState, TakeOverFromTailRequest};
 
 use super::{ReplicaExtent, execution::POLL_INTERVAL};
@@ -55,6 +56,18 @@ pub async fn wait_for_tail_checks(
     is_selected: impl Fn(u32) -> bool,
     timeout: Duration,
 ) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
+    if metadata.allows_format_version(ClusterVersion::V5) {
+        let kept_replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
+        let is_refused =
+            |replica: &&ReplicaStatus| replica.tail_check.is_some() || !replica.fencing_node_ids.is_empty();
+        let groups: Vec<_> = kept_replicas.filter(is_refused).map(|replica| replica.group).collect();
+        // The survivor may have changed its holder since the kept replica has read the register.
+        for group in groups.into_iter().filter(|group| is_selected(*group)) {
+            request_takeover(admin, &metadata, keep_node_id, TakeOverFromTailRequest { group, check_only: true })
+                .await?;
+        }
+        (metadata, reports) = admin.inspect_nodes(metadata).await?;
+    }
     let start_time = Instant::now();
     let transient_reasons = [BlockedReason::RegisterNotRead, BlockedReason::NoQuorum].map(|reason| reason.to_string());
     let is_pending = |replica: &&ReplicaStatus| {
@@ -76,6 +89,16 @@ pub async fn wait_for_tail_checks(
     Ok((metadata, reports))
 }
 
+async fn request_takeover(
+    admin: &AdminClient,
+    metadata: &ClusterMetadata,
+    node_id: u32,
+    request: TakeOverFromTailRequest,
+) -> Result<ReplicaStatus, ClusterError> {
+    let address = &metadata.find_node(node_id).ok_or(ClusterError::UnknownNode { node_id })?.client_address;
+    admin.change_node(address, async |mut stub| stub.take_over_from_tail(request).await).await
+}
+
 /// Starts the takeovers of `plans`, and waits until each group has a leader. Fails once no kept log has grown for `timeout`.
 pub async fn execute_takeovers(
     admin: &AdminClient,
@@ -84,9 +107,7 @@ pub async fn execute_takeovers(
     timeout: Duration,
 ) -> Result<(), ClusterError> {
     for &TakeoverPlan { group, kept_replica: ReplicaExtent { node_id, .. }, .. } in plans {
-        let address = &metadata.find_node(node_id).ok_or(ClusterError::UnknownNode { node_id })?.client_address;
-        let request = TakeOverFromTailRequest { group };
-        admin.change_node(address, async |mut stub| stub.take_over_from_tail(request).await).await?;
+        request_takeover(admin, metadata, node_id, TakeOverFromTailRequest { group, check_only: false }).await?;
     }
     let (mut remaining_plans, mut progress_time) = (plans.to_vec(), Instant::now());
     while !remaining_plans.is_empty() {

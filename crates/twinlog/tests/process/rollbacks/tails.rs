@@ -91,6 +91,31 @@ async fn recover_reports_the_tail_of_a_rebooted_holder_and_still_appends_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn recover_finds_a_holder_that_was_chosen_after_the_refusal_of_the_peer() {
+    let cluster = TestCluster::start(6, 1).await;
+    let survivor_address = &cluster.get_node(0).address;
+    let status = cluster.wait_for_node(survivor_address, |_| true).await;
+    let peer_node_id = *status.replicas[0].pair_node_ids.iter().max().unwrap();
+    let peer_address = &cluster.get_node(peer_node_id).address;
+    let rack_kill = cluster.inject("kill --target rack-b").await;
+    wait_for_holder(&cluster).await;
+    let cut = cluster.inject("cut --from rack-a --to rack-b").await;
+    cluster.undo_fault(rack_kill).await.unwrap();
+    let get_checked_holder = |status: &NodeStatus| Some(status.replicas.first()?.tail_check.as_ref()?.holder_node_id);
+    let status = cluster.wait_for_node(peer_address, |status| get_checked_holder(status).is_some()).await;
+    let first_holder = get_checked_holder(&status).unwrap();
+
+    cluster.inject(&format!("kill --target node:{first_holder}")).await;
+    cluster.set_balance(0, 30).await;
+    wait_for_holder(&cluster).await;
+    cluster.wait_for_node(survivor_address, |status| status.replicas[0].tail_protected).await;
+    cluster.inject("kill --target node:0").await;
+    cluster.undo_fault(cut).await.unwrap();
+    cluster.run_successfully(&format!("cluster recover --group 0 --keep-node {peer_node_id}"));
+    wait_for_balance(peer_address, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn peer_with_tail_takeover_needs_no_operator() {
     let (cluster, peer_node_id) = start_with_lost_survivor(vec!["shard.tail_takeover=true".into()], None).await;
     wait_for_balance(&cluster.get_node(peer_node_id).address, 30).await;
