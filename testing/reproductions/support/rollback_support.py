@@ -66,8 +66,8 @@ class FaultCluster(ProcessCluster):
         state = self.read_balance(node_id, timeout_s, no_forward=True)
         assert not isinstance(state, str), f"node {node_id} does not lead after timeout_s={timeout_s}: {state}"
 
-    def start_with_other_route(self, name):
-        """Starts node 0 on the directory name, with its own addresses, and returns an index into endpoints.
+    def start_with_other_route(self, name, node_id=0):
+        """Starts node_id on the directory name, with its own addresses, and returns an index into endpoints.
 
         The process binds other ports. So it is a machine to which only the clients of that endpoint are routed.
         """
@@ -80,15 +80,15 @@ class FaultCluster(ProcessCluster):
                 TWINLOG,
                 "node",
                 "--node-id",
-                0,
+                node_id,
                 "--rack",
-                "rack-a",
+                f"rack-{'ab'[node_id % 2]}",
                 "--data-dir",
                 self.directory / name,
                 "--client-address",
-                self.endpoints[0],
+                self.endpoints[node_id],
                 "--peer-address",
-                self.get_peer_address(0),
+                self.get_peer_address(node_id),
                 "--set",
                 f"client_listen_address={self.endpoints[index]}",
                 "--set",
@@ -98,6 +98,7 @@ class FaultCluster(ProcessCluster):
                 "--fault-file",
                 self.directory / f"{name}.faults",
                 *self.store_flags,
+                *self.node_flags,
             ],
         )
         return index

@@ -73,10 +73,10 @@ def import_stubs():
         flags = ["-Iproto", f"--python_out={output_directory}", f"--grpc_python_out={output_directory}"]
         assert protoc.main(["protoc", *flags, *proto_paths]) == 0, f"protoc failed on {proto_paths}"
         sys.path.insert(0, output_directory)
-        from twinlog.v1 import log_pb2, log_pb2_grpc
+        from twinlog.v1 import admin_pb2, admin_pb2_grpc, log_pb2, log_pb2_grpc
 
         sys.path.remove(output_directory)
-    return log_pb2, log_pb2_grpc
+    return admin_pb2, admin_pb2_grpc, log_pb2, log_pb2_grpc
 
 
 sys.excepthook = report_exception
@@ -86,7 +86,7 @@ os.environ.update(GRPC_VERBOSITY="NONE", GRPC_ENABLE_FORK_SUPPORT="0")  # grpc r
 import grpc  # noqa: E402
 
 TWINLOG = find_binary("TWINLOG")
-log_pb2, log_pb2_grpc = import_stubs()
+admin_pb2, admin_pb2_grpc, log_pb2, log_pb2_grpc = import_stubs()
 
 
 def wait_until(condition, timeout_s, interval_s=0.2):
@@ -421,9 +421,9 @@ class ProcessCluster:
         return f"{self.host}:{self.PEER_PORT + node_id}"
 
     def set_faults(self, node_id, faults):
-        (self.directory / f"node-{node_id}.faults").write_text(
-            json.dumps({"sequence": time.time_ns() // 1000, **faults})
-        )
+        temporary_path = self.directory / f"node-{node_id}.faults.new"
+        temporary_path.write_text(json.dumps({"sequence": time.time_ns() // 1000, **faults}))
+        temporary_path.rename(self.directory / f"node-{node_id}.faults")
         if process := self.processes.get(f"node-{node_id}"):
             process.send_signal(signal.SIGUSR1)
 
