@@ -26,8 +26,8 @@ pub use operations::editor::{ClusterEditor, read_command_write};
 pub use operations::init::{InitOptions, build_initial_metadata, build_initial_registers, initialize_cluster};
 pub use operations::recovery::{
     GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan, execute_recovery, execute_takeovers,
-    plan_recovery, plan_takeovers, record_recoveries, select_remaining_groups, select_unavailable_groups,
-    wait_for_tail_checks,
+    index_leaders, plan_recovery, plan_takeovers, record_recoveries, select_remaining_groups,
+    select_unavailable_groups, wait_for_tail_checks,
 };
 pub use operations::retention::RetentionImpact;
 pub use operations::store_rebuild::{AwaitedRegister, StoreCondition, build_awaited_registers};

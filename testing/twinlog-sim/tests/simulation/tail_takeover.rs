@@ -113,7 +113,9 @@ fn peer_takes_over_from_a_holder_that_was_chosen_after_its_refusal() -> TestResu
     simulation.inject_fault(Fault::Wipe { node_id: NODE_A }, SECOND);
     simulation.run_for(SECOND * 2)?;
     simulation.end_fault(cut);
-    simulation.run_until("the peer leads", SECOND * 6, |simulation| Ok(is_peer_leading(simulation)))?;
+    simulation.run_until("the peer leads a new pair", SECOND * 6, |simulation| {
+        Ok(simulation.get_replica(NODE_B, 0).and_then(Replica::get_commit_mode) == Some(CommitMode::Paired))
+    })?;
     simulation.finish()
 }
 

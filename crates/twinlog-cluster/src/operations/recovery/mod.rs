@@ -17,7 +17,7 @@ use twinlog_proto::v1::{
 
 pub use self::execution::execute_recovery;
 use self::takeover::get_tail_state;
-pub use self::takeover::{TakeoverPlan, execute_takeovers, plan_takeovers, wait_for_tail_checks};
+pub use self::takeover::{TakeoverPlan, execute_takeovers, index_leaders, plan_takeovers, wait_for_tail_checks};
 use crate::{
     ClusterError, NodeReports,
     metadata::check_supported,

@@ -1,5 +1,6 @@
 //! Recovers groups from the tails of their lost survivors, which loses no write and keeps the generation (T5).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -45,6 +46,12 @@ pub fn plan_takeovers(
         Some(TakeoverPlan { group, kept_replica, holder_node_id: check.holder_node_id })
     });
     plans.collect()
+}
+
+/// Returns the leader's node of each group that has a leader.
+pub fn index_leaders(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMap<u32, u32> {
+    let groups = (0..).zip(index_replicas(metadata, reports));
+    groups.filter_map(|(group, replicas)| Some((group, find_leader(&replicas)?.0))).collect()
 }
 
 /// Inspects the cluster again until no selected replica of `keep_node_id` waits for a reachable holder, or for at most

@@ -7,8 +7,8 @@ use anyhow::{bail, ensure};
 use serde_json::json;
 use twinlog_cluster::{
     AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan, execute_recovery,
-    execute_takeovers, plan_recovery, plan_takeovers, select_remaining_groups, select_unavailable_groups,
-    wait_for_tail_checks,
+    execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
+    select_unavailable_groups, wait_for_tail_checks,
 };
 use twinlog_proto::format::ClusterVersion;
 
@@ -75,6 +75,15 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     };
     let needs_force = |group: &u32| takeovers.binary_search_by_key(group, |plan| plan.group).is_err();
     groups.retain(needs_force);
+    let selected_count = groups.len();
+    if !(arguments.dry_run || arguments.accept_data_loss) {
+        // A peer can take over by itself while this command waits for its tail.
+        let leaders = index_leaders(&metadata, &reports);
+        for group in groups.extract_if(.., |group| leaders.contains_key(group)) {
+            eprintln!("group {group} is skipped, because node {} leads it", leaders[&group]);
+        }
+    }
+    let has_led_group = groups.len() < selected_count;
     skipped_groups.retain(|group, _| needs_force(group));
     for (group, node_id) in &skipped_groups {
         eprintln!(
@@ -95,7 +104,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
             request.groups.len()
         );
     }
-    let is_finished = request.groups.is_empty() && !takeovers.is_empty();
+    let is_finished = request.groups.is_empty() && (has_led_group || !takeovers.is_empty());
     let mut plans = if is_finished { Vec::new() } else { plan_recovery(&metadata, &reports, &request)? };
     ensure!(
         is_finished || !plans.is_empty(),

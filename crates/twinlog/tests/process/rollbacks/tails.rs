@@ -111,8 +111,10 @@ async fn recover_finds_a_holder_that_was_chosen_after_the_refusal_of_the_peer() 
     cluster.wait_for_node(survivor_address, |status| status.replicas[0].tail_protected).await;
     cluster.inject("kill --target node:0").await;
     cluster.undo_fault(cut).await.unwrap();
-    cluster.run_successfully(&format!("cluster recover --group 0 --keep-node {peer_node_id}"));
+    let recover = format!("cluster recover --group 0 --keep-node {peer_node_id}");
+    cluster.run_successfully(&recover);
     wait_for_balance(peer_address, 30).await;
+    assert!(cluster.run_successfully(&recover).contains("recovered 0 groups"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
