@@ -413,3 +413,8 @@ fn full_leader_hands_over_to_a_peer_that_is_leaving_only_for_an_append() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn backfill_does_not_block_the_compaction_of_a_refused_snapshot() -> TestResult {
+    twinlog_sim::run_seed(705_699).map(drop)
+}

@@ -54,10 +54,14 @@ impl Group {
         })
     }
 
-    /// Returns whether the log is compacted in the pause after another follower's failed transfer. Each transfer stops
-    /// that, so two followers that take turns would keep the snapshot too large for both.
-    fn is_compacting_for_other_follower(&self, context: &ShardContext, follower: ReplicaId) -> bool {
-        let is_paused = |other: &Transfer| other.follower != follower && context.now.monotonic < other.retry_at;
+    /// Returns whether the log is compacted in the pause after a failed transfer to another replica than `receiver`.
+    /// Each transfer and each backfill of a tail stops that, and would keep the snapshot too large for that replica.
+    pub(in crate::group) fn is_compacting_for_other_follower(
+        &self,
+        context: &ShardContext,
+        receiver: ReplicaId,
+    ) -> bool {
+        let is_paused = |other: &Transfer| other.follower != receiver && context.now.monotonic < other.retry_at;
         self.streams.last_transfers.iter().any(is_paused) && context.storage.is_compaction_due(self.id)
     }
 

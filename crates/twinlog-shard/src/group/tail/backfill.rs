@@ -27,6 +27,7 @@ impl Group {
             && !context.peers.is_disk_full(peer);
         let is_possible = !is_trimmed
             && !progress.is_rejected
+            && !self.is_compacting_for_other_follower(context, progress.holder.replica_id)
             && context.holder_candidates.is_usable(progress.holder)
             && context.get_log(self.id).get_first_sendable_index() <= peer_index.get_next();
         (is_possible && !is_peer_catching_up).then_some(progress)
