@@ -203,6 +203,8 @@ pub enum SystemRecord<'a> {
     Received {
         source_group: u32,
         position: ChannelPosition,
+        /// Set after the loss of the position: the log may have later credits, with debits up to this logical time.
+        in_doubt_until: Option<u64>,
     },
     Hold {
         id: &'a [u8],
@@ -224,6 +226,8 @@ pub enum SystemRecord<'a> {
     Rejection {
         origin: CreditOrigin,
         checksum: u32,
+        /// Set if the credit may have been applied.
+        is_in_doubt: bool,
     },
 }
 
@@ -240,9 +244,11 @@ impl<'a> SystemRecord<'a> {
                 position: ChannelPosition::decode(&mut value)?,
                 is_reconciliation: value.read_u8()? != 0,
             },
-            KIND_RECEIVED => {
-                Self::Received { source_group: key.read_u32()?, position: ChannelPosition::decode(&mut value)? }
-            }
+            KIND_RECEIVED => Self::Received {
+                source_group: key.read_u32()?,
+                position: ChannelPosition::decode(&mut value)?,
+                in_doubt_until: (!value.remaining.is_empty()).then(|| value.read_varint()).transpose()?,
+            },
             KIND_HOLD if is_tombstone => {
                 let has_expired = value.read_u8()? != 0;
                 Self::ClosedHold { id: key.remaining, hold: HoldRef::decode(value)?, has_expired }
@@ -259,6 +265,7 @@ impl<'a> SystemRecord<'a> {
             KIND_REJECTION => Self::Rejection {
                 origin: CreditOrigin { source_group: key.read_u32()?, sequence: key.read_u64()? },
                 checksum: key.read_u32()?,
+                is_in_doubt: !value.remaining.is_empty(),
             },
             _ => return Err(DecodeError("the kind of a system record is unknown")),
         })
@@ -272,7 +279,7 @@ impl<'a> SystemRecord<'a> {
             Self::Received { source_group, .. } => RowKey::for_received_position(source_group),
             Self::Hold { id, .. } | Self::ClosedHold { id, .. } => RowKey::for_hold(id),
             Self::Timer { delay_ms, number, .. } => RowKey::for_timer(delay_ms, number),
-            Self::Rejection { origin, checksum } => RowKey::for_rejection(origin, checksum),
+            Self::Rejection { origin, checksum, .. } => RowKey::for_rejection(origin, checksum),
         })
     }
 
@@ -291,7 +298,10 @@ impl<'a> SystemRecord<'a> {
                 position.encode(output);
                 output.push(is_reconciliation.into());
             }
-            Self::Received { position, .. } => position.encode(output),
+            Self::Received { position, in_doubt_until, .. } => {
+                position.encode(output);
+                in_doubt_until.into_iter().for_each(|logical_time| put_varint(output, logical_time));
+            }
             Self::Hold { hold, .. } => hold.encode(output),
             Self::ClosedHold { hold, has_expired, .. } => {
                 output.push(has_expired.into());
@@ -302,7 +312,8 @@ impl<'a> SystemRecord<'a> {
                 put_varint(output, timer.hold_offset);
                 output.extend_from_slice(timer.hold_id);
             }
-            Self::Timer { timer: None, .. } | Self::Rejection { .. } => {}
+            Self::Timer { timer: None, .. } => {}
+            Self::Rejection { is_in_doubt, .. } => output.extend(is_in_doubt.then_some(1)),
         }
     }
 
@@ -326,7 +337,7 @@ impl<'a> SystemRecord<'a> {
                 };
                 Row::Outbox(api::OutboxCredit { sequence: offset, credit: Some(credit) })
             }
-            Self::Received { source_group, position } => {
+            Self::Received { source_group, position, .. } => {
                 Row::Received(api::ChannelPosition { group: source_group, sequence: position.sequence })
             }
             Self::Hold { id, hold } => Row::Hold(convert_hold(id, hold)),

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
+use twinlog_proto::v1::CreditState;
 
 use crate::{ChannelPosition, CreditRef, OutboxCredit};
 
@@ -127,6 +128,26 @@ fn read_credit<'a>(decoder: &mut Decoder<'a>) -> Result<(ChannelPosition, Credit
     Ok((ChannelPosition::decode(decoder)?, CreditRef::parse(decoder.read_prefixed_bytes()?)?))
 }
 
+/// The final outcome of a credit that is not known to be applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Rejection {
+    /// Set if the credit may have been applied, because the record that would show it is lost.
+    pub is_in_doubt: bool,
+}
+
+impl Rejection {
+    pub const IN_DOUBT: Self = Self { is_in_doubt: true };
+}
+
+/// Returns the state that replies show for an acknowledged credit.
+pub(super) fn get_credit_state(rejection: Option<Rejection>) -> CreditState {
+    match rejection {
+        None => CreditState::Applied,
+        Some(Rejection::IN_DOUBT) => CreditState::Pending,
+        Some(_) => CreditState::Rejected,
+    }
+}
+
 /// The state of a channel at its destination after a [`Delivery`]. It stays true however late it arrives.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Acknowledgement {
@@ -137,8 +158,8 @@ pub struct Acknowledgement {
     pub(super) received: ChannelPosition,
     /// At least that of the entry which has logged `received`.
     pub(super) logical_time: u64,
-    /// The rejected ones among the credits of the delivery.
-    pub(super) rejected_sequences: Vec<u64>,
+    /// The rejections among the credits of the delivery, by ascending sequence.
+    pub(super) rejections: Vec<(u64, Rejection)>,
     /// Set if that entry survives the loss of one disk.
     pub has_two_copies: bool,
     /// False if `received` is none of the delivery's credits. An outdated leader must not send that.
@@ -153,8 +174,11 @@ impl Acknowledgement {
         put_varint(output, self.credit_count as u64);
         self.received.encode(output);
         put_varint(output, self.logical_time);
-        put_varint(output, self.rejected_sequences.len() as u64);
-        self.rejected_sequences.iter().for_each(|sequence| put_varint(output, *sequence));
+        put_varint(output, self.rejections.len() as u64);
+        for (sequence, rejection) in &self.rejections {
+            put_varint(output, *sequence);
+            output.push(rejection.is_in_doubt.into());
+        }
     }
 
     pub fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
@@ -167,7 +191,9 @@ impl Acknowledgement {
             credit_count: decoder.read_varint()? as usize,
             received: ChannelPosition::decode(decoder)?,
             logical_time: decoder.read_varint()?,
-            rejected_sequences: (0..decoder.read_varint()?).map(|_| decoder.read_varint()).collect::<Result<_, _>>()?,
+            rejections: (0..decoder.read_varint()?)
+                .map(|_| Ok((decoder.read_varint()?, Rejection { is_in_doubt: decoder.read_u8()? != 0 })))
+                .collect::<Result<_, DecodeError>>()?,
         })
     }
 }

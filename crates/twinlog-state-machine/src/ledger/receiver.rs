@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
 
-use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_CREDIT_COUNT, Predecessor};
+use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_CREDIT_COUNT, Predecessor, Rejection};
 use super::rows::Rows;
 use super::transaction::Transaction;
-use crate::{AppliedState, ChannelPosition, CreditOrigin, RowKey, SystemRecord};
+use crate::{AppliedState, ChannelPosition, CreditOrigin, CreditRef, RowKey, SystemRecord};
 
 /// A credit takes up to three records: its hold, its rejection and the position of its channel.
 const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 3;
@@ -17,6 +17,8 @@ const _: () = assert!(MAX_DELIVERY_CREDIT_COUNT <= MAX_BATCH_CREDIT_COUNT);
 /// A channel for which this leader has recently logged a credit.
 struct RecentChannel {
     received: ChannelPosition,
+    /// That of the [`SystemRecord::Received`].
+    in_doubt_until: Option<u64>,
     /// The highest logical time among the debits of those credits.
     logical_time: u64,
     /// Set since the last eviction.
@@ -80,6 +82,22 @@ impl CreditReceiver {
         (is_new && self.trusts_predecessors(delivery)).then(ChannelPosition::default)
     }
 
+    /// Returns a bound on the logical time of the credits that the log may have after the channel's position, if that
+    /// was lost and the first credit of `delivery` is within the bound.
+    fn find_doubt_bound(&self, delivery: &Delivery, rows: &Rows, received: ChannelPosition) -> Option<u64> {
+        let bound = if received == ChannelPosition::LOST {
+            Some(self.evicted_logical_time)
+        } else if let Some(channel) = self.recent_channels.get(&delivery.source_group) {
+            channel.in_doubt_until
+        } else {
+            match rows.find_record(&RowKey::for_received_position(delivery.source_group)) {
+                Some((_, SystemRecord::Received { in_doubt_until, .. })) => in_doubt_until,
+                _ => None,
+            }
+        };
+        bound.filter(|logical_time| delivery.first_logical_time <= *logical_time)
+    }
+
     /// Returns how many credits of `delivery` precede its new ones, or `None` if it does not continue `received`.
     fn count_duplicates(&self, delivery: &Delivery, received: ChannelPosition) -> Option<usize> {
         let follows = self.trusts_predecessors(delivery) && received.sequence < delivery.get_first_sequence();
@@ -127,7 +145,7 @@ impl CreditReceiver {
         &mut self,
         transaction: &mut Transaction<'_>,
         delivery: &Delivery,
-        new_rejections: &mut Vec<SystemRecord<'static>>,
+        new_rejections: &mut Vec<(RowKey, Rejection)>,
     ) -> Acknowledgement {
         let (rows, source_group) = (transaction.rows, delivery.source_group);
         let old_position = self
@@ -135,31 +153,31 @@ impl CreditReceiver {
             .or_else(|| rows.find_position(&RowKey::for_received_position(source_group)))
             .expect("the position of the channel has been looked up");
         let first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
-        let (mut received, mut is_match, mut rejected_sequences) = (old_position, false, Vec::new());
+        let in_doubt_until = self.find_doubt_bound(delivery, rows, old_position);
+        let (mut received, mut is_match, mut rejections) = (old_position, false, Vec::new());
         for (index, (position, credit)) in delivery.iterate_credits().enumerate() {
             let origin = CreditOrigin { source_group, sequence: position.sequence };
-            let rejection = SystemRecord::Rejection { origin, checksum: position.checksum };
-            let mut is_rejected = new_rejections.contains(&rejection)
-                || rows.find_record(&RowKey::for_rejection(origin, position.checksum)).is_some();
+            let key = RowKey::for_rejection(origin, position.checksum);
+            let new_rejection = new_rejections.iter().find(|(other_key, _)| *other_key == key).map(|entry| entry.1);
+            let mut rejection = new_rejection.or_else(|| rows.find_rejection(&key));
             if index >= first_new_index {
                 received = position;
-                // After the reconciliation of a lost position, a rejected credit can seem new.
-                if !is_rejected && !transaction.apply_credit(credit, Some(origin), position.generation) {
-                    transaction.add_system_record(rejection);
-                    new_rejections.push(rejection);
-                    is_rejected = true;
+                // After the loss of a position, a rejected credit can seem new.
+                if new_rejection.is_none() && rows.find_record(&key).is_none() {
+                    rejection = log_credit(transaction, origin, (position, credit), in_doubt_until.is_some());
+                    new_rejections.extend(rejection.map(|rejection| (key, rejection)));
                 }
             }
-            rejected_sequences.extend(is_rejected.then_some(position.sequence));
+            rejections.extend(rejection.map(|rejection| (position.sequence, rejection)));
             is_match |= position == received;
         }
         if received != old_position {
-            transaction.add_system_record(SystemRecord::Received { source_group, position: received });
+            transaction.add_system_record(SystemRecord::Received { source_group, position: received, in_doubt_until });
             transaction.raise_logical_time(delivery.last_logical_time);
-            let new_channel = RecentChannel { received, logical_time: 0, is_used: true };
+            let new_channel = RecentChannel { received, in_doubt_until, logical_time: 0, is_used: true };
             let channel = self.recent_channels.entry(source_group).or_insert(new_channel);
             let logical_time = channel.logical_time.max(delivery.last_logical_time);
-            *channel = RecentChannel { received, logical_time, is_used: true };
+            *channel = RecentChannel { received, in_doubt_until, logical_time, is_used: true };
         }
         Acknowledgement {
             predecessor: delivery.predecessor,
@@ -167,9 +185,26 @@ impl CreditReceiver {
             credit_count: delivery.credit_count,
             received,
             logical_time: 0,
-            rejected_sequences,
+            rejections,
             has_two_copies: false,
             is_match,
         }
     }
+}
+
+/// Applies `credit`, or else logs its hold and its rejection, and returns that.
+fn log_credit(
+    transaction: &mut Transaction<'_>,
+    origin: CreditOrigin,
+    (position, credit): (ChannelPosition, CreditRef<'_>),
+    is_in_doubt: bool,
+) -> Option<Rejection> {
+    if is_in_doubt {
+        transaction.hold_in_doubt_credit(credit, origin);
+    } else if transaction.apply_credit(credit, Some(origin), position.generation) {
+        return None;
+    }
+    let rejection = SystemRecord::Rejection { origin, checksum: position.checksum, is_in_doubt };
+    transaction.add_system_record(rejection);
+    Some(Rejection { is_in_doubt })
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::delivery::Rejection;
 use crate::conditions::KeyState;
 use crate::{ChannelPosition, HoldRef, IndexKey, IndexQuery, IndexValue, LeaderState, LogView, RowKey, SystemRecord};
 
@@ -117,6 +118,14 @@ impl Rows {
         match self.find_record(&RowKey::for_hold(hold_id))? {
             (offset, SystemRecord::Hold { hold, .. }) => Some((offset, hold)),
             _ => None,
+        }
+    }
+
+    /// Returns the rejection that `key` has or may have had, if `key` has been looked up.
+    pub(super) fn find_rejection(&self, key: &RowKey) -> Option<Rejection> {
+        match self.find_record(key) {
+            Some((_, SystemRecord::Rejection { is_in_doubt, .. })) => Some(Rejection { is_in_doubt }),
+            _ => self.is_unreadable(key).then_some(Rejection::IN_DOUBT),
         }
     }
 

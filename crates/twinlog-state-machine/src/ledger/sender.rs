@@ -9,7 +9,9 @@ use twinlog_consensus::LogIndex;
 use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use twinlog_proto::v1::CreditState;
 
-use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_BYTES, MAX_DELIVERY_CREDIT_COUNT, Predecessor};
+use super::delivery::{
+    Acknowledgement, Delivery, MAX_DELIVERY_BYTES, MAX_DELIVERY_CREDIT_COUNT, Predecessor, Rejection, get_credit_state,
+};
 use super::rows::Rows;
 use super::transaction::Transaction;
 use crate::{AppliedState, ChannelPosition, CreditOrigin, LedgerState, OutboxCredit, RowKey, SystemRecord};
@@ -75,9 +77,9 @@ pub struct CreditSender {
     stopped_channels: BTreeMap<u32, StoppedChannel>,
     /// The destination and the last credit of each acknowledgement that is not logged yet.
     settlements: Vec<(u32, ChannelPosition)>,
-    /// The rejected ones among the acknowledged credits, until their rows are logged.
-    rejected_sequences: BTreeSet<u64>,
-    /// The highest sequence that has left `rejected_sequences`.
+    /// The rejections of the acknowledged credits by sequence, until their rows are logged.
+    rejections: BTreeMap<u64, Rejection>,
+    /// The highest sequence that has left `rejections`.
     last_logged_rejection: u64,
     /// The offset of this leader's first record.
     first_own_sequence: u64,
@@ -101,7 +103,7 @@ impl CreditSender {
             unknown_positions: BTreeSet::new(),
             stopped_channels: BTreeMap::new(),
             settlements: Vec::new(),
-            rejected_sequences: BTreeSet::new(),
+            rejections: BTreeMap::new(),
             last_logged_rejection: 0,
             first_own_sequence: state.get_next_offset(),
             acknowledged_logical_time: 0,
@@ -262,9 +264,10 @@ impl CreditSender {
         channel.acknowledged = Some(position);
         self.settlements.push((destination_group, position));
         for sequence in channel.pending_sequences.drain(..credit_count) {
-            let is_rejected = acknowledgement.rejected_sequences.binary_search(&sequence).is_ok();
-            self.rejected_sequences.extend(is_rejected.then_some(sequence));
-            visit(sequence, if is_rejected { CreditState::Rejected } else { CreditState::Applied });
+            let index = acknowledgement.rejections.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
+            let rejection = index.ok().map(|index| acknowledgement.rejections[index].1);
+            self.rejections.extend(rejection.map(|rejection| (sequence, rejection)));
+            visit(sequence, get_credit_state(rejection));
         }
         self.pending_count -= credit_count;
         self.acknowledged_logical_time = self.acknowledged_logical_time.max(acknowledgement.logical_time);
@@ -292,11 +295,12 @@ impl CreditSender {
         self.settlements.sort_unstable_by_key(|(group, position)| (*group, Reverse(position.sequence)));
         self.settlements.dedup_by_key(|(group, _)| *group);
         for _ in 0..MAX_APPEND_RECORDS {
-            let record = if let Some(sequence) = self.rejected_sequences.pop_first() {
+            let record = if let Some((sequence, Rejection { is_in_doubt })) = self.rejections.pop_first() {
                 self.last_logged_rejection = self.last_logged_rejection.max(sequence);
                 SystemRecord::Rejection {
                     origin: CreditOrigin { source_group: transaction.group, sequence },
                     checksum: 0,
+                    is_in_doubt,
                 }
             } else if let Some((destination_group, position)) = self.settlements.pop() {
                 SystemRecord::Settled { destination_group, position, is_reconciliation: false }
@@ -349,8 +353,8 @@ impl CreditSender {
         let credit = ledger.find_credit(sequence);
         if credit.is_some_and(|credit| self.is_pending(credit)) {
             Some(CreditState::Pending)
-        } else if self.rejected_sequences.contains(&sequence) {
-            Some(CreditState::Rejected)
+        } else if let Some(rejection) = self.rejections.get(&sequence) {
+            Some(get_credit_state(Some(*rejection)))
         } else {
             let is_known = credit.is_some() || sequence >= self.first_own_sequence;
             (is_known && sequence > self.last_logged_rejection).then_some(CreditState::Applied)

@@ -3,7 +3,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_core::{Decoder, StoredVersion};
-use twinlog_proto::v1::{AppendRequest, Credit, NewHold, Payer};
+use twinlog_proto::v1::{AppendRequest, Credit, CreditState, NewHold, Payer};
 
 use super::*;
 use crate::{
@@ -33,14 +33,24 @@ fn system_records_have_their_golden_bytes() {
     let (position, hold) =
         (ChannelPosition { sequence: 9, generation: 1, checksum: 2 }, HoldRef { deadline_ms: 5, credit: CREDIT });
     let timer = Some(TimerRef { due_ms: 5, hold_offset: 6, hold_id: b"h" });
-    let cases: [(_, &[u8], &[u8]); 7] = [
+    let origin = CreditOrigin { source_group: 7, sequence: 9 };
+    let cases: [(_, &[u8], &[u8]); 9] = [
         (OUTBOX_RECORD, b"", b"\x07\x01\x3d\x01k\x01a\x01b"),
         (
             SystemRecord::Settled { destination_group: 7, position, is_reconciliation: true },
             b"\x01\x07\0\0\0",
             b"\x09\x01\x02\0\0\0\x01",
         ),
-        (SystemRecord::Received { source_group: 7, position }, b"\x02\x07\0\0\0", b"\x09\x01\x02\0\0\0"),
+        (
+            SystemRecord::Received { source_group: 7, position, in_doubt_until: Some(5) },
+            b"\x02\x07\0\0\0",
+            b"\x09\x01\x02\0\0\0\x05",
+        ),
+        (
+            SystemRecord::Received { source_group: 7, position, in_doubt_until: None },
+            b"\x02\x07\0\0\0",
+            b"\x09\x01\x02\0\0\0",
+        ),
         (SystemRecord::Hold { id: b"h", hold }, b"\x03h", b"\x05\x3d\x01k\x01a\x01b"),
         (SystemRecord::ClosedHold { id: b"h", hold, has_expired: true }, b"\x03h", b"\x01\x05\x3d\x01k\x01a\x01b"),
         (
@@ -49,7 +59,12 @@ fn system_records_have_their_golden_bytes() {
             b"\x05\x06h",
         ),
         (
-            SystemRecord::Rejection { origin: CreditOrigin { source_group: 7, sequence: 9 }, checksum: 1 },
+            SystemRecord::Rejection { origin, checksum: 1, is_in_doubt: true },
+            b"\x05\x07\0\0\0\x09\0\0\0\0\0\0\0\x01\0\0\0",
+            b"\x01",
+        ),
+        (
+            SystemRecord::Rejection { origin, checksum: 1, is_in_doubt: false },
             b"\x05\x07\0\0\0\x09\0\0\0\0\0\0\0\x01\0\0\0",
             b"",
         ),
@@ -117,6 +132,8 @@ fn every_field_of_a_transfer_changes_the_fingerprint() {
 struct TestLog {
     state: AppliedState,
     records: Vec<Record>,
+    /// The keys whose latest records the next transaction cannot read.
+    unreadable_keys: Vec<RowKey>,
 }
 
 impl LogView for TestLog {
@@ -141,10 +158,13 @@ impl TestLog {
             latest_values.insert(key, (!record.is_tombstone).then(|| IndexValue::Record(record.clone().into())));
         }
         latest_values.entry(RowKey::for_balance(b"k")).or_default();
+        latest_values.entry(RowKey::for_received_position(0)).or_default();
+        latest_values.retain(|key, _| !self.unreadable_keys.contains(key));
         let mut keys = RowKeys::default();
         latest_values.keys().for_each(|key| keys.insert(key.clone()));
-        let rows =
+        let mut rows =
             Rows::new(&mut LeaderState::new(self), self, keys, &mut latest_values.into_values().collect::<Vec<_>>());
+        self.unreadable_keys.drain(..).for_each(|key| rows.add_unreadable_key(key));
         let mut transaction =
             Transaction::new(0, &self.state, &rows, CommandHeader::new(StoredVersion::V5, timestamp_ms));
         fill_transaction(&mut transaction);
@@ -152,6 +172,23 @@ impl TestLog {
             self.state.apply(LogIndex(1), &Command::verify(&command).unwrap());
             self.records.extend(crate::record::iterate_command_records(&command, 0));
         }
+    }
+
+    fn apply_delivery(&mut self, receiver: &mut CreditReceiver, delivery: &Delivery) -> Acknowledgement {
+        let mut output = Vec::new();
+        self.log_transaction(100, |transaction| {
+            receiver.apply_deliveries(transaction, std::iter::once(delivery))[0].encode(&mut output)
+        });
+        Acknowledgement { has_two_copies: true, ..Acknowledgement::decode(&mut Decoder::new(&output)).unwrap() }
+    }
+
+    fn open_account(&mut self) {
+        let credit = CreditRef { amount: 1, requires_existing: false, ..CREDIT };
+        self.log_transaction(50, |transaction| _ = transaction.apply_credit(credit, None, 0));
+    }
+
+    fn get_balance(&self) -> &[u8] {
+        &self.records.iter().rfind(|record| record.key == CREDIT.key).unwrap().value
     }
 
     fn expire_holds(&mut self, expiry: &mut HoldExpiry, timestamp_ms: u64) {
@@ -190,7 +227,17 @@ struct TestSource {
 
 impl TestSource {
     fn new() -> Self {
-        let mut state = AppliedState::default();
+        Self::from_state(AppliedState::default())
+    }
+
+    /// Its sequences are 1 and 2. As a debit precedes each credit, no destination expects the sequence 0.
+    fn with_leading_record() -> Self {
+        let mut log = TestLog::default();
+        log.open_account();
+        Self::from_state(log.state)
+    }
+
+    fn from_state(mut state: AppliedState) -> Self {
         let mut sender = CreditSender::new(&state, false);
         for index in [1, 2] {
             apply_transaction(&mut state, index, |transaction| transaction.add_system_record(OUTBOX_RECORD));
@@ -224,12 +271,25 @@ impl TestSource {
             credit_count: delivery.credit_count,
             received,
             logical_time: 0,
-            rejected_sequences: Vec::new(),
+            rejections: Vec::new(),
             has_two_copies,
             is_match: true,
         };
         self.sender.end_delivery(7, DeliveryKind::Credits);
         self.sender.handle_acknowledgement(self.state.get_ledger(), 7, &acknowledgement, |_, _| {})
+    }
+
+    /// Sends the next delivery to `receiver`, and returns the states that its acknowledgement shows.
+    fn deliver_credits(&mut self, log: &mut TestLog, receiver: &mut CreditReceiver) -> Vec<CreditState> {
+        let acknowledgement = log.apply_delivery(receiver, &self.create_delivery(DeliveryKind::Credits).unwrap());
+        let mut states = Vec::new();
+        self.sender.handle_acknowledgement(self.state.get_ledger(), 7, &acknowledgement, |_, state| states.push(state));
+        states
+    }
+
+    fn reconcile_channel(&mut self) {
+        let ledger = self.state.get_ledger().clone();
+        apply_transaction(&mut self.state, 4, |transaction| self.sender.reconcile_channel(&ledger, transaction, 7));
     }
 
     fn get_position(&self, sequence: u64) -> ChannelPosition {
@@ -262,8 +322,7 @@ fn reconciliation_keeps_a_credit_unless_the_destination_has_a_later_one_of_its_g
             let lost_position = ChannelPosition { sequence: 9, generation, checksum: 0 };
             assert_eq!(source.acknowledge_delivery(&delivery, lost_position, true), expected);
         }
-        let ledger = source.state.get_ledger().clone();
-        apply_transaction(&mut source.state, 4, |transaction| source.sender.reconcile_channel(&ledger, transaction, 7));
+        source.reconcile_channel();
         assert_eq!(
             [source.state.get_ledger().get_outbox().len(), source.sender.get_pending_count()],
             [expected_count; 2]
@@ -293,4 +352,64 @@ fn stopped_channel_of_a_recovered_source_encloses_no_surviving_debit() {
         assert_eq!(source.sender.get_pending_count(), expected_count);
     }
     assert_eq!(source.sender.get_stopped_channels()[&7].settled, source.get_position(1));
+}
+
+#[test]
+fn credits_after_a_lost_position_become_holds_and_stay_pending() {
+    for has_failover in [false, true] {
+        let (mut source, mut log) = (TestSource::with_leading_record(), TestLog::default());
+        log.open_account();
+        source.set_protected_index(2);
+        let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
+        log.apply_delivery(&mut CreditReceiver::new(&log.state, false), &delivery);
+
+        // The acknowledgement is lost, and each credit is repeated in a separate delivery.
+        let mut receiver = CreditReceiver::new(&log.state, false);
+        source.set_protected_index(1);
+        for _ in 0..2 {
+            log.unreadable_keys.push(RowKey::for_received_position(0));
+            assert_eq!(source.deliver_credits(&mut log, &mut receiver), []);
+            let mut keys = RowKeys::default();
+            keys.insert(RowKey::for_settled_position(7));
+            source.sender.load_position(7, &Rows::new(&mut LeaderState::new(&log), &log, keys, &mut [None]));
+        }
+        source.reconcile_channel();
+        log.unreadable_keys.push(RowKey::for_received_position(0));
+        for index in [1, 2] {
+            source.set_protected_index(index);
+            let states = source.deliver_credits(&mut log, &mut receiver);
+            assert_eq!((log.get_balance(), states), (&b"61"[..], vec![CreditState::Pending]));
+            assert_eq!(log.state.get_ledger().count_rejected_credits(), index);
+            if has_failover {
+                receiver = CreditReceiver::new(&log.state, false);
+            }
+        }
+
+        apply_transaction(&mut source.state, 5, |transaction| {
+            transaction.raise_logical_time(101);
+            transaction.add_system_record(OUTBOX_RECORD);
+        });
+        source.sender.add_new_credits(source.state.get_ledger());
+        source.set_protected_index(5);
+        assert_eq!(source.deliver_credits(&mut log, &mut receiver), [CreditState::Applied]);
+        assert_eq!(log.get_balance(), b"91");
+    }
+}
+
+#[test]
+fn duplicate_whose_rejection_is_lost_stays_pending() {
+    let (mut source, mut log) = (TestSource::with_leading_record(), TestLog::default());
+    let mut receiver = CreditReceiver::new(&log.state, false);
+    source.set_protected_index(2);
+    log.apply_delivery(&mut receiver, &source.create_delivery(DeliveryKind::Credits).unwrap());
+    let origin = CreditOrigin { source_group: 0, sequence: 1 };
+    log.unreadable_keys.push(RowKey::for_rejection(origin, source.get_position(1).checksum));
+    assert_eq!(source.deliver_credits(&mut log, &mut receiver), [CreditState::Pending, CreditState::Rejected]);
+
+    let mut source_log = TestLog::default();
+    source_log.log_transaction(100, |transaction| source.sender.settle_credits(transaction));
+    source_log.log_transaction(100, |transaction| {
+        let rejection = transaction.rows.find_rejection(&RowKey::for_rejection(origin, 0));
+        assert_eq!(delivery::get_credit_state(rejection), CreditState::Pending);
+    });
 }

@@ -157,11 +157,22 @@ impl<'a> Transaction<'a> {
             // The source has lost entries, and has used the sequence again.
             key.append_suffix(format!("/{generation}").as_bytes());
         }
+        self.add_credit_hold(&key, credit, origin);
+        false
+    }
+
+    /// Logs a `credit` that may have been applied as a hold without a deadline, for an operator to resolve (X11).
+    pub(super) fn hold_in_doubt_credit(&mut self, credit: CreditRef<'_>, origin: CreditOrigin) {
+        let mut key = RowKey::for_rejected_hold(origin);
+        key.append_suffix(format!("/in-doubt/{}", self.next_offset).as_bytes());
+        self.add_credit_hold(&key, credit, Some(origin));
+    }
+
+    fn add_credit_hold(&mut self, key: &RowKey, credit: CreditRef<'_>, origin: Option<CreditOrigin>) {
         let id = get_hold_id(key.get_record_key()).expect("the key is that of a hold");
         let record = SystemRecord::Hold { id, hold: HoldRef { deadline_ms: 0, credit } };
         self.add_system_record_with(record, RecordRef { origin, ..RecordRef::default() });
         self.counts.rejected_credits += 1;
-        false
     }
 
     /// Returns the origin of a credit that the next record logs.

@@ -5,6 +5,7 @@ use twinlog_consensus::Generation;
 use twinlog_core::put_signed_varint;
 use twinlog_proto::v1::{self as api, CreditState, transfer::Funding};
 
+use super::delivery::get_credit_state;
 use super::rows::Rows;
 use super::transaction::Transaction;
 use crate::{CreditOrigin, CreditRef, LedgerState, RecordRef, Refusal, RowKey, SystemRecord};
@@ -168,10 +169,8 @@ impl<'a> Transfer<'a> {
             let key = RowKey::for_rejection(CreditOrigin { source_group: self.group, sequence }, 0);
             if !rows.contains_key(&key) {
                 visit_missing_key(key);
-            } else if rows.find_record(&key).is_some() {
-                *state = CreditState::Rejected.into();
             } else {
-                *state = CreditState::Applied.into();
+                *state = get_credit_state(rows.find_rejection(&key)).into();
             }
         }
     }

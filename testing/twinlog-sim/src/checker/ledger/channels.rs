@@ -143,7 +143,17 @@ impl Checker {
     /// Checks that `record` is the outcome of the next credit of its channel, and returns that credit.
     fn check_outcome(&self, channel: (u32, u32), history: &History, record: &Record) -> Result<&Credit, Violation> {
         let (source, destination) = (&self.groups[channel.0 as usize], channel.1);
-        let previous_outcome = history.list_outcomes(channel.0).into_iter().rfind(|other| other.offset < record.offset);
+        let mut earlier_outcomes = history.list_outcomes(channel.0);
+        earlier_outcomes.retain(|other| other.offset < record.offset);
+        let is_application = |other: &&Record| {
+            other.system.is_none() && (other.sequence, get_credit_id(other)) == (record.sequence, get_credit_id(record))
+        };
+        require!(
+            record.system.is_some() || !earlier_outcomes.iter().any(is_application),
+            Conservation,
+            "the credit is applied twice"
+        );
+        let previous_outcome = earlier_outcomes.last();
         let mut result = Err(violation!(Conservation, "no committed debit has the credit"));
         for source_history in source.histories.values() {
             let debits = source_history.list_debits(destination);

@@ -115,8 +115,6 @@ impl Checker {
             let outcomes = match state {
                 _ if credit.group == Some(group) => vec![record],
                 CreditState::Pending => continue,
-                // The operator may have removed the credit from the outbox.
-                _ if self.ledger.reconciled_channels.contains(&(group, credit.group())) => continue,
                 _ => self.find_final_outcome(group, record, u64::MAX)?,
             };
             let get_state =
