@@ -56,11 +56,17 @@ struct DelayedStore {
     permission: Arc<SetOnce<()>>,
 }
 
+#[deny(clippy::missing_trait_methods, reason = "a default method would hide that of the wrapped store")]
 #[async_trait]
 impl Store for DelayedStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
         self.permission.wait().await;
         self.store.execute(operations).await
+    }
+
+    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+        self.permission.wait().await;
+        self.store.execute_deferrable(operations).await
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
@@ -81,6 +87,21 @@ impl Store for DelayedStore {
 
     fn get_probe_spacing(&self) -> Option<Duration> {
         self.store.get_probe_spacing()
+    }
+
+    async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {
+        self.permission.wait().await;
+        self.store.compact_history(min_age).await
+    }
+
+    async fn check_prefix(&self) -> Result<(), StoreError> {
+        self.permission.wait().await;
+        self.store.check_prefix().await
+    }
+
+    async fn check_release(&self) -> Result<(), StoreError> {
+        self.permission.wait().await;
+        self.store.check_release().await
     }
 
     async fn refuses_cas_on_absent_key(&self) -> bool {

@@ -68,6 +68,7 @@ fn find_error(result: &Result<Vec<Outcome>, StoreError>) -> Option<&StoreError> 
     }
 }
 
+#[deny(clippy::missing_trait_methods, reason = "a default method would hide that of the wrapped store")]
 #[async_trait]
 impl Store for ObservedStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {

@@ -11,10 +11,11 @@ use tokio::{
 };
 use twinlog_cas_server::PROCESS_COUNT;
 use twinlog_net::Network;
-use twinlog_tools::wait::wait_until;
+use twinlog_tools::{wait::wait_until, workload::Endpoint};
 use twinlog_witness::{Key, Operation, Outcome, ValueVersion, WitnessConfig};
 
 use crate::cas_service::service::{CONDITION_TIMEOUT, PROGRAM, Service};
+use crate::support::TestCluster;
 
 async fn start_service() -> Service {
     let mut service = Service::new();
@@ -42,6 +43,17 @@ async fn wait_for_page(address: &str, path: &str, expected_texts: &[&str]) {
         expected_texts.iter().all(|text| response.contains(text))
     };
     wait_until(&format!("{expected_texts:?} at {path}"), CONDITION_TIMEOUT, has_texts).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_of_a_new_cluster_switch_the_service_to_its_wal() {
+    let cluster = TestCluster::start(2, 1).await;
+    for index in 0..3 {
+        let wal_path =
+            cluster.get_layout().find_process(Endpoint::Witness(index)).unwrap().data_dir.join("witness-0.wal");
+        let has_records = async || wal_path.metadata().is_ok_and(|file| file.len() > 0);
+        wait_until(&format!("process {index} to use its WAL"), CONDITION_TIMEOUT, has_records).await.unwrap();
+    }
 }
 
 #[tokio::test]
