@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{bail, ensure};
 use serde_json::json;
 use twinlog_cluster::{
-    AdminClient, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan, execute_recovery,
-    execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
+    AdminClient, ClusterError, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
+    execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
     select_unavailable_groups, wait_for_tail_checks,
 };
 use twinlog_proto::format::ClusterVersion;
@@ -80,7 +80,9 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         // A peer can take over by itself while this command waits for its tail.
         let leaders = index_leaders(&metadata, &reports);
         for group in groups.extract_if(.., |group| leaders.contains_key(group)) {
-            eprintln!("group {group} is skipped, because node {} leads it", leaders[&group]);
+            let leader_node_id = leaders[&group];
+            ensure!(leader_node_id == keep_node_id, ClusterError::GroupAvailable { group, leader_node_id });
+            eprintln!("group {group} is skipped, because node {keep_node_id} leads it");
         }
     }
     let has_led_group = groups.len() < selected_count;
