@@ -21,6 +21,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The load generator](load-generator.md)
 - [Checking the real consensus code](model-check.md)
 - [Outside checks of 0.5](outside-checks-0.5.md)
+- [An outside check of the witness, the metadata deltas and lost racks](outside-check-of-witness.md)
 - [Review of the protocol changes of 0.5.0](review-of-protocol-0.5.md)
 - [Runs on separate machines](separate-machines.md)
 - [The deterministic simulation](simulation.md)
