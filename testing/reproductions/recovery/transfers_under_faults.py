@@ -1,8 +1,9 @@
-# Covered by: stopped_channel_of_a_recovered_source_encloses_no_surviving_debit
-"""The documented repair of a stopped channel reverses credits whose debits have survived.
+# Covered by: reconciliation_keeps_every_pending_credit
+"""The documented repair of a stopped channel loses credits whose debits have survived.
 
 Steps, under a load of transfers, holds and snapshots:
-1. Kill node 1 of rack-b, and then wipe rack-a. --control cuts the racks, and wipes one survivor.
+1. Cut the racks, and wipe a survivor and its holder. --control wipes only the survivor. A long fence_timeout lets the
+   leaders of the losing rack log debits that only the forced recovery commits.
 2. Recover the unavailable groups, follow "Stopped channels" of docs/transfers.md, and repeat every call.
 
 The arguments `SCENARIO SEED [SETTING=VALUE...]` run another function of SCENARIOS.
@@ -137,6 +138,7 @@ SCENARIOS = (
 )
 
 
-default_name = "lose_survivor" if "--control" in sys.argv else "lose_rack_while_node_is_down"
-name, seed, *settings = (default_name, 0) if sys.argv[1:] in ([], ["--control"]) else sys.argv[1:]
+default_name = "lose_survivor" if "--control" in sys.argv else "lose_survivor_and_holder"
+default_arguments = (default_name, 2, "shard.fence_timeout=400ms")
+name, seed, *settings = default_arguments if sys.argv[1:] in ([], ["--control"]) else sys.argv[1:]
 run_scenario({scenario.__name__: scenario for scenario in SCENARIOS}[name], int(seed), settings)

@@ -215,7 +215,7 @@ impl Simulation {
                 Liveness,
                 "{channel:?} has had no loss"
             );
-            self.checker.record_reconciliation((group, destination_group));
+            self.checker.record_reconciliation(channel);
             let request = api::ReconcileRequest { group, destination_group, received_sequence, no_forward: true };
             self.submit_request(group, Request::Reconcile(request));
         }

@@ -163,7 +163,7 @@ impl CreditReceiver {
             if index >= first_new_index {
                 received = position;
                 // After the loss of a position, a rejected credit can seem new.
-                if new_rejection.is_none() && rows.find_record(&key).is_none() {
+                if in_doubt_until.is_none() || (new_rejection.is_none() && rows.find_record(&key).is_none()) {
                     rejection = log_credit(transaction, origin, (position, credit), in_doubt_until.is_some());
                     new_rejections.extend(rejection.map(|rejection| (key, rejection)));
                 }

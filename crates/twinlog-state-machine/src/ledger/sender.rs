@@ -231,15 +231,8 @@ impl CreditSender {
             return AcknowledgementEffect::Continue;
         };
         let last_index = channel.pending_sequences.binary_search(&received.sequence).ok();
-        let mut last_index = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received);
-        if last_index.is_none() && self.is_recovered && first_index == 0 {
-            // These credits are settled before the channel stops, so that its positions enclose only the lost debits.
-            last_index = channel.find_last_predecessor(ledger, received, self.first_own_sequence);
-            if last_index.is_some() && !has_two_copies {
-                return AcknowledgementEffect::Wait;
-            }
-        }
-        let Some(last_index) = last_index else {
+        let Some(last_index) = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received)
+        else {
             channel.single_copy_count = 0;
             channel.names_predecessor = true;
             let is_current = |settled: &_| acknowledgement.predecessor == Predecessor::Acknowledged(*settled);
@@ -315,24 +308,13 @@ impl CreditSender {
 
     /// Makes a stopped channel continue from the position of its destination. No credit may be unsettled, and the
     /// caller must log `transaction`.
-    pub fn reconcile_channel(
-        &mut self,
-        ledger: &LedgerState,
-        transaction: &mut Transaction<'_>,
-        destination_group: u32,
-    ) {
+    ///
+    /// Every pending credit is delivered again. A sequence below `received` does not prove that the destination has the
+    /// credit, because a forced recovery can commit the entries of an outdated leader.
+    pub fn reconcile_channel(&mut self, transaction: &mut Transaction<'_>, destination_group: u32) {
         assert!(!self.has_unsettled_credits(), "a later settlement would use the position of the destination");
         let Some(StoppedChannel { received, .. }) = self.stopped_channels.remove(&destination_group) else { return };
         let Some(channel) = self.channels.get_mut(&destination_group) else { return };
-        if let Some(last_index) = channel.find_last_predecessor(ledger, received, u64::MAX) {
-            let position = get_credit(ledger, channel.pending_sequences[last_index]).get_position();
-            self.pending_count -= channel.pending_sequences.drain(..=last_index).count();
-            transaction.add_system_record(SystemRecord::Settled {
-                destination_group,
-                position,
-                is_reconciliation: false,
-            });
-        }
         (channel.acknowledged, channel.single_copy_count) = (Some(received), 0);
         let record = SystemRecord::Settled { destination_group, position: received, is_reconciliation: true };
         transaction.add_system_record(record);
@@ -384,20 +366,6 @@ impl CreditSender {
 }
 
 impl Channel {
-    /// Returns the index of the last pending credit below `end_sequence` that precedes `received` in its generation.
-    /// If the source has lost the received credit, the destination has its predecessors too.
-    fn find_last_predecessor(
-        &self,
-        ledger: &LedgerState,
-        received: ChannelPosition,
-        end_sequence: u64,
-    ) -> Option<usize> {
-        self.pending_sequences.iter().rposition(|&sequence| {
-            sequence < received.sequence.min(end_sequence)
-                && get_credit(ledger, sequence).generation == received.generation
-        })
-    }
-
     /// Returns the indexes in `pending_sequences` that a delivery of `kind` starts with.
     fn select_credits(&self, kind: DeliveryKind) -> std::ops::Range<usize> {
         match kind {

@@ -288,8 +288,7 @@ impl TestSource {
     }
 
     fn reconcile_channel(&mut self) {
-        let ledger = self.state.get_ledger().clone();
-        apply_transaction(&mut self.state, 4, |transaction| self.sender.reconcile_channel(&ledger, transaction, 7));
+        apply_transaction(&mut self.state, 4, |transaction| self.sender.reconcile_channel(transaction, 7));
     }
 
     fn get_position(&self, sequence: u64) -> ChannelPosition {
@@ -309,8 +308,8 @@ fn confirmation_resumes_when_the_source_has_two_copies_again() {
 }
 
 #[test]
-fn reconciliation_keeps_a_credit_unless_the_destination_has_a_later_one_of_its_generation() {
-    for (generation, expected_count) in [(1, 0), (2, 1)] {
+fn reconciliation_keeps_every_pending_credit() {
+    for generation in [1, 2] {
         let mut source = TestSource::new();
         source.set_protected_index(1);
         let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
@@ -323,35 +322,8 @@ fn reconciliation_keeps_a_credit_unless_the_destination_has_a_later_one_of_its_g
             assert_eq!(source.acknowledge_delivery(&delivery, lost_position, true), expected);
         }
         source.reconcile_channel();
-        assert_eq!(
-            [source.state.get_ledger().get_outbox().len(), source.sender.get_pending_count()],
-            [expected_count; 2]
-        );
+        assert_eq!([source.state.get_ledger().get_outbox().len(), source.sender.get_pending_count()], [1, 1]);
     }
-}
-
-#[test]
-fn stopped_channel_of_a_recovered_source_encloses_no_surviving_debit() {
-    let mut source = TestSource::new();
-    source.sender = CreditSender::new(&source.state, true);
-    let new_record = SystemRecord::Outbox { destination_group: 7, generation: 2, credit: CREDIT };
-    apply_transaction(&mut source.state, 3, |transaction| transaction.add_system_record(new_record));
-    source.sender.add_new_credits(source.state.get_ledger());
-    source.set_protected_index(3);
-    let (log, mut keys) = (TestLog::default(), RowKeys::default());
-    keys.insert(RowKey::for_settled_position(7));
-    source.sender.load_position(7, &Rows::new(&mut LeaderState::new(&log), &log, keys, &mut [None]));
-    let received = ChannelPosition { sequence: 9, generation: 1, checksum: 0 };
-    for (has_two_copies, expected_effect, expected_count) in [
-        (false, AcknowledgementEffect::Wait, 3),
-        (true, AcknowledgementEffect::Continue, 1),
-        (true, AcknowledgementEffect::Stop { is_new: true }, 1),
-    ] {
-        let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
-        assert_eq!(source.acknowledge_delivery(&delivery, received, has_two_copies), expected_effect);
-        assert_eq!(source.sender.get_pending_count(), expected_count);
-    }
-    assert_eq!(source.sender.get_stopped_channels()[&7].settled, source.get_position(1));
 }
 
 #[test]

@@ -202,8 +202,8 @@ impl Group {
         }
         tracing::warn!(?channel, "an operator resumes a stopped channel");
         self.settle_credits(context);
-        let result = self.log_transaction(context, &Rows::default(), |ledger, state, transaction| {
-            ledger.sender.reconcile_channel(state, transaction, group);
+        let result = self.log_transaction(context, &Rows::default(), |ledger, _, transaction| {
+            ledger.sender.reconcile_channel(transaction, group);
         });
         Ok(result.map(|()| self.replica.get_log().get_last_index()))
     }

@@ -1,6 +1,6 @@
 //! Compares the two ends of each channel, and checks the entries that no client has requested.
 
-use twinlog_proto::v1::{Credit, Header, Record, system_record::Row};
+use twinlog_proto::v1::{Credit, Header, Record, StoppedChannel, system_record::Row};
 
 use crate::checker::transfer_model::{ExpectedRecords, get_debited_credit, get_open_hold};
 use crate::checker::{Checker, GroupModel, History};
@@ -146,7 +146,9 @@ impl Checker {
         let mut earlier_outcomes = history.list_outcomes(channel.0);
         earlier_outcomes.retain(|other| other.offset < record.offset);
         let is_application = |other: &&Record| {
-            other.system.is_none() && (other.sequence, get_credit_id(other)) == (record.sequence, get_credit_id(record))
+            other.system.is_none()
+                && (other.sequence, get_credit_id(other)) == (record.sequence, get_credit_id(record))
+                && !self.ledger.reversed_outcomes.contains(&(channel, other.offset, other.sequence))
         };
         require!(
             record.system.is_some() || !earlier_outcomes.iter().any(is_application),
@@ -211,8 +213,16 @@ impl Checker {
         self.ledger.groups_with_loss.len()
     }
 
-    pub fn record_reconciliation(&mut self, channel: (u32, u32)) {
+    /// Before a reconciliation, the operator subtracts the credits between the positions, unless `received` is lost.
+    pub fn record_reconciliation(&mut self, stopped: StoppedChannel) {
+        let channel = (stopped.source_group, stopped.destination_group);
         self.ledger.reconciled_channels.insert(channel);
+        let mut outcomes = self.groups[channel.1 as usize].get_newest_history().1.list_outcomes(channel.0);
+        let (settled, received) = (stopped.settled_sequence, stopped.received_sequence);
+        outcomes.retain(|outcome| settled < outcome.sequence && outcome.sequence <= received && received < u64::MAX);
+        self.ledger
+            .reversed_outcomes
+            .extend(outcomes.iter().map(|outcome| (channel, outcome.offset, outcome.sequence)));
     }
 
     /// Requires that every debited credit has exactly one outcome, unless its channel has lost entries with two copies.
