@@ -124,7 +124,7 @@ fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: u
         let (source_group, destination_group) = (channel.source_group, channel.destination_group); let (settled_sequence, received_sequence) = (channel.settled_sequence, channel.received_sequence);
         format!(
             "group {source_group} has settled sequence {settled_sequence}, and group {destination_group} has received \
-             {received_sequence}\n  action: book the difference, and run `twinlog credits reconcile --group {source_group} \
+             {received_sequence}\n  action: correct the accounts (docs/transfers.md), and then run `twinlog credits reconcile --group {source_group} \
              --to-group {destination_group} --received {received_sequence}`"
         )
     });

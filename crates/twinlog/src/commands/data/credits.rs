@@ -54,6 +54,8 @@ enum Command {
         common: CommonArguments,
     },
     /// Resume a stopped channel from its destination's position. `twinlog cluster status` prints the arguments
+    ///
+    /// It applies every pending credit, so first correct the accounts as in "Stopped channels" of docs/transfers.md.
     Reconcile {
         /// The source of the channel
         #[arg(long, value_name = "G")]
