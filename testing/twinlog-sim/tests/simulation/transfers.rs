@@ -6,7 +6,7 @@ use std::time::Duration;
 use twinlog_proto::v1::{
     AppendRequest, Credit, CreditState, ErrorCode, NewRecord, Payer, call::Request, call_reply::Result as CallResult,
 };
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Violation, run_transfer_seed};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
 
 use crate::support::{NODE_A, RACK_CUT, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
 
@@ -99,6 +99,22 @@ fn unavailable_group_fills_only_its_own_channel_and_shows_in_the_status() -> Tes
     simulation.run_for(5 * SECOND)?;
     assert!(simulation.sum_metric("channel_messages")? - previous_count <= 30);
     faults.into_iter().for_each(|fault| simulation.end_fault(fault));
+    simulation.finish()
+}
+
+#[test]
+fn leader_without_a_recent_proof_of_leadership_logs_no_credit() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
+    let source =
+        (1..4).find(|group| simulation.find_pair(*group).unwrap().iter().all(|id| !pair.contains(id))).unwrap();
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+    simulation.run_for(SECOND)?;
+    for to in [Target::Node(follower), Target::Witness] {
+        simulation.start_fault(Fault::Cut { from: Target::Node(leader), to });
+    }
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
+    assert_eq!(simulation.sum_metric("applied_credits")?, 1);
     simulation.finish()
 }
 
