@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::Rng;
-use twinlog_consensus::{BootId, GroupId, HardState, NodeId, ProcessId, ReplicaId, Status, StorageId};
+use twinlog_consensus::{BootId, CommitMode, GroupId, HardState, NodeId, ProcessId, ReplicaId, Status, StorageId};
 use twinlog_proto::v1::CallReply;
 use twinlog_shard::{ConnectionKind, Input, MAX_FRAME_BYTES, Output, Shard, ShardSetup};
 use twinlog_storage::{
@@ -448,7 +448,9 @@ impl Simulation {
             return Err(violation!(Stability, "node {node_id} answers call {id} twice or without a result"));
         };
         tracing::trace!(operation = attempt.operation_id, ?result, "a shard replies");
-        self.checker.check_reply(&attempt, &result, contact)?;
+        let replica = result.get_header().and_then(|header| self.get_replica(node_id, header.group));
+        let is_leader_paired = replica.is_some_and(|replica| replica.get_commit_mode() == Some(CommitMode::Paired));
+        self.checker.check_reply(&attempt, &result, Contact { is_leader_paired, ..contact })?;
         self.send_result(attempt.operation_id, node_id, result);
         Ok(())
     }

@@ -35,6 +35,8 @@ pub(crate) struct Contact {
     pub witness_request_time: Duration,
     /// When the process received its latest frame.
     pub peer_frame_time: Duration,
+    /// Set if the replica that replies is in a paired subterm.
+    pub is_leader_paired: bool,
 }
 
 impl Checker {
@@ -128,7 +130,9 @@ fn check_success(
         (Request::Append(request), CallResult::Append(reply)) => {
             // A paired subterm reports one copy until the register names the pair, and needs no probe (R7).
             let is_paired = reply.copies == 2 || count_copies(group, history, reply.first_offset) > 1;
-            let is_connected = if is_paired { has_contact } else { has_witness_contact };
+            // A repeat of a solo entry commits nothing, and the peer's echo proves the leadership for it (R8).
+            let is_confirmed_by_peer = reply.deduplicated && contact.is_leader_paired;
+            let is_connected = if is_paired || is_confirmed_by_peer { has_contact } else { has_witness_contact };
             require!(is_connected, Isolation, "the node had no contact since the write arrived");
             check_append(group, history, request, reply)
         }
