@@ -141,9 +141,12 @@ impl HolderDriver {
             TailEvent::TrimDue(batches) => return self.trim_oldest_tails(io, batches),
             // A running leader writes another tail. Otherwise this one is needed, and the error may end.
             TailEvent::Unreadable(key) if !self.has_running_leader(io.peers, key) => {}
-            TailEvent::Corrupt(key) | TailEvent::Unreadable(key) => {
-                self.step_holder(io, |holder, context| holder.invalidate_tail(context, key))
-            }
+            // The trim prevents an adoption. The tail still supports a leader that restarts before its next fence.
+            TailEvent::Unreadable(key) => self.step_holder(io, |holder, context| {
+                holder.seal_tail(context, key);
+                holder.trim_tail(context, key);
+            }),
+            TailEvent::Corrupt(key) => self.step_holder(io, |holder, context| holder.invalidate_tail(context, key)),
         }
         0
     }

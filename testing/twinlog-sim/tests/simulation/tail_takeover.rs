@@ -166,3 +166,8 @@ fn no_single_fault_in_a_cut_loses_a_write() {
 fn no_single_fault_in_a_cut_loses_a_write_for_many_seeds() {
     assert_no_single_fault_loses_a_write(48..2000);
 }
+
+#[test]
+fn unreadable_tail_supports_a_survivor_that_restarts_before_its_next_fence() -> TestResult {
+    twinlog_sim::run_seed(731_506).map(drop)
+}
