@@ -109,6 +109,6 @@ impl RackCutMonitor {
     /// Returns when [`Self::advance_stage`] must be called before the next tick.
     pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
         let takeover = self.takeover.as_ref().filter(|takeover| takeover.stage == TakeoverStage::Waiting)?;
-        (1..).map(|count| takeover.detected_at + get_rack_timeout(config) * count).find(|time| *time > now)
+        (1..).map(|count| takeover.detected_at + get_rack_timeout(config) / 2 * count).find(|time| *time > now)
     }
 }

@@ -40,7 +40,7 @@ pub(crate) fn is_rack_preferred(config: &ShardConfig, own_rack: &str, other_rack
     get_rank(own_rack) < get_rank(other_rack)
 }
 
-/// Returns the stage from now on. It changes only at an input, at a tick, or at a multiple of the rack timeout.
+/// Returns the stage from now on. It changes only at an input, at a tick, or at a multiple of half the rack timeout.
 ///
 /// The order is: the preferred rack with clients, the other with clients, the busy groups of the preferred rack, and
 /// those of the other. A call that waited before the cut is no evidence, since its client may have lost the rack.
@@ -50,7 +50,8 @@ pub(crate) fn choose_takeover_stage(
     has_unfinished_fence: impl FnOnce() -> bool,
 ) -> TakeoverStage {
     let step = get_rack_timeout(config);
-    let delay = if input.is_preferred { Duration::ZERO } else { step };
+    // The preferred rack's fences and votes take up to 70 ms on a busy node with 1,000 replicas.
+    let delay = if input.is_preferred { Duration::ZERO } else { step * 3 / 2 };
     // This precedes the first fence of an idle group.
     let is_idle_takeover_due = input.is_preferred && input.cut_duration + step * 2 >= config.campaign_timeout;
     match input.stage {
@@ -99,12 +100,12 @@ mod tests {
     fn stages_start_at_the_documented_times() {
         for (is_preferred, contact_ms, fence_ms, expected) in [
             (true, 0, 5, vec![(50, Fencing), (55, Campaigning)]),
-            (false, 0, 5, vec![(100, Fencing), (105, Campaigning)]),
+            (false, 0, 5, vec![(125, Fencing), (130, Campaigning)]),
             (true, 80, 50, vec![(80, Fencing), (130, Campaigning)]),
             (true, 0, 51, vec![(50, Fencing)]),
             (true, u64::MAX, 5, vec![(150, PerGroup), (350, Fencing), (355, Campaigning)]),
-            (false, u64::MAX, 5, vec![(200, PerGroup)]),
-            (false, 300, 5, vec![(200, PerGroup), (300, Fencing), (305, Campaigning)]),
+            (false, u64::MAX, 5, vec![(225, PerGroup)]),
+            (false, 300, 5, vec![(225, PerGroup), (300, Fencing), (305, Campaigning)]),
         ] {
             assert_eq!(list_stages(&ShardConfig::default(), is_preferred, contact_ms, fence_ms), expected);
         }
