@@ -60,6 +60,11 @@ With both changes and those of `heal-storm.md`, no call failed. They were not me
 In the first row the cut was detected at 50 ms, the first fences succeeded at 65, the campaigns began at 72 to 82 and the first votes came at 99 to 118. The other rack began to fence at 100, so the margin is small.
 The rest of the stall is probably the backlog. At 600 nodes the shared disk made most fences take over 50 ms, so the campaigns did not start.
 
+On a busy machine the other rack then won 25, 10 and 9% of the groups. So it now starts at 125 ms. All figures here are from before that, and a preferred rack that hangs costs 25 ms more.
+
+On that machine, moving the first 32 backlogged groups into the burst's queue too left the stall at 229 ms, and was not kept. In the same build, killing a holder without replicas
+during the cut stalled 100,000 payments/s for 104 ms, and no call failed. If that node also has replicas, its solo groups are down until it returns.
+
 ## Decision
 
 One rack is the default, because transfers work through the whole cut. It is worse in the stall, by 45 ms at the user's load per node and by 150 ms on eight busy nodes, and no better in any latency.

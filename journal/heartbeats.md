@@ -22,4 +22,4 @@ An unanswered ping is checked every 10 ms instead of every 2.5 ms.
 
 ## Result
 
-The frames of an idle link fall to a tenth. The CPU time of 600 idle processes was not measured. With the 5,000 writes/s of `many-nodes`, the whole machine used 11 cores.
+The frames of an idle link fall to a tenth. 600 idle nodes took 3.9 cores in one run on a busy machine, against a target of 3. With the 5,000 writes/s of `many-nodes`, the whole machine used 11 cores.
