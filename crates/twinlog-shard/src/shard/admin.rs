@@ -75,6 +75,7 @@ impl Shard {
             return Err(api::Error::invalid_argument(message));
         }
         tracing::warn!(group = group_id.0, "retiring replica at an operator's request");
+        group.seal_own_tail(context);
         group.step_replica(context, |replica, step_context| replica.retire(step_context));
         Ok(group_id)
     }

@@ -171,3 +171,8 @@ fn no_single_fault_in_a_cut_loses_a_write_for_many_seeds() {
 fn unreadable_tail_supports_a_survivor_that_restarts_before_its_next_fence() -> TestResult {
     twinlog_sim::run_seed(731_506).map(drop)
 }
+
+#[test]
+fn holder_answers_the_peer_of_a_retired_leader() -> TestResult {
+    twinlog_sim::run_seed(744_917).map(drop)
+}

@@ -64,6 +64,14 @@ impl Group {
         }
     }
 
+    /// Seals the tail of a leader that stops. While its process runs, the holder would ignore any other replica (T3).
+    pub(crate) fn seal_own_tail(&self, context: &mut ShardContext) {
+        let Some(holder) = self.replica.get_holder() else { return };
+        let tail_id = TailId { generation: self.replica.get_generation(), epoch: self.replica.get_epoch() };
+        let body = TailRequestBody::Seal { after_index: self.replica.get_log().get_last_index(), is_takeover: false };
+        self.send_to_holder(context, holder.replica_id, TailRequest { tail_id, body });
+    }
+
     /// Sends the holder the entries, the read round and the release that it is due.
     pub(super) fn replicate_to_holder(&mut self, context: &mut ShardContext) {
         let Some(holder) = self.prepare_holder_link(context) else { return };
