@@ -59,6 +59,15 @@ async fn start_with_lost_survivor(node_settings: Vec<String>, holder_fault: Opti
     (cluster, peer_node_id)
 }
 
+/// Asserts that the first successful read from node 0 or `peer_node_id` returns `expected`. Node 0 is the preferred
+/// leader, so the peer can hand over to its rebuilt replica before that read.
+async fn wait_for_pair_balance(cluster: &TestCluster, peer_node_id: u32, expected: i64) {
+    tokio::select! {
+        () = wait_for_balance(&cluster.get_node(0).address, expected) => {}
+        () = wait_for_balance(&cluster.get_node(peer_node_id).address, expected) => {}
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn recover_takes_the_tail_of_a_lost_survivor_without_a_loss_or_a_new_generation() {
     let (cluster, peer_node_id) = start_with_lost_survivor(Vec::new(), None).await;
@@ -70,7 +79,7 @@ async fn recover_takes_the_tail_of_a_lost_survivor_without_a_loss_or_a_new_gener
     assert!(plan.contains("keeps generation 1") && plan.contains("no acknowledged write is lost"), "{plan}");
     assert_no_service(address).await;
     cluster.run_successfully(&recover);
-    wait_for_balance(address, 30).await;
+    wait_for_pair_balance(&cluster, peer_node_id, 30).await;
     cluster.wait_for_status("a new pair", |status| status.is_fully_paired()).await;
     assert_eq!(cluster.wait_for_node(address, |_| true).await.replicas[0].generation, 1);
 }
@@ -87,7 +96,7 @@ async fn recover_reports_the_tail_of_a_rebooted_holder_and_still_appends_it() {
     assert!(plan.contains("new generation") && plan.contains("may lack the last writes"), "{plan}");
     assert!(!cluster.run_command(&recover.split(' ').collect::<Vec<_>>()).status.success());
     cluster.run_successfully(&format!("{recover} --accept-data-loss"));
-    wait_for_balance(&cluster.get_node(peer_node_id).address, 30).await;
+    wait_for_pair_balance(&cluster, peer_node_id, 30).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,5 +129,5 @@ async fn recover_finds_a_holder_that_was_chosen_after_the_refusal_of_the_peer() 
 #[tokio::test(flavor = "multi_thread")]
 async fn peer_with_tail_takeover_needs_no_operator() {
     let (cluster, peer_node_id) = start_with_lost_survivor(vec!["shard.tail_takeover=true".into()], None).await;
-    wait_for_balance(&cluster.get_node(peer_node_id).address, 30).await;
+    wait_for_pair_balance(&cluster, peer_node_id, 30).await;
 }
