@@ -25,8 +25,8 @@ use crate::runtime::BusyTimer;
 
 /// The share of the time in which the shard's thread may run without accumulating excess time, with the clients' tasks.
 const MAX_SHARED_UTILIZATION: f64 = 0.75;
-/// The same without them. They take up to half of the thread.
-const MAX_DEDICATED_UTILIZATION: f64 = 0.35;
+/// The same for the sum of all threads while the tasks have their own. It is lower, so tasks return only if they can stay.
+const MAX_DEDICATED_UTILIZATION: f64 = 0.65;
 /// The process is busy from this excess until the excess is 0 again.
 const BUSY_EXCESS: Duration = Duration::from_millis(20);
 /// Bounds how long a process stays busy after its load has ended.
@@ -127,11 +127,13 @@ impl Placement {
 
     /// Returns whether the tasks belong on their own threads.
     fn check_load(&self, now: Instant) -> bool {
-        if self.client_runtime.is_some()
+        if let Some(client_runtime) = &self.client_runtime
             && let Ok(mut load) = self.load.try_lock()
             && now >= load.sample_time + SAMPLE_INTERVAL
         {
-            self.is_busy.store(load.add_sample(now, self.shard_timer.get_busy_time()), Relaxed);
+            let metrics = client_runtime.metrics();
+            let client_time = (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum();
+            self.is_busy.store(load.add_sample(now, self.shard_timer.get_busy_time(), client_time), Relaxed);
         }
         self.is_busy.load(Relaxed)
     }
@@ -139,23 +141,28 @@ impl Placement {
 
 struct LoadMeter {
     sample_time: Instant,
-    busy_time: Duration,
+    /// The total busy time of the shard's thread at `sample_time`.
+    shard_time: Duration,
+    /// The same for all client threads.
+    client_time: Duration,
     excess: Duration,
     is_busy: bool,
 }
 
 impl LoadMeter {
-    fn new(sample_time: Instant, busy_time: Duration) -> Self {
-        Self { sample_time, busy_time, excess: Duration::ZERO, is_busy: false }
+    fn new(sample_time: Instant, shard_time: Duration) -> Self {
+        Self { sample_time, shard_time, client_time: Duration::ZERO, excess: Duration::ZERO, is_busy: false }
     }
 
     /// Returns whether the process is busy.
-    fn add_sample(&mut self, sample_time: Instant, busy_time: Duration) -> bool {
+    fn add_sample(&mut self, sample_time: Instant, shard_time: Duration, client_time: Duration) -> bool {
+        let moved_time = if self.is_busy { client_time.saturating_sub(self.client_time) } else { Duration::ZERO };
+        let busy_time = shard_time.saturating_sub(self.shard_time) + moved_time;
         let max_utilization = if self.is_busy { MAX_DEDICATED_UTILIZATION } else { MAX_SHARED_UTILIZATION };
         let allowance = (sample_time - self.sample_time).mul_f64(max_utilization);
-        let excess = (self.excess + busy_time.saturating_sub(self.busy_time)).saturating_sub(allowance).min(MAX_EXCESS);
+        let excess = (self.excess + busy_time).saturating_sub(allowance).min(MAX_EXCESS);
         let is_busy = if self.is_busy { !excess.is_zero() } else { excess >= BUSY_EXCESS };
-        *self = Self { sample_time, busy_time, excess, is_busy };
+        *self = Self { sample_time, shard_time, client_time, excess, is_busy };
         is_busy
     }
 }
@@ -164,19 +171,48 @@ impl LoadMeter {
 mod tests {
     use super::*;
 
+    /// Adds 1,000 samples of a constant load. Both utilizations are shares of one CPU.
+    fn count_busy_samples(meter: &mut LoadMeter, shard_utilization: f64, grpc_utilization: f64) -> usize {
+        let add_sample = |_| {
+            let moved_utilization = if meter.is_busy { grpc_utilization } else { 0.0 };
+            let utilization = shard_utilization + (grpc_utilization - moved_utilization);
+            meter.add_sample(
+                meter.sample_time + SAMPLE_INTERVAL,
+                meter.shard_time + SAMPLE_INTERVAL.mul_f64(utilization),
+                meter.client_time + SAMPLE_INTERVAL.mul_f64(moved_utilization),
+            )
+        };
+        (0..1000).map(add_sample).filter(|is_busy| *is_busy).count()
+    }
+
     #[test]
     fn process_is_busy_soon_after_a_load_starts_and_idle_within_two_seconds_of_its_end() {
         let mut meter = LoadMeter::new(Instant::now(), Duration::ZERO);
-        let mut count_busy_samples = |utilization| {
-            let add_sample = |_| {
-                meter.add_sample(
-                    meter.sample_time + SAMPLE_INTERVAL,
-                    meter.busy_time + SAMPLE_INTERVAL.mul_f64(utilization),
-                )
-            };
-            (0..1000).map(add_sample).filter(|is_busy| *is_busy).count()
-        };
-        assert_eq!([0.7, 1.0, 0.5, 0.2].map(&mut count_busy_samples), [0, 993, 1000, 66]);
+        let loads = [(0.4, 0.3), (0.6, 0.4), (0.4, 0.3), (0.2, 0.3)];
+        assert_eq!(loads.map(|(shard, grpc)| count_busy_samples(&mut meter, shard, grpc)), [0, 993, 1000, 66]);
+    }
+
+    #[tokio::test]
+    async fn task_that_fills_the_client_thread_stays_there_while_the_shard_is_idle() {
+        let (threads, shard_timer) = (ClientThreads::start(1, Duration::ZERO).unwrap(), BusyTimer::get_current());
+        shard_timer.record_unpark();
+        let task = threads.get_spawner().spawn_owned_task(async move {
+            let is_on_client_thread = || std::thread::current().name() == Some("client");
+            while !is_on_client_thread() {
+                tokio::task::yield_now().await;
+            }
+            // Both threads are busy at first, so the excess outlasts a preemption of the client thread.
+            let start_time = Instant::now();
+            while start_time.elapsed() < 10 * MAX_EXCESS {
+                if start_time.elapsed() > 2 * MAX_EXCESS {
+                    shard_timer.record_park();
+                }
+                std::thread::sleep(2 * SAMPLE_INTERVAL);
+                tokio::task::yield_now().await;
+                assert!(is_on_client_thread(), "the task returned after {:?}", start_time.elapsed());
+            }
+        });
+        tokio::time::timeout(Duration::from_secs(60), task).await.unwrap();
     }
 
     #[tokio::test]
