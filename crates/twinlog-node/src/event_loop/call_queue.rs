@@ -132,17 +132,21 @@ impl CallQueue {
         }
         let free_units = if is_node_overloaded { ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
         let (max_units, mut used_units) = (free_units.max(MIN_BACKLOG_UNITS), 0);
+        let max_rejected_count = 4 * max_units;
         while used_units < max_units
-            && dequeued.rejected_calls.len() < 4 * max_units
+            && dequeued.rejected_calls.len() < max_rejected_count
             && let Some((group, (client_id, (queue_time, call)))) = self.backlog.pop_item()
         {
-            used_units += dequeued.add_call(
-                client_id,
-                call,
-                now - queue_time,
-                MAX_QUEUE_DELAY,
-                group.filter(|_| !is_node_overloaded),
-            );
+            let saturated_group = group.filter(|_| !is_node_overloaded);
+            let units = dequeued.add_call(client_id, call, now - queue_time, MAX_QUEUE_DELAY, saturated_group);
+            used_units += units;
+            // Only the last rejection of an iteration ends a turn, so that no queue keeps it for ever.
+            if units == 0
+                && dequeued.rejected_calls.len() < max_rejected_count
+                && let Some(streams) = self.backlog.repeat_turn(group)
+            {
+                streams.repeat_turn(client_id);
+            }
         }
         dequeued
     }
@@ -195,6 +199,13 @@ impl<K: Copy + Eq + Hash, Q: Queue> RoundRobin<K, Q> {
             self.turns.push_back(key);
             Q::default()
         })
+    }
+
+    /// Gives the next turn to `key`, which had the last one. Returns `None` if that has emptied its queue.
+    fn repeat_turn(&mut self, key: K) -> Option<&mut Q> {
+        let queue = self.queues.get_mut(&key)?;
+        self.turns.rotate_right(1);
+        Some(queue)
     }
 }
 
@@ -281,6 +292,28 @@ mod tests {
             }
             assert_eq!(call_ids.last() == Some(&0), is_order_expected);
         }
+    }
+
+    #[test]
+    fn one_turn_rejects_all_expired_calls_of_a_stream_and_serves_the_next() {
+        let (mut queue, start_time) = (CallQueue { used_units: ITERATION_UNITS, ..Default::default() }, Instant::now());
+        let now = start_time + 2 * MAX_QUEUE_DELAY;
+        admit_calls(&mut queue, start_time, 1, 0..200);
+        admit_calls(&mut queue, now, 1, 200..201);
+        for first_id in (0..20).map(|group| group * IDS_PER_GROUP + 1000) {
+            admit_calls(&mut queue, now, 2, first_id..first_id + 100);
+        }
+        let dequeued = queue.dequeue_calls(now);
+        assert_eq!((dequeued.rejected_calls.len(), list_call_ids(&dequeued)[0]), (200, 200));
+    }
+
+    #[test]
+    fn expired_calls_delay_another_group_by_at_most_one_iteration() {
+        let (mut queue, start_time) = (CallQueue::default(), Instant::now());
+        let now = start_time + 2 * MAX_QUEUE_DELAY;
+        admit_calls(&mut queue, start_time, 1, 0..5000);
+        admit_calls(&mut queue, now, 1, 10_000..10_001);
+        assert_eq!([(); 2].map(|()| list_call_ids(&queue.dequeue_calls(now))).concat(), [10_000]);
     }
 
     #[test]
