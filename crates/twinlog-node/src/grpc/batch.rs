@@ -46,10 +46,10 @@ use crate::{
 
 /// The most that the tag and length of one `CallReply` add to a `BatchReply`.
 const REPLY_FRAMING_BYTES: usize = 5;
-/// An upper bound on the encoding of the reply to a write, apart from its balances.
-const WRITE_REPLY_BYTES: usize = 96;
-/// An upper bound on the encoding of one balance.
-const BALANCE_BYTES: usize = 10;
+/// An upper bound on the encoding of the reply to a write, apart from the elements of its repeated fields.
+const WRITE_REPLY_BYTES: usize = 128;
+/// An upper bound on the encoding of one integer.
+const MAX_VARINT_BYTES: usize = 10;
 /// The memory of the futures of one of `indirect_calls`.
 const INDIRECT_CALL_BYTES: usize = 3 << 10;
 /// The least time between two reports of progress. It is below the silence after which a forwarding node stops sending.
@@ -338,10 +338,7 @@ impl BatchSession<'_> {
 
     fn queue_reply(&mut self, id: u64, result: CallResult) {
         let reply = CallReply { id, result: Some(result) };
-        let reply_bytes = match &reply.result {
-            Some(CallResult::Append(append)) => WRITE_REPLY_BYTES + append.balances.len() * BALANCE_BYTES,
-            _ => REPLY_FRAMING_BYTES + reply.encoded_len(),
-        };
+        let reply_bytes = estimate_reply_bytes(&reply);
         if self.unsent_bytes + reply_bytes > MAX_MESSAGE_BYTES {
             self.encode_replies();
         }
@@ -354,6 +351,56 @@ impl BatchSession<'_> {
             self.writer.queue_bytes(encode_message(&self.unsent, self.caller.get_budget()));
             self.unsent.replies.clear();
             self.unsent_bytes = 0;
+        }
+    }
+}
+
+/// Returns an upper bound on the bytes that `reply` adds to a `BatchReply`.
+fn estimate_reply_bytes(reply: &CallReply) -> usize {
+    match &reply.result {
+        Some(CallResult::Append(append)) => {
+            let element_count = append.balances.len() + append.credit_states.len() + append.credit_sequences.len();
+            WRITE_REPLY_BYTES + element_count * MAX_VARINT_BYTES
+        }
+        _ => REPLY_FRAMING_BYTES + reply.encoded_len(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_proto::{
+        limits::MAX_CREDITS,
+        v1::{AppendReply, CreditState, ReplyHeader},
+    };
+
+    use super::*;
+
+    #[test]
+    fn estimate_is_an_upper_bound_for_the_largest_append_replies() {
+        let header = ReplyHeader {
+            group: u32::MAX,
+            generation: u64::MAX,
+            term: u64::MAX,
+            subterm: u64::MAX,
+            leader_node_id: u32::MAX,
+            leader_time_us: u32::MAX,
+        };
+        for (balance_count, credit_count) in [(0, 0), (1, 1), (0, MAX_CREDITS), (10_000, MAX_CREDITS)] {
+            let append = AppendReply {
+                header: Some(header),
+                first_offset: u64::MAX,
+                copies: 2,
+                balances: vec![i64::MIN; balance_count],
+                deduplicated: true,
+                credit_states: vec![CreditState::Rejected.into(); credit_count],
+                payer_balance: Some(i64::MIN),
+                credit_sequences: vec![u64::MAX; credit_count],
+                tail_protected: true,
+            };
+            let mut batch = BatchReply::default();
+            batch.replies.push(CallReply { id: u64::MAX, result: Some(CallResult::Append(append)) });
+            let (estimated_bytes, encoded_bytes) = (estimate_reply_bytes(&batch.replies[0]), batch.encoded_len());
+            assert!(estimated_bytes >= encoded_bytes, "estimated {estimated_bytes} bytes, encoded {encoded_bytes}");
         }
     }
 }
