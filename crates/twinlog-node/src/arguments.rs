@@ -35,7 +35,7 @@ pub struct NodeArguments {
     /// The restart marker, in memory-backed storage [default: a file in /dev/shm]
     #[arg(long, value_name = "FILE")]
     marker_file: Option<PathBuf>,
-    /// The memory budget in MiB [default: 953, which is 1 GB]
+    /// The memory budget in MiB [default: half of the memory of the machine or the cgroup, at most 2560]
     #[arg(long, value_name = "MB")]
     memory_budget_mb: Option<u32>,
     /// Declare that the data directory was restored from a copy, so that it catches up before it votes. For one start

@@ -106,6 +106,14 @@ mod tests {
     }
 
     #[test]
+    fn help_names_the_default_budget() {
+        let command = <crate::NodeArguments as clap::Args>::augment_args(clap::Command::new("node"));
+        let argument = command.get_arguments().find(|argument| argument.get_id() == "memory_budget_mb").unwrap();
+        let help = argument.get_help().unwrap().to_string();
+        assert!(help.contains(&format!("at most {}]", MAX_DEFAULT_BUDGET_BYTES / MEBIBYTE)), "{help}");
+    }
+
+    #[test]
     fn default_budget_follows_a_low_memory_limit() {
         let budgets_mb = [512, 2048, 128_000].map(|limit_mb| choose_default_budget(limit_mb * MEBIBYTE) / MEBIBYTE);
         assert_eq!(budgets_mb, [256, 1024, 2560]);
