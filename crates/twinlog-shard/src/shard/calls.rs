@@ -36,12 +36,12 @@ impl Shard {
         }
     }
 
-    /// Answers a call that the driver has not passed on. The error gets the header of `group_id`, which makes a client
-    /// limit only that group.
+    /// Answers a call that the driver has not passed on. On the leader of `group_id`, the error gets its header, which
+    /// makes a client limit only that group. A forwarding node takes a header as proof of leadership.
     pub fn reject_call(&mut self, client_id: ClientId, call_id: u64, mut error: api::Error, group_id: Option<GroupId>) {
         let context = &mut self.context;
-        error.header =
-            group_id.and_then(|group_id| self.groups.get(group_id)).map(|group| group.create_header(context));
+        let group = group_id.and_then(|group_id| self.groups.get(group_id));
+        error.header = group.filter(|group| group.replica.is_leader()).map(|group| group.create_header(context));
         context.counters.calls += 1;
         context.counters.overloaded_calls += 1;
         context.refuse_call(context.create_caller(Some(client_id), call_id, 0), error);

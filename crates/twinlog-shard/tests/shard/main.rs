@@ -4,6 +4,7 @@ mod copies;
 mod deduplication;
 mod key_expiry;
 mod metadata_polls;
+mod overload;
 mod pair;
 mod producers;
 mod reads;
