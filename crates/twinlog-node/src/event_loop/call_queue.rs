@@ -23,6 +23,9 @@ const ITERATION_UNITS: usize = 256;
 /// The backlog gets this much of every iteration. That of saturated groups gets no more, because a call of another group
 /// waits for several iterations.
 const MIN_BACKLOG_UNITS: usize = 64;
+/// The length of a group's turn on an overloaded node. Its calls share the work that an iteration does for each group
+/// (journal/poll-pacing.md).
+const OVERLOAD_TURN_UNITS: usize = 16;
 /// With more backlogged groups, the whole node is overloaded.
 const MAX_SATURATED_GROUPS: usize = 32;
 /// A burst that delays a call for this long is a lasting overload.
@@ -132,6 +135,7 @@ impl CallQueue {
         }
         let free_units = if is_node_overloaded { ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
         let (max_units, mut used_units) = (free_units.max(MIN_BACKLOG_UNITS), 0);
+        let (max_turn_units, mut turn_units) = (if is_node_overloaded { OVERLOAD_TURN_UNITS } else { 1 }, 0);
         let max_rejected_count = 4 * max_units;
         while used_units < max_units
             && dequeued.rejected_calls.len() < max_rejected_count
@@ -140,12 +144,13 @@ impl CallQueue {
             let saturated_group = group.filter(|_| !is_node_overloaded);
             let units = dequeued.add_call(client_id, call, now - queue_time, MAX_QUEUE_DELAY, saturated_group);
             used_units += units;
+            turn_units += units;
             // Only the last rejection of an iteration ends a turn, so that no queue keeps it for ever.
-            if units == 0
-                && dequeued.rejected_calls.len() < max_rejected_count
-                && let Some(streams) = self.backlog.repeat_turn(group)
-            {
-                streams.repeat_turn(client_id);
+            let continues_turn = turn_units < max_turn_units && dequeued.rejected_calls.len() < max_rejected_count;
+            match continues_turn.then(|| self.backlog.repeat_turn(group)).flatten() {
+                Some(streams) if units == 0 => _ = streams.repeat_turn(client_id),
+                Some(_) => {}
+                None => turn_units = 0,
             }
         }
         dequeued
@@ -314,6 +319,17 @@ mod tests {
         admit_calls(&mut queue, start_time, 1, 0..5000);
         admit_calls(&mut queue, now, 1, 10_000..10_001);
         assert_eq!([(); 2].map(|()| list_call_ids(&queue.dequeue_calls(now))).concat(), [10_000]);
+    }
+
+    #[test]
+    fn overloaded_node_serves_several_calls_of_a_group_in_each_turn() {
+        let (mut queue, now) = (CallQueue::default(), Instant::now());
+        for group in 0..100 {
+            let call = Call { id: group.into(), ..Call::default() };
+            queue.backlog.get_queue(Some(group)).get_queue(ClientId(1)).extend(vec![(now, call); 100]);
+        }
+        let expected_ids = (0..ITERATION_UNITS).map(|index| (index / OVERLOAD_TURN_UNITS) as u64);
+        assert_eq!(list_call_ids(&queue.dequeue_calls(now)), Vec::from_iter(expected_ids));
     }
 
     #[test]
