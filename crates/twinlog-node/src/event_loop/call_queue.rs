@@ -16,7 +16,9 @@ use foldhash::fast::FixedState;
 use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request};
 use twinlog_shard::ClientId;
 
-use crate::shard_handle::{MAX_QUEUE_DELAY, create_overload_error, estimate_work_units};
+use crate::shard_handle::{
+    MAX_FIRST_CALL_DELAY, MAX_QUEUE_DELAY, SINGLE_CALL_CLIENT_ID, create_overload_error, estimate_work_units,
+};
 
 /// Short iterations keep heartbeats and acknowledgements flowing, and keep a call's data in the CPU's cache.
 const ITERATION_UNITS: usize = 256;
@@ -86,6 +88,8 @@ pub(super) struct CallQueue {
     backlog: RoundRobin<GroupKey, RoundRobin<ClientId, VecDeque<(Instant, Call)>>>,
     /// The calls of the groups outside `backlog`, from when that has `MAX_SATURATED_GROUPS` until this is empty.
     burst: VecDeque<(Instant, GroupKey, ClientId, Call)>,
+    /// The one queued single call that may wait for [`MAX_FIRST_CALL_DELAY`].
+    first_single_call_id: Option<u64>,
 }
 
 impl CallQueue {
@@ -108,6 +112,9 @@ impl CallQueue {
             must_wait
         };
         for call in calls.extract_if(.., must_wait).collect::<Vec<_>>() {
+            if client_id == SINGLE_CALL_CLIENT_ID {
+                self.first_single_call_id.get_or_insert(call.id);
+            }
             let group = find_call_group(&call);
             let is_burst = !self.burst.is_empty() || self.backlog.queues.len() == MAX_SATURATED_GROUPS;
             if is_burst && !self.backlog.queues.contains_key(&group) {
@@ -131,7 +138,8 @@ impl CallQueue {
         while admitted_units < ITERATION_UNITS
             && let Some((queue_time, _, client_id, call)) = self.burst.pop_front()
         {
-            admitted_units += dequeued.add_call(client_id, call, now - queue_time, MAX_BURST_DELAY, None).max(1);
+            let max_delay = self.take_max_delay(client_id, call.id, MAX_BURST_DELAY);
+            admitted_units += dequeued.add_call(client_id, call, now - queue_time, max_delay, None).max(1);
         }
         let free_units = if is_node_overloaded { ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
         let (max_units, mut used_units) = (free_units.max(MIN_BACKLOG_UNITS), 0);
@@ -142,7 +150,8 @@ impl CallQueue {
             && let Some((group, (client_id, (queue_time, call)))) = self.backlog.pop_item()
         {
             let saturated_group = group.filter(|_| !is_node_overloaded);
-            let units = dequeued.add_call(client_id, call, now - queue_time, MAX_QUEUE_DELAY, saturated_group);
+            let max_delay = self.take_max_delay(client_id, call.id, MAX_QUEUE_DELAY);
+            let units = dequeued.add_call(client_id, call, now - queue_time, max_delay, saturated_group);
             used_units += units;
             turn_units += units;
             // Only the last rejection of an iteration ends a turn, so that no queue keeps it for ever.
@@ -154,6 +163,13 @@ impl CallQueue {
             }
         }
         dequeued
+    }
+
+    /// Returns the longest allowed wait of a call that leaves the queue.
+    fn take_max_delay(&mut self, client_id: ClientId, call_id: u64, default_delay: Duration) -> Duration {
+        let first_call_id =
+            self.first_single_call_id.take_if(|id| (client_id, call_id) == (SINGLE_CALL_CLIENT_ID, *id));
+        first_call_id.map_or(default_delay, |_| MAX_FIRST_CALL_DELAY)
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -330,6 +346,17 @@ mod tests {
         }
         let expected_ids = (0..ITERATION_UNITS).map(|index| (index / OVERLOAD_TURN_UNITS) as u64);
         assert_eq!(list_call_ids(&queue.dequeue_calls(now)), Vec::from_iter(expected_ids));
+    }
+
+    #[test]
+    fn each_stall_rejects_all_single_calls_but_the_first() {
+        let (mut queue, now) = (CallQueue::default(), Instant::now());
+        for first_id in [1000, 2000] {
+            admit_calls(&mut queue, now, 1, 0..300);
+            let calls = (first_id..first_id + 3).map(|id| Call { id, timeout_ms: 5000, request: None });
+            queue.admit_calls(now, SINGLE_CALL_CLIENT_ID, calls.collect(), |_| None);
+            assert_eq!(list_call_ids(&queue.dequeue_calls(now + 2 * MAX_QUEUE_DELAY)), [first_id]);
+        }
     }
 
     #[test]

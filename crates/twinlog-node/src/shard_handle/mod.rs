@@ -11,8 +11,8 @@ use twinlog_shard::{AdminReply, AdminRequest, Input, UnreadyReason};
 pub(crate) use self::{
     event::{Event, EventSender},
     queue::{
-        AdmissionPermit, CALL_BATCH_UNITS, MAX_QUEUE_DELAY, ReplySender, ShardQueue, ShardStream,
-        create_overload_error, estimate_work_units,
+        AdmissionPermit, CALL_BATCH_UNITS, MAX_FIRST_CALL_DELAY, MAX_QUEUE_DELAY, ReplySender, SINGLE_CALL_CLIENT_ID,
+        ShardQueue, ShardStream, create_overload_error, estimate_work_units,
     },
 };
 use crate::client_threads::ClientSpawner;

@@ -31,10 +31,10 @@ pub(crate) const CALL_BATCH_UNITS: usize = 64;
 /// Far above the time that a burst waits, and below the delay after which a client asks the other replica.
 pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// For one single call at a time, so that a stall of the event loop refuses no client that sends one call at a time.
-const MAX_FIRST_CALL_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_FIRST_CALL_DELAY: Duration = Duration::from_secs(1);
 /// The receiver of the replies to all calls outside streams. The ID of a stream is its key in `Receivers::streams`, whose index
 /// is never `u32::MAX`.
-const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(u64::MAX);
+pub(crate) const SINGLE_CALL_CLIENT_ID: ClientId = ClientId(u64::MAX);
 
 /// Held by calls until the event loop takes them.
 pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
