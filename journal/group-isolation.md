@@ -16,6 +16,8 @@ other groups to 150 ms, and its rejections halved the client's window for all of
 The channel to the event loop holds four iterations, so the backlog forms where it can be sorted. A group without a backlog goes first. Up to 32 backlogged groups share
 64 calls per iteration, which keeps iterations short, and their rejections have a header. The client then halves only that group's window, and sheds only its backlog.
 With more groups, the iteration has 256 calls and the rejections are the node's, as before.
+A rejection does not end a turn: among 500 backlogged groups, the expired calls of a busy one would take seconds to be answered. One unary call at a time may wait
+for 1 s, as it may for its permit, so that a stall rejects no single sequential client.
 
 saturated-group.toml, in ms:
 

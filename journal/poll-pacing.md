@@ -24,7 +24,8 @@ HTTP/2 with protobuf 5%. No function of twinlog has over 4%, and the largest wai
 
 A write that arrives during a flush needs the next flush anyway. So while at least four WAL records are unflushed, the idle runtime waits for the end of the flush
 instead of in `epoll`, for at most `client_poll_interval` from its last poll. A sequential client or a node at 250/s rarely has four, and so does not wait. The gRPC tasks stay on
-that thread until it runs for 75% of the wall time, and return below 35%. That replaces two measures, the process's CPU time and the tasks' wall time.
+that thread until it runs for 75% of the wall time, and return when both threads together run for less than 65%. That replaces two measures, the process's CPU time and the tasks' wall time.
+A first rule returned below 35% of the shard's thread alone, so a node that mostly forwards moved its tasks back and forth.
 
 | Variant | Node CPU (µs) | p50 (ms) | p99 (ms) |
 |---|---|---|---|
@@ -53,6 +54,34 @@ Thin LTO with one codegen unit lowers the chosen row to 64, 65 and 65 µs, with 
 
 `scripts/build-optimized` adds profile-guided optimization, trained on compiler-training.toml. With LTO it did not finish within 8 minutes on the quiet machine, so it has no
 quiet figure. Without LTO, in concurrent pairs on a busy machine, ten nodes of node-shape.toml took 425, 458 and 414 µs against 538, 567 and 527. Pairs at 60,000/s were too disturbed to compare.
+
+## Overload
+
+Release 0.4.0 completed 780,000 payments/s in overload, against the 540,000 above. These runs offer 300,000/s of peak-payments.toml for 4 s to two nodes with 1,000 groups,
+250,000 accounts and 4 clients. They alternate on a busy machine, on tmpfs, without LTO, and with one generator for each table. The CPU time is that of both shard threads for each completed payment.
+
+| Build | Shard threads (µs) | Completed (1,000/s) |
+|---|---|---|
+| 0.4.0 | 5.4, 6.6, 5.8 | 258, 293, 262 |
+| Before the fair queue, pacing and transfers | 5.7, 6.3, 5.7 | 215, 271, 249 |
+| With them (d65b5685) | 9.3, 8.4, 7.1 | 164, 200, 243 |
+| Also FIFO order for bursts, and turns of 16 calls (319f7a26) | 7.9, 7.6, 6.9 | 243, 218, 277 |
+
+The cause is the fair queue (`group-isolation.md`), not pacing. One binary, with FIFO order for bursts and a temporary switch, gave:
+
+| Variant | Shard threads (µs) |
+|---|---|
+| The queue bypassed, and a channel of 256 calls as in 0.4.0 | 5.7, 6.9 |
+| Turns of 1 call | 8.3, 8.7 |
+| Turns of 16 calls while the whole node is overloaded (chosen) | 6.7, 6.7 |
+| Turns of 64 calls | 7.9, 7.3 |
+
+With turns of one call, the calls of an iteration belong to different groups, and share none of the work for each group. Longer turns recover only a part:
+the first table leaves a quarter more than 0.4.0. The probable reasons are that decoded calls leave the cache while they wait, that each is validated twice, and that the shard's
+thread now rejects 8 to 15% of the calls, which the client thread did before.
+
+The next step is to let the calls of a burst keep their admission permits. An overload of the whole node would then wait in the streams again. That changes which calls
+a failover rejects, so it needs measurements of rack cuts. Eight nodes were not measured again.
 
 ## Not built
 
