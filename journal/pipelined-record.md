@@ -43,3 +43,8 @@ The node then marks its own disk as rolled back instead of revoking the witness,
 The gain is within the noise for p99, and the target of 10 ms was met before. The baseline was measured only afterwards. All five processes share one disk, so more flushes
 probably slow each of them. If separate machines show no gain either, remove the pipeline. One copy costs 2.2 times the healthy p99 here, against 1.2 times with a holder
 (`tail-replicas-in-the-shard.md`), which also needs under 10 writes per node and second.
+
+## Decision
+
+The pipeline is off. A second reader confirmed that the weaker detection is a loss window that 0.4.0 lacks, and nothing measured pays for it. The model still checks the rule,
+and the simulator's test now requires that writes do not overlap.

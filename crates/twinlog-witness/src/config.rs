@@ -198,7 +198,7 @@ impl WitnessConfig {
         // S3 bills and throttles requests without becoming slower first.
         let is_budget_strict = self.probe_budget.is_some() || self.backend == Backend::S3;
         let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, ..RecordSchedule::default() };
-        let base = RecordSchedule { max_writes_in_flight: 1, can_defer_writes: false, ..cas };
+        let base = RecordSchedule { can_defer_writes: false, ..cas };
         let schedule = match self.backend {
             Backend::Cas => cas,
             // Each write leaves a revision until the next compaction.
