@@ -20,11 +20,14 @@ One file for each design decision, with the options that were tried and their fi
 - [Injecting silent cuts without root](link-faults.md)
 - [The load generator](load-generator.md)
 - [Checking the real consensus code](model-check.md)
-- [Outside checks of 0.5](outside-checks-0.5.md)
+- [An outside check of tail replicas](outside-check-of-tails.md)
+- [An outside check of transfers, holds and snapshots](outside-check-of-transfers.md)
 - [An outside check of the witness, the metadata deltas and lost racks](outside-check-of-witness.md)
+- [Outside checks of 0.5](outside-checks-0.5.md)
 - [Review of the protocol changes of 0.5.0](review-of-protocol-0.5.md)
 - [Runs on separate machines](separate-machines.md)
 - [The deterministic simulation](simulation.md)
+- [Measuring and checking transfers](transfer-benchmark.md)
 - [Telling a damaged end of the WAL from a torn one](wal-sector-checksums.md)
 
 ## Protocol and failover
@@ -35,35 +38,42 @@ One file for each design decision, with the options that were tried and their fi
 - [The shape of the consensus core](consensus-core.md)
 - [When to suspect a peer](failover-timing.md)
 - [Failover to one rack](failover-to-one-rack.md)
-- [Heartbeats in a large cluster](heartbeats.md)
-- [The work after a heal](heal-storm.md)
 - [Verdicts that no delay can produce](false-verdicts.md)
+- [The work after a heal](heal-storm.md)
+- [Heartbeats in a large cluster](heartbeats.md)
 - [A late mount, and a flag that is left in place](late-mounts.md)
 - [The record of a node (R17)](node-record.md)
 - [Who dials a peer, and which connection wins](peer-transport.md)
+- [Pipelined writes of the node record](pipelined-record.md)
 - [The shard's decisions as pure functions](policy-functions.md)
 - [A node record for each batch on one copy](record-per-batch.md)
 - [Tail replicas in the shard](tail-replicas-in-the-shard.md)
 - [Tail replicas: the protocol](tail-replicas.md)
+- [Repair and takeover from a tail](tail-takeover.md)
 - [When a write has two copies](two-copy-reports.md)
 - [Ages that one wrong clock cannot change](wrong-clocks.md)
 
 ## Witness
 
+- [Batches and a WAL in the CAS service](cas-service-throughput.md)
 - [The CAS service: transport, failover and empty disks](cas-service.md)
 - [Which versions of etcd twinlog accepts](etcd-versions.md)
 - [Versions and absent keys on etcd and S3](external-stores.md)
 - [The chunks of interrupted metadata edits](metadata-uploads.md)
 - [Partial failures of a CAS process](partial-failures-of-the-cas-service.md)
+- [What the probe of a tail epoch must prove, and how it is spaced](probe-spacing.md)
 - [The cost of R9's probes](probes.md)
 - [Telling a lost witness reply from a slow witness](register-scheduler.md)
 - [Probes that scale](relays.md)
+- [A rack cut through a slow witness](slow-witness.md)
 
 ## Cluster operations
 
 - [Logging and checking replicas in production](event-log.md)
 - [Nodes and copies that only seem to work](failed-nodes.md)
 - [Formats that can change on a live cluster](format-versions.md)
+- [Both copies in one rack while the other is lost](lost-rack.md)
+- [Deltas of the metadata](metadata-deltas.md)
 - [Merging a node's cached metadata into the store](metadata-merge.md)
 - [The migration of formats 1 to 3](migration.md)
 - [Placement, moves and the controller](placement-and-controller.md)
@@ -79,6 +89,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Filters, inline balances and the key cache](key-filters.md)
 - [The key index](key-index.md)
 - [Costs that grew with the key index](large-key-index.md)
+- [Retained tails](retained-tails.md)
 - [The cost of retention](retention-cost.md)
 - [Combining two replicas that have both lost entries](row-recovery.md)
 - [Scanning the live keys](scan.md)
@@ -95,23 +106,25 @@ One file for each design decision, with the options that were tried and their fi
 - [Client retries, order and hedging](client-retries.md)
 - [The cost of a payment on the commit path](commit-path.md)
 - [Thousands of connections, and their handshakes](connections.md)
+- [Carrying credits between nodes](credit-delivery.md)
 - [Producers of 10,000 clients](forgetting-producers.md)
+- [The stalls of unary calls, and the cost of forwarding](forwarding-cost.md)
 - [Forwarding to a leader that may be unreachable](forwarding.md)
 - [The cost of a call in the front end, and its behaviour under overload](front-end.md)
-- [The stalls of unary calls, and the cost of forwarding](forwarding-cost.md)
 - [A saturated group beside others](group-isolation.md)
-- [One iteration for each flush](poll-pacing.md)
 - [Huge pages](huge-pages.md)
 - [Idempotency keys and expiring records](idempotency-keys.md)
+- [The Java client, and the cost of a submission](java-client.md)
 - [One memory budget](memory-budget.md)
 - [The cost of a write in the node](node-speed.md)
 - [Owners for the node's state](node-structure.md)
 - [One shard per node](one-shard-per-node.md)
-- [Beyond one shard thread](shard-threads.md)
+- [One iteration for each flush](poll-pacing.md)
 - [How an expiry names a producer's last sequence](producer-end-markers.md)
 - [Bounding the memory of producers](producer-memory.md)
 - [Continuing an interrupted `append --records-file`](resumable-import.md)
 - [The layers of the shard](shard-structure.md)
+- [Beyond one shard thread](shard-threads.md)
 - [Where the tail came from](tail-latency.md)
 - [Channels for transfers](transfer-channels.md)
 - [Unary calls beyond a node's capacity](unary-overload.md)

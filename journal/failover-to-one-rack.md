@@ -73,3 +73,22 @@ A cluster without transfers and generated clients should turn it off.
 ## False failovers
 
 `peak-payments` (400,000/s) acknowledged nothing on one copy while real-time processes took 5% of each CPU in bursts of 2 to 30 ms (one run).
+
+## Both settings at `decf5b06`
+
+Three full runs each on a quiet machine, alternating with 0.4.0, in ms. None had a violation or a failed call. Each release used its own load generator, and the newer one has
+fewer stalls of its own (`forwarding-cost.md`). The healthy p99 at the leader rose from 4.5 to 5.2 ms, so the clients' gain there is the generator's.
+
+| `authorizations-rack-cut` | 0.4.0 | One rack | Each leader stays |
+|---|---|---|---|
+| Healthy p99 | 6.9, 6.5, 6.5 | 6.2, 6.3, 7.0 | 6.6, 6.1, 6.1 |
+| Solo p99 | 16.4, 16.3, 14.9 | 9.6, 7.6, 7.9 | 7.2, 6.9, 6.9 |
+| Catch-up p99 | 30.1, 26.1, 26.2 | 13.6, 16.2, 14.9 | 12.1, 21.8, 11.6 |
+| p99 of the whole run | 24.1, 21.1, 21.2 | 25.2, 21.6, 27.1 | 11.1, 12.7, 10.0 |
+| Stall of the cut | 107, 97, 99 | 260, 214, 271 | 91, 92, 88 |
+| Stall of the hung rack | 254, 232, 236 | 208, 216, 196 | 303, 253, 301 |
+| Paired after the cut | 1,963, 2,518, 1,995 | 3,393, 3,313, 3,247 | 1,885, 1,661, 1,742 |
+| Node CPU (µs) | 68, 67, 66 | 60, 60, 60 | 67, 67, 66 |
+
+One rack stays the default, because availability comes before speed: a real payment is a transfer. On these busy nodes it cancels the gain in the whole run's p99.
+Elections end by 140 ms, so the rest of the stall is the backlog, which the fair queue has made a quarter more expensive (`poll-pacing.md`).
