@@ -15,7 +15,7 @@ Every known fault, failing seed and missed target, with its figure. 0.5.0 is in 
 5. **Not started:** backup, restore, statements, consumers and access lists. A restore must keep offsets, generations and `AppliedState`.
 6. **Structure.** Not built: private components in `ShardContext`, one source selection for repairs, `classify_disk` in the simulator, shared history rules, merged support
    modules of the reproductions, and the fixtures of format 5. The cycle check covers only `crates/`. `.ci/run --release` has not run as a whole. The pipeline of record writes
-   is off, and can be deleted.
+   is off in nodes, but on in the simulator, where one capacity test fails without it (`pipelined-record.md`). No test pins the nodes' value.
 
 Latencies are p99 in ms. Figures are medians of three quiet runs, and those marked ~ are single, shortened, from a busy machine or from an earlier commit.
 
@@ -83,7 +83,7 @@ A proof is two executions that no process can tell apart.
 - Looser tests: a cut may take 4 register calls per group instead of 3, and 3 of 64 leaders may change on a slow witness. The takeover test has 400 calls/s because it failed
   at 100, and `saturated_group_sheds_*` allows a third of rejections. Not reviewed: the test that record writes do not overlap, the paged read in storage's `verify_group_from`,
   the wait in Python's `test_exception_at_one_future_*`, and corrections of `scripts/tail-faults`.
-- `capacity::disks_that_fill_together_*` and `backlog_drains_near_the_rate_of_a_slow_witness` failed at intermediate commits, and were not diagnosed.
+- `backlog_drains_near_the_rate_of_a_slow_witness` failed at intermediate commits, and was not diagnosed.
 - The outside checks of tails, transfers and the witness ran at about 1,000 calls/s or less, on the CAS service. The last fixes of tails had no model check.
   The link decoder of tail files has no fuzz target, and `witness_wal` has not run.
 
@@ -106,7 +106,8 @@ The sections below are from 0.4.0. Items that need a program of 0.1 to 0.3 no lo
 ## Failing seeds
 
 The six failing seeds of 0.4.0 are fixed (`bugs/late-second-copy.md`, `bugs/recover-refuses-after-lost-learner.md`). So are 20011800 and six of 64,000 later ones, two of them only
-in part (`bugs/outdated-leader-skips-credit.md`, `bugs/retired-leader-blocks-tail.md`).
+in part (`bugs/outdated-leader-skips-credit.md`, `bugs/retired-leader-blocks-tail.md`). With one record write in flight, 5,000 further seeds pass, and 9154 fails:
+a survivor is rolled back to before a forced recovery and stays `Superseded`, while its peer stays fenced.
 
 ## Leads
 

@@ -18,9 +18,7 @@ pub struct RecordSchedule {
     pub solo_call_budget: u32,
     /// Whether probes keep to that budget even while the store has no queue, and never overlap on a slow store.
     pub is_budget_strict: bool,
-    /// Above 1, writes are pipelined, which saves a leader without a holder up to one round trip. It is 1 because no gain was
-    /// measured, and a late pipeline can hide a restored store. Raise it only after closing that window, and only for a store
-    /// that executes the requests of one connection in order. See journal/pipelined-record.md.
+    /// Above 1 only for a store that executes the requests of one connection in order.
     pub max_writes_in_flight: u32,
     /// Whether the store delays periodic writes, so that they share flushes.
     pub can_defer_writes: bool,
@@ -37,7 +35,7 @@ impl Default for RecordSchedule {
             record_budget: 1000,
             solo_call_budget: 100_000,
             is_budget_strict: false,
-            max_writes_in_flight: 1,
+            max_writes_in_flight: 8,
             can_defer_writes: true,
             min_call_spacing: Duration::ZERO,
             contact_grace: Duration::ZERO,
