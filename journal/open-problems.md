@@ -25,7 +25,7 @@ Latencies are p99 in ms. Figures are medians of three quiet runs, and those mark
 | Its catch-up, and the time to pair | 8, 3 s | 14.9, **3.3 s, a regression** | 26.2, 2.0 s |
 | Its stalls | 80, 150 | **260, a regression**, 208 (~336 for the preferred rack) | 99, 236 |
 | Its node CPU per payment | 35 µs | 60 | 67 |
-| `node-shape`, one copy and catch-up | 7, 8 | 6.2, 6.8: met | 18.0, 55.5 |
+| `node-shape`, one copy and catch-up | 7, 8 | 6.2, 6.8: within both, but not alternated with 0.4.0 | 18.0, 55.5 in earlier runs |
 | Its node CPU per call | 380 µs | 576 | 564 |
 | `many-nodes`, one copy, catch-up and stall | 7, 10, 120 | ~**47**, 345, **726: regressions** | 15.0, 544, 460 |
 | The same on etcd, one copy and stall | 15, 500 | ~170, 3,159 | 130, over 2,000 |
@@ -84,6 +84,10 @@ A proof is two executions that no process can tell apart.
   at 100, and `saturated_group_sheds_*` allows a third of rejections. Not reviewed: the test that record writes do not overlap, the paged read in storage's `verify_group_from`,
   the wait in Python's `test_exception_at_one_future_*`, and corrections of `scripts/tail-faults`.
 - `backlog_drains_near_the_rate_of_a_slow_witness` failed at intermediate commits, and was not diagnosed.
+- Changed after they failed, and not reviewed: the `lost_rack` tests. The simulated one pairs the groups before each loss and has no power loss while the rack is down, and the process
+  tests do not report the rack fault to the checker. The simulated rack cut with transfers went from 6 to 18 groups, and from 4 seeds to 2. Three upgrade tests failed once
+  beside a run of 600 nodes, and passed without it.
+- The proof of leadership before a delivery, and the seal at a retirement, are not in the model. The choice of holders on other machines has only unit tests.
 - The outside checks of tails, transfers and the witness ran at about 1,000 calls/s or less, on the CAS service. The last fixes of tails had no model check.
   The link decoder of tail files has no fuzz target, and `witness_wal` has not run.
 
