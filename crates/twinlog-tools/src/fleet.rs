@@ -2,7 +2,8 @@
 //!
 //! The coordinator sends each other machine its share, tells it when to start, and receives its streams. It
 //! measures each machine's clock by round trips before and after the load. The checker widens that machine's
-//! operations by the largest offset that these measurements allow, which is about half a round trip.
+//! operations by the largest offset that these measurements allow, which is about half a round trip. A further process on
+//! the coordinator's machine counts as a machine.
 
 use std::{
     sync::Arc,
@@ -12,7 +13,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, future::try_join_all};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::UnixStream,
+};
+use tokio_util::either::Either;
 use twinlog_net::{Connection, ConnectionLimits, Network, Permission, ServerIdentity};
 
 use crate::{
@@ -20,6 +25,8 @@ use crate::{
     floor_relay::RelayClient,
     history::Stream,
     load::{LoadContext, LoadPlan, run_clients, run_load},
+    load_processes::{LoadProgram, connect_to_parent, count_clients_per_process},
+    local::ChildProcesses,
     wait::wait_until,
 };
 
@@ -50,11 +57,15 @@ pub struct LoadPlacement {
     /// Start the warm-up at this Unix time, so that faults from outside can be timed
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u64>,
+    /// Without `load_machines`, runs the clients for which this process lacks file descriptors.
+    #[arg(skip)]
+    pub program: Option<LoadProgram>,
 }
 
 /// The other load machines of a run that has started.
 pub struct Fleet {
     machines: Vec<RemoteMachine>,
+    _children: ChildProcesses,
 }
 
 struct RemoteMachine {
@@ -66,23 +77,29 @@ struct RemoteMachine {
 
 /// Length-prefixed postcard values, and the clock of this end.
 struct MessageLink {
-    connection: Connection,
+    connection: Either<Connection, UnixStream>,
     origin: Instant,
 }
 
 impl LoadPlacement {
     /// Waits for the other machines, gives each its share of `plan`, and starts the clock on all of them.
     pub async fn start_load(&self, mut plan: LoadPlan, network: Network) -> Result<(Arc<LoadContext>, Fleet)> {
-        plan.machine_count = self.load_machines.unwrap_or(1);
-        let (client_count, machine_count) = (plan.workload.load.clients, plan.machine_count);
+        let (client_count, machine_count) = (plan.workload.load.clients, self.load_machines.unwrap_or(1));
         ensure!(
             client_count >= machine_count,
             "{client_count} clients are too few for {machine_count} load machines: set --clients"
         );
         let links =
             tokio::time::timeout(JOIN_TIMEOUT, self.accept_machines(&network, machine_count as usize - 1)).await;
-        let links =
+        let mut links =
             links.map_err(|_| anyhow!("fewer than {machine_count} load machines joined within {JOIN_TIMEOUT:?}"))??;
+        let mut children = ChildProcesses::default();
+        if let Some(program) = self.program.as_ref().filter(|_| links.is_empty()) {
+            for _ in 1..client_count.div_ceil(count_clients_per_process(plan.metadata.nodes.len())) {
+                links.push(MessageLink::new(Either::Right(program.start_process(&mut children)?)));
+            }
+        }
+        plan.machine_count = links.len() as u32 + 1;
         let prepare_machine = async |(mut link, machine_index): (MessageLink, u32)| {
             link.send_message(&LoadPlan { machine_index, ..plan.clone() }).await?;
             link.receive_message::<()>().await?;
@@ -98,7 +115,7 @@ impl LoadPlacement {
             link.send_message(&((start - link.origin).as_micros() as i64 + *offset_us)).await?;
         }
         context.clock = RunClock::new(start);
-        Ok((Arc::new(context), Fleet { machines }))
+        Ok((Arc::new(context), Fleet { machines, _children: children }))
     }
 
     fn get_start_delay(&self, is_local: bool, client_count: u32) -> Result<Duration> {
@@ -124,7 +141,7 @@ impl LoadPlacement {
         while links.len() < count {
             let connection = listener.next().await.context("the listener has closed")??;
             connection.get_info().check_permission(Permission::Append)?;
-            let mut link = MessageLink { connection, origin: Instant::now() };
+            let mut link = MessageLink::new(Either::Left(connection));
             let greeting: String = link.receive_message().await?;
             ensure!(greeting == GREETING, "a load machine sent {greeting:?}, expected {GREETING:?}");
             links.push(link);
@@ -157,9 +174,17 @@ pub async fn join_fleet(address: &str, network: Network) -> Result<usize> {
         connection.is_some()
     })
     .await?;
-    let mut link =
-        MessageLink { connection: connection.context("the wait ends with a connection")?, origin: Instant::now() };
+    let mut link = MessageLink::new(Either::Left(connection.context("the wait ends with a connection")?));
     link.send_message(&GREETING).await?;
+    offer_share(link, network).await
+}
+
+/// Like [`join_fleet`], in a process that the coordinator has started.
+pub async fn join_parent(network: Network) -> Result<usize> {
+    offer_share(MessageLink::new(Either::Right(connect_to_parent()?)), network).await
+}
+
+async fn offer_share(mut link: MessageLink, network: Network) -> Result<usize> {
     let mut context = LoadContext::new(link.receive_message().await?, network)?;
     context.reserve_history_buffers()?;
     link.send_message(&()).await?;
@@ -178,6 +203,10 @@ pub async fn join_fleet(address: &str, network: Network) -> Result<usize> {
 }
 
 impl MessageLink {
+    fn new(connection: Either<Connection, UnixStream>) -> Self {
+        Self { connection, origin: Instant::now() }
+    }
+
     fn get_time_us(&self) -> i64 {
         self.origin.elapsed().as_micros() as i64
     }

@@ -12,6 +12,7 @@ pub mod floor;
 pub mod floor_relay;
 pub mod history;
 pub mod load;
+pub mod load_processes;
 pub mod local;
 mod monitor;
 pub mod payment;

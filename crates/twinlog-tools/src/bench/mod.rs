@@ -22,6 +22,7 @@ use self::{collector::Collector, run::Run};
 use crate::{
     fleet::LoadPlacement,
     history::History,
+    load_processes::LoadProgram,
     local::{ClusterFile, ClusterOptions, LocalCluster, Ownership, create_control_network, create_temporary_directory},
     report::Report,
     workload::Workload,
@@ -95,7 +96,7 @@ pub async fn run_on_new_cluster(
     workload: &Workload,
     directory: Option<&Path>,
     cluster_options: &ClusterOptions,
-    options: BenchOptions,
+    mut options: BenchOptions,
 ) -> Result<BenchOutcome> {
     let temporary_directory;
     let directory = match directory {
@@ -108,6 +109,8 @@ pub async fn run_on_new_cluster(
     let is_running = ClusterFile::exists_in(directory) && LocalCluster::open_directory(directory)?.is_running()?;
     let ownership = if is_running { Ownership::Detached } else { Ownership::Owned };
     let cluster = LocalCluster::start_cluster(directory, cluster_options, ownership).await?;
+    let tls = cluster.get_layout().tls.clone();
+    options.placement.program = Some(LoadProgram { path: cluster_options.program.clone(), tls });
     run_benchmark(workload, &Target::for_local_cluster(&cluster), options).await
 }
 

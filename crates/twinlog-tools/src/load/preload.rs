@@ -15,12 +15,14 @@ use twinlog_proto::v1::{AppendRequest, ErrorCode, NewRecord};
 
 use super::{LoadContext, generator::OperationGenerator, run_on_own_thread};
 use crate::{
+    load_processes::count_clients_per_process,
     payment::{OPENING_BALANCE, Payment, compute_delta},
     records::{RecordFactory, RecordId, get_account_key, get_key_of_account},
 };
 
 const MAX_THREAD_COUNT: u32 = 8;
-const FUNDING_CALLS_IN_FLIGHT: usize = 8;
+const MIN_FUNDING_CALLS_IN_FLIGHT: usize = 8;
+const NODES_PER_FUNDING_CALL: usize = 16;
 const PAYMENTS_IN_FLIGHT: usize = 512;
 const ACCOUNTS_PER_APPEND: usize = 512;
 /// This many accounts are sorted into their groups at once.
@@ -80,6 +82,7 @@ async fn run_preloaders(
     run: impl AsyncFnOnce(Preloader) -> Result<()> + Clone + Send + 'static,
 ) -> Result<()> {
     let thread_count = (std::thread::available_parallelism()?.get() as u32).div_ceil(4).min(MAX_THREAD_COUNT);
+    let thread_count = thread_count.min(count_clients_per_process(context.plan.metadata.nodes.len()));
     let start_thread = |thread_index| {
         let (context, run) = (context.clone(), run.clone());
         run_on_own_thread(format!("preload-{thread_index}"), async move || {
@@ -97,6 +100,8 @@ impl Preloader {
         create_record: impl Fn(&mut RecordFactory, u32) -> NewRecord,
     ) -> Result<()> {
         let mut factory = RecordFactory::new(0);
+        let in_flight_count =
+            (self.context.plan.metadata.nodes.len() / NODES_PER_FUNDING_CALL).max(MIN_FUNDING_CALLS_IN_FLIGHT);
         let round_starts = (0..key_count).step_by(ACCOUNTS_PER_ROUND as usize);
         for first_key in round_starts.skip(self.thread_index as usize).step_by(self.thread_count as usize) {
             let keys = first_key..key_count.min(first_key + ACCOUNTS_PER_ROUND);
@@ -108,7 +113,7 @@ impl Preloader {
                 AppendRequest { group: Some(batch[0].0), ..AppendRequest::new(records) }
             });
             let fund_batch = async |request| self.append_until_decided(request).await.map(drop);
-            stream::iter(requests).map(Ok).try_for_each_concurrent(FUNDING_CALLS_IN_FLIGHT, fund_batch).await?;
+            stream::iter(requests).map(Ok).try_for_each_concurrent(in_flight_count, fund_batch).await?;
         }
         Ok(())
     }

@@ -262,10 +262,13 @@ fn build_command(options: &ClusterOptions, site_index: usize, subcommand: &str, 
         // `ProcessEntry::new` sets the path.
         command.extend([FAULT_FILE_FLAG.into(), String::new()]);
     }
-    for (flag, path) in [("--tls-ca", &tls.ca), ("--tls-cert", &tls.cert), ("--tls-key", &tls.key)] {
-        command.extend(path.iter().flat_map(|path| [flag.into(), path.display().to_string()]));
-    }
+    command.extend(list_tls_arguments(tls));
     command
+}
+
+pub(crate) fn list_tls_arguments(tls: &TlsOptions) -> impl Iterator<Item = String> {
+    let flags = [("--tls-ca", &tls.ca), ("--tls-cert", &tls.cert), ("--tls-key", &tls.key)];
+    flags.into_iter().filter_map(|(flag, path)| Some([flag.into(), path.as_ref()?.display().to_string()])).flatten()
 }
 
 impl ProcessEntry {

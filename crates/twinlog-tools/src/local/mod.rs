@@ -25,6 +25,7 @@ use twinlog_cluster::{AdminClient, ClusterStatus, InitOptions, initialize_cluste
 use twinlog_net::{FaultInjector, Network, fault::FaultFile, raise_open_file_limit};
 use twinlog_witness::get_cas_process_status;
 
+pub(crate) use self::cluster_file::list_tls_arguments;
 pub use self::{
     cluster_file::{ActiveFault, ClusterFile, ProcessEntry},
     faults::{FaultChanges, Injection},

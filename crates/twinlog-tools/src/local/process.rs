@@ -43,6 +43,14 @@ pub fn exit_with_parent_if_requested() {
 
 /// Starts `command_line` in its own process group, with its output appended to `log_path`.
 pub fn spawn_process(command_line: &[String], log_path: &Path, exits_with_parent: bool) -> Result<Child> {
+    let (program, arguments) = command_line.split_first().context("the command line is empty")?;
+    let log = File::options().create(true).append(true).open(log_path).context(log_path.display().to_string())?;
+    let mut command = Command::new(program);
+    command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    spawn_command(command, exits_with_parent)
+}
+
+fn spawn_command(mut command: Command, exits_with_parent: bool) -> Result<Child> {
     type SpawnRequest = (Command, mpsc::SyncSender<io::Result<Child>>);
     // The kernel sends the parent death signal when the spawning thread ends, so that thread must never end.
     static SPAWNER: LazyLock<mpsc::SyncSender<SpawnRequest>> = LazyLock::new(|| {
@@ -50,10 +58,7 @@ pub fn spawn_process(command_line: &[String], log_path: &Path, exits_with_parent
         thread::spawn(move || requests.into_iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn()))));
         sender
     });
-    let (program, arguments) = command_line.split_first().context("the command line is empty")?;
-    let log = File::options().create(true).append(true).open(log_path).context(log_path.display().to_string())?;
-    let mut command = Command::new(program);
-    command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    let program = command.process_group(0).get_program().display().to_string();
     // The caller's settings for other clusters must not override this cluster's.
     for (name, _) in env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("TWINLOG_")) {
         command.env_remove(name);
@@ -74,6 +79,10 @@ impl ChildProcesses {
     /// Starts `command_line`, with its output appended to `log_path`.
     pub fn start_process(&mut self, command_line: &[String], log_path: &Path) -> Result<()> {
         spawn_process(command_line, log_path, true).map(|child| self.0.push(child))
+    }
+
+    pub fn start_command(&mut self, command: Command) -> Result<()> {
+        spawn_command(command, true).map(|child| self.0.push(child))
     }
 }
 

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use twinlog_net::{listen_for_termination, raise_open_file_limit};
 use twinlog_tools::bench::{BenchOptions, BenchOutcome, Target, run_benchmark, run_on_new_cluster};
-use twinlog_tools::fleet::{LoadPlacement, join_fleet};
+use twinlog_tools::fleet::{LoadPlacement, join_fleet, join_parent};
 use twinlog_tools::floor::measure_local_floor;
 use twinlog_tools::floor_relay::DEFAULT_FLUSH_THREADS;
+use twinlog_tools::load_processes::LoadProgram;
 use twinlog_tools::local::{ClusterOptions, ClusterSetup};
 use twinlog_tools::workload::{Workload, WorkloadArguments};
 
@@ -56,9 +57,15 @@ pub struct Arguments {
     /// Offer a share of the load of the `bench` or `floor run` that listens at this address
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["workload", "report", "html", "history", "listen"])]
     join: Option<String>,
+    /// Offer a share of the load of the `bench` that has started this process
+    #[arg(long, hide = true, conflicts_with_all = ["workload", "join"])]
+    join_parent: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.join_parent {
+        return run_until_interrupted(join_parent(arguments.cluster.create_network()?)).map(drop);
+    }
     if let Some(address) = &arguments.join {
         let call_count = run_until_interrupted(join_fleet(address, arguments.cluster.create_network()?))?;
         eprintln!("Sent the history of {call_count} calls to {address}, which checks it and reports.");
@@ -98,7 +105,7 @@ fn describe_write_error(path: &Path) -> String {
 }
 
 async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Result<BenchOutcome> {
-    let options = BenchOptions {
+    let mut options = BenchOptions {
         shows_progress: !arguments.quiet,
         is_always_direct: arguments.always_direct,
         placement: arguments.placement.clone(),
@@ -113,6 +120,7 @@ async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Res
     }
     let witness_config = arguments.setup.build_witness_config()?;
     let target = Target::for_endpoints(cluster.resolve_endpoints()?, cluster.create_network()?, witness_config);
+    options.placement.program = Some(LoadProgram { path: std::env::current_exe()?, tls: cluster.tls.clone() });
     run_benchmark(workload, &target, options).await
 }
 

@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod key_runs;
+mod load_processes;
 mod many_producers;
 mod memtables;
 mod producers;
