@@ -36,6 +36,7 @@ pub use planner::{Move, MoveGoal, MoveLimits, MovePlan, RequestedMove, SlowNodeG
 pub use reports::NodeReports;
 pub use reports::node_health::NodeFault;
 pub use reports::slowness::{SlowStage, Slowness};
+pub use status::cursors::{CursorLag, CursorLags};
 pub use status::restarts::{plan_restart_waves, select_nodes};
 pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeSummary, SingleCopyGroup, UnavailableGroup,

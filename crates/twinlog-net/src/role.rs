@@ -30,7 +30,7 @@ pub enum Permission {
     Read,
     /// Append.
     Append,
-    /// Trim, Seal and Reconcile. Nodes have it in order to forward an operator's call.
+    /// Trim, Seal, Reconcile and changes of holding cursors. Nodes have it in order to forward an operator's call.
     Trim,
     /// Admin calls that only report. Nodes have it in order to run the placement controller.
     Inspect,
@@ -48,7 +48,11 @@ pub enum Permission {
 
 impl Permission {
     fn get_error_suffix(self) -> &'static str {
-        if self == Self::Trim { ": trims, snapshots and reconciliations need the role operator" } else { "" }
+        if self == Self::Trim {
+            ": holding cursors, trims, snapshots and reconciliations need the role operator"
+        } else {
+            ""
+        }
     }
 }
 

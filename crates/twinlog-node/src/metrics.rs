@@ -18,6 +18,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use rustix::time::{ClockId, clock_gettime};
+use twinlog_cluster::CursorLags;
 use twinlog_proto::limits::LATENCY_BOUNDS_US;
 use twinlog_proto::v1::{
     Error, GroupState, LatencyHistogram, NodeStatus, ReplicaRole, ReplicaStatus, call::Request, call_reply,
@@ -30,6 +31,9 @@ pub(crate) enum CallKind {
     Get,
     Read,
     Trim,
+    CommitCursor,
+    ListCursors,
+    DeleteCursor,
     Scan,
     GetLeader,
     Seal,
@@ -45,6 +49,9 @@ impl CallKind {
             Request::Get(_) => Self::Get,
             Request::Read(_) => Self::Read,
             Request::Trim(_) => Self::Trim,
+            Request::CommitCursor(_) => Self::CommitCursor,
+            Request::ListCursors(_) => Self::ListCursors,
+            Request::DeleteCursor(_) => Self::DeleteCursor,
             Request::Scan(_) => Self::Scan,
             Request::GetLeader(_) => Self::GetLeader,
             Request::Seal(_) => Self::Seal,
@@ -56,8 +63,24 @@ impl CallKind {
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 10] =
-    ["append", "get", "read", "trim", "scan", "get_leader", "seal", "deliver", "list_credits", "reconcile"];
+const CALL_KIND_NAMES: [&str; 13] = [
+    "append",
+    "get",
+    "read",
+    "trim",
+    "commit_cursor",
+    "list_cursors",
+    "delete_cursor",
+    "scan",
+    "get_leader",
+    "seal",
+    "deliver",
+    "list_credits",
+    "reconcile",
+];
+
+/// Clients choose the names of cursors, so the number of their series needs a limit.
+const MAX_CURSOR_SERIES: usize = 128;
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
@@ -181,9 +204,26 @@ impl NodeMetrics {
             led_groups.get_or_create(&[("state", name)]).set(group_count as i64);
         }
         registry.register("led_groups", "The groups that this node leads, by state", led_groups);
+        register_cursor_lags(&mut registry, status);
         let mut text = String::new();
         encode(&mut text, &registry).map(|()| text)
     }
+}
+
+/// Registers the lag of each cursor in the groups that the node leads. Holding cursors are the last to be left out.
+fn register_cursor_lags(registry: &mut Registry, status: &NodeStatus) {
+    let mut lags = CursorLags::default();
+    iterate_leaders(status).for_each(|leader| lags.add_leader(leader));
+    let [records, seconds, trimmed_groups]: [Family<[(&str, String); 2], Gauge>; 3] = Default::default();
+    for lag in lags.into_sorted_list().into_iter().take(MAX_CURSOR_SERIES) {
+        let labels = [("cursor", lag.name), ("holding", lag.is_holding.to_string())];
+        records.get_or_create(&labels).set(lag.lag_records as i64);
+        seconds.get_or_create(&labels).set((lag.lag_ms / 1000) as i64);
+        trimmed_groups.get_or_create(&labels).set(lag.trimmed_group_count as i64);
+    }
+    registry.register("cursor_lag_records", "The records that a cursor has not passed", records);
+    registry.register("cursor_lag_seconds", "The age of the oldest record that a cursor has not passed", seconds);
+    registry.register("cursor_trimmed_groups", "The groups in which a trim has passed a cursor", trimmed_groups);
 }
 
 fn iterate_leaders(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> {

@@ -29,6 +29,8 @@ impl ErrorCode {
             | Self::HoldExists
             | Self::HoldNotOpen
             | Self::HoldExceeded
+            | Self::HeldByCursor
+            | Self::TooManyCursors
             | Self::ResultDiscarded
             | Self::IdempotencyMismatch
             | Self::UpgradeNotFinalized

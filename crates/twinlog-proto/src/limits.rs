@@ -49,6 +49,12 @@ pub const DEFAULT_IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(7 * 24 * 60
 pub const MAX_WRITER_BYTES: usize = 255;
 /// The most results that a group stores for one producer.
 pub const MAX_UNCONFIRMED_RESULTS: usize = 16_384;
+/// The longest name of a cursor.
+pub const MAX_CURSOR_NAME_BYTES: usize = 64;
+/// The most cursors of one group that are not holding.
+pub const MAX_PLAIN_CURSORS: usize = 64;
+/// The most holding cursors of one group. They have their own limit, so that readers cannot exclude a backup.
+pub const MAX_HOLDING_CURSORS: usize = 8;
 /// The most calls in one `BatchRequest`.
 pub const MAX_BATCH_CALLS: usize = 4096;
 /// The largest encoded gRPC message.

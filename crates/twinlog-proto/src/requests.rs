@@ -7,11 +7,12 @@ use bytes::Bytes;
 use crate::format::ClusterVersion;
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
-    AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, Condition, DeliverReply, DeliverRequest, Error,
-    ErrorCode, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion,
-    ListCreditsReply, ListCreditsRequest, NewRecord, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
-    ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest,
-    call::Request, call_reply, condition::Kind,
+    AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
+    Condition, DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, GetLeaderReply,
+    GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion, ListCreditsReply,
+    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord, ReadReply, ReadRequest, ReconcileReply,
+    ReconcileRequest, Record, ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest, TrimReply,
+    TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -185,6 +186,9 @@ impl Request {
             Self::Scan(scan) => (scan.scope != 0).then_some("scope"),
             Self::GetLeader(_) => Some("GetLeader"),
             Self::Seal(_) => Some("Seal"),
+            Self::CommitCursor(_) => Some("CommitCursor"),
+            Self::ListCursors(_) => Some("ListCursors"),
+            Self::DeleteCursor(_) => Some("DeleteCursor"),
             Self::Deliver(_) => Some("deliver"),
             Self::ListCredits(_) => Some("ListCredits"),
             Self::Reconcile(_) => Some("Reconcile"),
@@ -208,7 +212,24 @@ impl Request {
 
     /// Returns true for the requests that can have an unknown outcome.
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Append(_) | Self::Trim(_) | Self::Seal(_) | Self::Reconcile(_))
+        matches!(
+            self,
+            Self::Append(_)
+                | Self::Trim(_)
+                | Self::CommitCursor(_)
+                | Self::DeleteCursor(_)
+                | Self::Seal(_)
+                | Self::Reconcile(_)
+        )
+    }
+
+    /// Returns whether the request may create, move or delete a cursor that holds back retention.
+    pub fn changes_holding_cursor(&self) -> bool {
+        matches!(
+            self,
+            Self::CommitCursor(CommitCursorRequest { holding: true, .. })
+                | Self::DeleteCursor(DeleteCursorRequest { holding: true, .. })
+        )
     }
 
     /// Estimates the memory that a node needs for the call until it has its result.
@@ -232,6 +253,9 @@ impl Request {
                 key_bytes.sum::<usize>() + size_of_val(&get.source_groups[..])
             }
             Self::Scan(scan) => scan.prefix.len(),
+            Self::CommitCursor(CommitCursorRequest { name, .. })
+            | Self::ListCursors(ListCursorsRequest { name, .. })
+            | Self::DeleteCursor(DeleteCursorRequest { name, .. }) => name.len(),
             Self::Deliver(delivery) => delivery.message.len(),
             Self::Read(_)
             | Self::Trim(_)
@@ -250,6 +274,9 @@ impl Request {
             Self::Get(request) => request.no_forward,
             Self::Read(request) => request.no_forward,
             Self::Trim(request) => request.no_forward,
+            Self::CommitCursor(request) => request.no_forward,
+            Self::ListCursors(request) => request.no_forward,
+            Self::DeleteCursor(request) => request.no_forward,
             Self::Scan(request) => request.no_forward,
             Self::GetLeader(request) => request.no_forward,
             Self::Seal(request) => request.no_forward,
@@ -266,6 +293,9 @@ impl Request {
             Self::Get(request) => request.no_forward = no_forward,
             Self::Read(request) => request.no_forward = no_forward,
             Self::Trim(request) => request.no_forward = no_forward,
+            Self::CommitCursor(request) => request.no_forward = no_forward,
+            Self::ListCursors(request) => request.no_forward = no_forward,
+            Self::DeleteCursor(request) => request.no_forward = no_forward,
             Self::Scan(request) => request.no_forward = no_forward,
             Self::GetLeader(request) => request.no_forward = no_forward,
             Self::Seal(request) => request.no_forward = no_forward,
@@ -293,6 +323,9 @@ impl call_reply::Result {
             Self::Get(reply) => reply.header,
             Self::Read(reply) => reply.header,
             Self::Trim(reply) => reply.header,
+            Self::CommitCursor(reply) => reply.header,
+            Self::ListCursors(reply) => reply.header,
+            Self::DeleteCursor(reply) => reply.header,
             Self::Scan(reply) => reply.header,
             Self::GetLeader(reply) => reply.header,
             Self::Seal(reply) => reply.header,
@@ -310,6 +343,9 @@ impl call_reply::Result {
             Self::Get(reply) => reply.header.as_mut(),
             Self::Read(reply) => reply.header.as_mut(),
             Self::Trim(reply) => reply.header.as_mut(),
+            Self::CommitCursor(reply) => reply.header.as_mut(),
+            Self::ListCursors(reply) => reply.header.as_mut(),
+            Self::DeleteCursor(reply) => reply.header.as_mut(),
             Self::Scan(reply) => reply.header.as_mut(),
             Self::GetLeader(reply) => reply.header.as_mut(),
             Self::Seal(reply) => reply.header.as_mut(),
@@ -353,6 +389,9 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
+implement_conversions!(CommitCursor, CommitCursorRequest, CommitCursorReply);
+implement_conversions!(ListCursors, ListCursorsRequest, ListCursorsReply, |reply: Box<ListCursorsReply>| *reply);
+implement_conversions!(DeleteCursor, DeleteCursorRequest, DeleteCursorReply);
 implement_conversions!(Seal, SealRequest, SealReply);
 implement_conversions!(ListCredits, ListCreditsRequest, ListCreditsReply, |reply: Box<ListCreditsReply>| *reply);
 implement_conversions!(Reconcile, ReconcileRequest, ReconcileReply);

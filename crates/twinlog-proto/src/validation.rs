@@ -33,6 +33,10 @@ impl Request {
                 scan.group
             }
             Self::Trim(trim) => trim.group,
+            Self::CommitCursor(commit) => validate_cursor_name(&commit.name).map(|()| commit.group)?,
+            Self::ListCursors(list) if list.name.is_empty() => list.group,
+            Self::ListCursors(list) => validate_cursor_name(&list.name).map(|()| list.group)?,
+            Self::DeleteCursor(deletion) => validate_cursor_name(&deletion.name).map(|()| deletion.group)?,
             Self::GetLeader(query) => query.group,
             Self::Seal(seal) => seal.group,
             Self::ListCredits(list) => list.group,
@@ -229,6 +233,16 @@ fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
         require!(is_valid, "cursor is {cursor:?}, but must be unset or the next_cursor of the previous page");
     }
     check_limit("the prefix size in bytes", scan.prefix.len(), MAX_KEY_BYTES)
+}
+
+fn validate_cursor_name(name: &str) -> Result<(), Error> {
+    check_limit("the size of the cursor's name in bytes", name.len(), MAX_CURSOR_NAME_BYTES)?;
+    let is_valid = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-/".contains(&byte));
+    require!(
+        is_valid,
+        "the cursor's name is {name:?}, but must be 1 or more ASCII letters, digits, '.', '_', '-' and '/'"
+    );
+    Ok(())
 }
 
 fn validate_page_limits(max_records: u32, max_bytes: u32) -> Result<(), Error> {

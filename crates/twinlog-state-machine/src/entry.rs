@@ -105,6 +105,7 @@ pub fn compact_entry(
         | Command::ExpireIdempotencyKeys { .. }
         | Command::ForgetProducers(_)
         | Command::TimeMark(_)
+        | Command::SetCursor { .. }
         | Command::Seal { .. } => None,
     }
 }

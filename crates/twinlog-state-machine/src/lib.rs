@@ -9,6 +9,7 @@ mod append;
 mod applied_state;
 mod command;
 mod conditions;
+mod cursors;
 mod entry;
 mod fingerprint;
 mod index;
@@ -30,6 +31,7 @@ pub use command::{
     Command, CommandEncoder, CommandHeader, CreditOrigin, LoggedChange, ProducerId, ProducerIds, ProducerTag,
     RecordRef, Records, RequestId, ResultRef, get_command, get_command_bytes,
 };
+pub use cursors::{Cursor, Cursors};
 pub use entry::*;
 pub use fingerprint::Fingerprint;
 pub use index::*;

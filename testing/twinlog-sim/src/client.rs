@@ -347,6 +347,8 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Read(_) => "reads",
         CallResult::Scan(_) => "scans",
         CallResult::Trim(_) => "trims",
+        CallResult::CommitCursor(_) | CallResult::DeleteCursor(_) => "cursor_changes",
+        CallResult::ListCursors(_) => "cursor_lists",
         CallResult::GetLeader(_) => "leader_queries",
         CallResult::Seal(_) => "seals",
         CallResult::ListCredits(_) => "credit_lists",

@@ -17,8 +17,10 @@ pub use self::subscription::Subscription;
 use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata};
 use crate::{
-    AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, GetReply, GetRequest,
-    ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest, TrimReply, TrimRequest,
+    AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
+    DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, ListCursorsReply,
+    ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest, TrimReply,
+    TrimRequest,
 };
 
 /// The memory that a pending call needs in addition to its encoded size.
@@ -136,6 +138,21 @@ impl Client {
 
     /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.
     pub async fn trim(&self, request: TrimRequest) -> Result<TrimReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Creates or moves a named cursor of one group. With TLS, a holding cursor needs the role `operator`.
+    pub async fn commit_cursor(&self, request: CommitCursorRequest) -> Result<CommitCursorReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Returns one named cursor of a group, or all, with the group's offsets. Linearizable.
+    pub async fn list_cursors(&self, request: ListCursorsRequest) -> Result<ListCursorsReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Deletes a named cursor of one group.
+    pub async fn delete_cursor(&self, request: DeleteCursorRequest) -> Result<DeleteCursorReply, Error> {
         self.execute(request, self.get_config().timeout).await.try_into()
     }
 

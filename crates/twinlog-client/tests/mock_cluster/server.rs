@@ -123,6 +123,18 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    async fn commit_cursor(&self, _: tonic::Request<CommitCursorRequest>) -> CallOutcome<CommitCursorReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
+    async fn list_cursors(&self, _: tonic::Request<ListCursorsRequest>) -> CallOutcome<ListCursorsReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
+    async fn delete_cursor(&self, _: tonic::Request<DeleteCursorRequest>) -> CallOutcome<DeleteCursorReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn scan(&self, _: tonic::Request<ScanRequest>) -> CallOutcome<ScanReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

@@ -1,5 +1,6 @@
 //! Combines the reports of the nodes into the state of the cluster.
 
+pub(crate) mod cursors;
 mod holders;
 pub(crate) mod restarts;
 pub(crate) mod transfers;
@@ -51,6 +52,8 @@ pub struct ClusterStatus {
     pub unavailable_groups: Vec<UnavailableGroup>,
     pub lost_records: Vec<LostRecords>,
     pub transfers: transfers::TransferSummary,
+    /// The named cursors of the groups that have a reachable leader.
+    pub cursors: Vec<cursors::CursorLag>,
     /// Not in the JSON form, whose size does not grow with the healthy groups.
     #[serde(skip)]
     pub available_groups: Vec<AvailableGroup>,
@@ -190,14 +193,17 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         unavailable_groups: Vec::new(),
         lost_records: Vec::new(),
         transfers: transfers::summarize_transfers(reports),
+        cursors: Vec::new(),
         available_groups: Vec::new(),
     };
     let replicas_by_group = index_replicas(metadata, reports);
+    let mut cursor_lags = cursors::CursorLags::default();
     let tail_holders = holders::list_tail_holders(reports);
     for (group, replicas) in (0..).zip(&replicas_by_group) {
         let required_node_ids: BTreeSet<u32> = match find_leader(replicas) {
             Some((leader_node_id, leader)) => {
                 status.count_available_group(metadata, replicas, leader_node_id);
+                cursor_lags.add_leader(leader);
                 nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
                 let committing_node_ids = find_committing_nodes(&nodes, replicas, leader_node_id, leader);
                 committing_node_ids.into_iter().chain(find_repair_sources(replicas, leader)).collect()
@@ -228,6 +234,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         }
     }
     status.single_copy_groups.sort_by_key(|group| std::cmp::Reverse(group.exposed_bytes));
+    status.cursors = cursor_lags.into_sorted_list();
     status.nodes = nodes.into_values().collect();
     status.mark_required_holders();
     status

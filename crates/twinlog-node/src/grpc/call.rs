@@ -56,6 +56,8 @@ pub(super) fn submit_call(
             Permission::Read
         }
         CallKind::Trim | CallKind::Seal | CallKind::Reconcile => Permission::Trim,
+        CallKind::CommitCursor | CallKind::DeleteCursor if request.changes_holding_cursor() => Permission::Trim,
+        CallKind::CommitCursor | CallKind::ListCursors | CallKind::DeleteCursor => Permission::Read,
         CallKind::Deliver => Permission::Replicate,
     };
     let mut admit_request = || {

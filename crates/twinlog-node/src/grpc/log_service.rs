@@ -77,6 +77,9 @@ pub(super) fn accept_log_request(
         "Reconcile" => spawn_unary::<api::ReconcileRequest, api::ReconcileReply>,
         "Seal" => spawn_unary::<api::SealRequest, api::SealReply>,
         "Trim" => spawn_unary::<api::TrimRequest, api::TrimReply>,
+        "CommitCursor" => spawn_unary::<api::CommitCursorRequest, api::CommitCursorReply>,
+        "ListCursors" => spawn_unary::<api::ListCursorsRequest, api::ListCursorsReply>,
+        "DeleteCursor" => spawn_unary::<api::DeleteCursorRequest, api::DeleteCursorReply>,
         "GetLeader" => spawn_unary::<api::GetLeaderRequest, api::GetLeaderReply>,
         method => {
             serve_unscheduled_method(method, &head.headers, stream);

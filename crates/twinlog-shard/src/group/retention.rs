@@ -64,13 +64,15 @@ impl Group {
         let (limits, expired_index) = self.convert_policy(context, policy);
         let log = context.get_log(self.id);
         let marked_offset = expired_index.map(|index| log.get_end_offset_at(index.min(log.get_checkpoint_index())));
-        let before_offset = log.get_retention_offset(limits).max(marked_offset).unwrap_or(0);
+        let due_offset = log.get_retention_offset(limits).max(marked_offset).unwrap_or(0);
+        let holding_cursor = state.get_cursors().find_lowest_holding_cursor();
+        let before_offset = holding_cursor.map_or(due_offset, |(_, offset)| offset.min(due_offset));
         let key_expiry_ms = self.get_age_limit(context, policy.get_idempotency_window()).timestamp_ms;
         if before_offset <= state.get_start_offset() {
             log.find_idempotency_expiry_index(state.get_trim_point(), key_expiry_ms)?;
         }
         let size_offset = log.get_retention_offset(RetentionLimits { min_timestamp_ms: None, ..limits });
-        let cause = if size_offset == Some(before_offset) { "retention by size" } else { "retention by age" };
+        let cause = if size_offset == Some(due_offset) { "retention by size" } else { "retention by age" };
         Some(Deletion { before_offset, cause, key_expiry_ms })
     }
 

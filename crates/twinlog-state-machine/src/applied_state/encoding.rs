@@ -5,10 +5,12 @@ use twinlog_consensus::LogIndex;
 use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_varint};
 
 use super::{AppliedState, LedgerState, TrimPoint};
-use crate::{Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
+use crate::{Cursors, Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
 
 /// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
 const VERSION_MARKER: [u8; 2] = [0x80, 0];
+/// Precedes the cursors, if there are any. The optional field after them is a varint too.
+const CURSORS_MARKER: [u8; 2] = VERSION_MARKER;
 
 impl AppliedState {
     /// Returns the state in the newest version among its commands.
@@ -33,6 +35,10 @@ impl AppliedState {
         if self.format_version >= StoredVersion::V2 {
             self.time_marks.encode(&mut output);
         }
+        if self.cursors.iterate_cursors().next().is_some() {
+            output.put_slice(&CURSORS_MARKER);
+            self.cursors.encode(&mut output);
+        }
         if self.logical_time > 0 || self.ledger.is_some() {
             put_varint(&mut output, self.logical_time);
         }
@@ -53,6 +59,12 @@ impl AppliedState {
         }
         if state.format_version >= StoredVersion::V2 {
             state.time_marks = TimeMarks::decode(&mut decoder)?;
+        }
+        if state.format_version >= StoredVersion::V5
+            && let Some(remaining) = decoder.remaining.strip_prefix(&CURSORS_MARKER)
+        {
+            decoder.remaining = remaining;
+            state.cursors = Cursors::decode(&mut decoder)?;
         }
         if state.format_version >= StoredVersion::V5 && !decoder.remaining.is_empty() {
             state.logical_time = decoder.read_varint()?;

@@ -11,7 +11,7 @@ use twinlog_core::StoredVersion;
 
 pub(crate) use self::ledger::TimerQueue;
 pub use self::ledger::{LedgerState, OutboxCredit};
-use crate::{Command, CommandHeader, Producer, ProducerId, RequestResult, TimeMarks, get_command};
+use crate::{Command, CommandHeader, Cursors, Producer, ProducerId, RequestResult, TimeMarks, get_command};
 
 /// How much of a group's history is gone. Neither field ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub struct AppliedState {
     /// `None` until the group logs a system record.
     ledger: Option<Box<LedgerState>>,
     time_marks: TimeMarks,
+    cursors: Cursors,
     expired_producer_count: u64,
     /// No forgotten producer has logged a request with a later `first_attempt_ms`.
     forgotten_attempt_ms: u64,
@@ -54,6 +55,7 @@ impl Default for AppliedState {
             logical_time: 0,
             ledger: None,
             time_marks: TimeMarks::default(),
+            cursors: Cursors::default(),
             expired_producer_count: 0,
             forgotten_attempt_ms: 0,
             producers: Vec::new(),
@@ -105,6 +107,10 @@ impl AppliedState {
                 self.format_version = self.format_version.max(StoredVersion::V2);
                 let start_index = &mut self.trim_point.idempotency_start_index;
                 *start_index = index.min(*before_index).max(*start_index);
+            }
+            Command::SetCursor { name, cursor } => {
+                self.format_version = StoredVersion::V5;
+                self.cursors.set_cursor(name, *cursor);
             }
             Command::TimeMark(mark) => {
                 self.format_version = self.format_version.max(StoredVersion::V2);
@@ -208,6 +214,11 @@ impl AppliedState {
     pub fn get_ledger(&self) -> &LedgerState {
         static EMPTY: LedgerState = LedgerState::new();
         self.ledger.as_deref().unwrap_or(&EMPTY)
+    }
+
+    /// Returns the named cursors.
+    pub fn get_cursors(&self) -> &Cursors {
+        &self.cursors
     }
 
     /// Returns what bounds the ages of the entries.

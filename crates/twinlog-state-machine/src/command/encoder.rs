@@ -31,7 +31,7 @@ impl CommandEncoder {
     }
 
     /// Encodes an append that takes `offsets` but stores only `records`, in ascending order.
-    pub(crate) fn encode_sparse_append<'a>(
+    pub fn encode_sparse_append<'a>(
         &mut self,
         header: CommandHeader<'_>,
         offsets: Range<u64>,
@@ -91,6 +91,16 @@ impl CommandEncoder {
     pub fn encode_trim(&mut self, before_offset: u64) -> Bytes {
         start_command(&mut self.scratch, KIND_TRIM);
         put_varint(&mut self.scratch, before_offset);
+        self.finish_command()
+    }
+
+    /// Encodes a [`Command::SetCursor`]. Needs version 5.
+    pub fn encode_cursor_change(&mut self, name: &str, cursor: Option<Cursor>) -> Bytes {
+        start_command(&mut self.scratch, KIND_SET_CURSOR);
+        put_prefixed_bytes(&mut self.scratch, name.as_bytes());
+        if let Some(cursor) = cursor {
+            cursor.encode(&mut self.scratch);
+        }
         self.finish_command()
     }
 

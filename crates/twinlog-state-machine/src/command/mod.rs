@@ -13,7 +13,8 @@ pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
 pub use self::records::{CreditOrigin, LoggedChange, RecordRef, Records};
 pub(crate) use self::records::{iterate_headers, put_headers, read_group};
-use crate::{Fingerprint, TimeMarkCommand};
+use crate::cursors::read_cursor_name;
+use crate::{Cursor, Fingerprint, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
 const KIND_APPEND: u8 = 1;
@@ -28,6 +29,7 @@ const KIND_TIME_MARK: u8 = 7;
 const KIND_RENEWAL: u8 = 8;
 const KIND_FORGET_PRODUCERS: u8 = 9;
 const KIND_SEAL: u8 = 10;
+const KIND_SET_CURSOR: u8 = 20;
 /// An append or a refusal, whose low six bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
@@ -180,6 +182,11 @@ pub enum Command<'a> {
         before_index: LogIndex,
     },
     TimeMark(TimeMarkCommand),
+    /// Stores a named cursor. `None` deletes it.
+    SetCursor {
+        name: &'a str,
+        cursor: Option<Cursor>,
+    },
     /// Raises the logical time of the group.
     Seal {
         logical_time: u64,
@@ -237,6 +244,10 @@ impl<'a> Command<'a> {
                 header: read_header(&mut decoder, StoredVersion::V2, REQUEST_HAS_IDEMPOTENCY_KEY)?,
                 outcome_index: LogIndex(decoder.read_varint()?),
                 first_offset: decoder.read_varint()?.checked_sub(1),
+            }),
+            KIND_SET_CURSOR => Ok(Self::SetCursor {
+                name: read_cursor_name(&mut decoder)?,
+                cursor: (!decoder.remaining.is_empty()).then(|| Cursor::decode(&mut decoder)).transpose()?,
             }),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),
             _ => Err(DecodeError("the kind of a command is unknown")),

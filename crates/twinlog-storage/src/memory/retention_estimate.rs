@@ -17,6 +17,23 @@ impl GroupLog {
         age_offset.max(size_offset).max(due_offset)
     }
 
+    /// Returns the timestamp of the applied record at `offset`, without a disk read. It is exact in the memtable, and
+    /// interpolated between the first and the last timestamp of a segment.
+    pub fn estimate_timestamp_ms(&self, offset: u64) -> Option<u64> {
+        if offset >= self.get_state().get_next_offset() {
+            return None;
+        }
+        let segments = &self.stored.layout.segments;
+        let mut later_segments = segments[segments.partition_point(|segment| segment.end_offset <= offset)..].iter();
+        let Some(segment) = later_segments.find(|segment| segment.record_count > 0) else {
+            return self.get_entries_from_offset(offset).find_map(|entry| summarize_entry(entry).timestamp_ms);
+        };
+        let (first_ms, last_ms) = segment.timestamps_ms?;
+        let earlier_count = offset.saturating_sub(segment.end_offset.saturating_sub(segment.record_count));
+        let fraction = earlier_count as f64 / (segment.record_count - 1).max(1) as f64;
+        Some(first_ms + (last_ms.saturating_sub(first_ms) as f64 * fraction) as u64)
+    }
+
     /// Returns an offset from which no record is older than `min_timestamp_ms`.
     fn find_offset_after_time(&self, min_timestamp_ms: u64) -> u64 {
         let is_too_old = |timestamp_ms: Option<u64>| timestamp_ms.is_some_and(|time_ms| time_ms < min_timestamp_ms);

@@ -89,6 +89,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::Renewal { .. }) => ("renew_idempotency_key", None),
         Some(Command::ForgetProducers(_)) => ("forget_producers", None),
         Some(Command::Trim { .. }) => ("trim", None),
+        Some(Command::SetCursor { .. }) => ("set_cursor", None),
         Some(Command::ExpireProducers(_)) => ("expire_producers", None),
         Some(Command::TimeMark(_)) => ("time_mark", None),
         Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),

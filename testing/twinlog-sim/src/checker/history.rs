@@ -235,7 +235,7 @@ impl History {
             Command::Renewal { header, outcome_index, .. } => {
                 self.idempotency_keys.renew_key(index, &header, outcome_index)?
             }
-            Command::TimeMark(_) | Command::Seal { .. } => {}
+            Command::TimeMark(_) | Command::SetCursor { .. } | Command::Seal { .. } => {}
             // Their outcomes stay here, so none of their sequences may be logged again.
             Command::ForgetProducers(_) => self.has_forgotten_producers = true,
             Command::Trim { before_offset } => {

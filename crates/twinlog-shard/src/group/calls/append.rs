@@ -29,6 +29,12 @@ impl Group {
         } else if before_offset > next_offset {
             let message = format!("before_offset {before_offset} is beyond the next offset {next_offset}");
             reply = Reply::Error(api::Error::not_applied(ErrorCode::OffsetOutOfRange, message).with_header(header));
+        } else if let Some((name, offset)) = state.get_cursors().find_lowest_holding_cursor()
+            && before_offset > offset.max(state.get_start_offset())
+        {
+            let message =
+                format!("before_offset {before_offset} is beyond offset {offset} of the holding cursor {name}");
+            reply = Reply::Error(api::Error::not_applied(ErrorCode::HeldByCursor, message).with_header(header));
         } else if before_offset > state.get_start_offset() {
             let index = self.log_trim(context, before_offset, "a call of Trim");
             return self.reply_after_commit(context, caller, index, reply, 1);

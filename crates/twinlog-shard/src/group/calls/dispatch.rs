@@ -40,19 +40,22 @@ impl Group {
 
     fn serve_call(&mut self, context: &mut ShardContext, Call { caller, request }: Call) {
         match request {
-            Request::Append(_) | Request::Trim(_) | Request::Seal(_) | Request::Reconcile(_)
-                if self.calls.awaits_witness() || !self.check_record_progress(context) =>
-            {
+            _ if request.is_write() && (self.calls.awaits_witness() || !self.check_record_progress(context)) => {
                 self.calls.queue_for_witness(Call { caller, request })
             }
             Request::Append(request) => self.start_append(context, Call { caller, request }),
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
+            Request::CommitCursor(request) => self.commit_cursor(context, Call { caller, request }),
+            Request::DeleteCursor(request) => self.delete_cursor(context, Call { caller, request }),
             Request::Seal(request) => self.start_seal(context, Call { caller, request }),
             Request::Reconcile(request) => self.start_reconciliation(context, Call { caller, request }),
             Request::Deliver(_) => unreachable!("a delivery has no group"),
-            Request::Get(_) | Request::Read(_) | Request::ListCredits(_) | Request::Scan(_) | Request::GetLeader(_) => {
-                self.start_read(context, Call { caller, request })
-            }
+            Request::Get(_)
+            | Request::ListCursors(_)
+            | Request::Read(_)
+            | Request::ListCredits(_)
+            | Request::Scan(_)
+            | Request::GetLeader(_) => self.start_read(context, Call { caller, request }),
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod admission;
 mod append;
+mod cursors;
 mod decision;
 mod dispatch;
 mod errors;

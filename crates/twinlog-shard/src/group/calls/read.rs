@@ -55,6 +55,7 @@ impl Group {
                     let reply = self.list_credits(context, request.from_sequence);
                     context.send_reply(caller, api::call_reply::Result::ListCredits(reply.into()));
                 }
+                Request::ListCursors(request) => self.serve_cursor_list(context, Call { caller, request }),
                 Request::GetLeader(_) => {
                     let reply = api::GetLeaderReply { header: Some(self.create_header(context)) };
                     context.send_reply(caller, api::call_reply::Result::GetLeader(reply));

@@ -8,7 +8,7 @@ mod rebuild_store;
 mod recover;
 mod restart_waves;
 mod retention;
-mod status;
+pub mod status;
 mod top;
 
 use std::path::{Path, PathBuf};

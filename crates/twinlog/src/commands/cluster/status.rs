@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, select_nodes};
+use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, CursorLag, GroupCounts, NodeSummary, select_nodes};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{print_json, print_line};
@@ -102,6 +102,20 @@ async fn fetch_status(
     Ok((status, obstacles.collect()))
 }
 
+/// Prints one row for each of `cursors`, and nothing if there is none.
+pub fn print_cursor_table(cursors: &[CursorLag], row_limit: usize) -> anyhow::Result<()> {
+    let rows =
+        cursors.iter().map(|CursorLag { name, is_holding, group_count, trimmed_group_count, lag_records, lag_ms }| {
+            let kind = if *is_holding { "holding" } else { "plain" };
+            let row = format!("{name:<24} {kind:<7} {group_count:>6} {lag_records:>12} {:>12}", lag_ms / 1000);
+            match trimmed_group_count {
+                0 => row,
+                _ => format!("{row}  a trim has passed it in {trimmed_group_count} groups"),
+            }
+        });
+    print_table("CURSOR                   KIND    GROUPS  LAG RECORDS  LAG SECONDS", rows, row_limit)
+}
+
 /// Prints nothing for a cluster without pending credits and holds.
 fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
     if *transfers == Default::default() {
@@ -158,6 +172,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         ))?;
     }
     print_transfers(status, row_limit)?;
+    print_cursor_table(&status.cursors, row_limit)?;
 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {

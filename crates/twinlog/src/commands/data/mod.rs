@@ -2,6 +2,7 @@
 
 pub mod append;
 pub mod credits;
+pub mod cursor;
 pub mod export;
 pub mod get;
 pub mod hold;

@@ -43,6 +43,9 @@ fn explain_error(error: Error) -> anyhow::Error {
             "{error}\na forced recovery reuses offsets: if this range was exported in another generation, export it \
              again, and pass the generation that the export prints"
         ),
+        ErrorCode::HeldByCursor => anyhow::anyhow!(
+            "{error}\nwait until its consumer has passed these records, or change it with `twinlog cursor`"
+        ),
         _ => error.into(),
     }
 }

@@ -3,6 +3,7 @@
 mod calls;
 mod clocks;
 mod commands;
+mod cursors;
 mod damage;
 mod exports;
 mod forwarding;

@@ -1,0 +1,100 @@
+//! Commits, deletes and lists the named cursors of a group.
+
+use twinlog_proto::v1 as api;
+use twinlog_proto::v1::call_reply::Result as Reply;
+use twinlog_state_machine::Cursor;
+
+use super::release::ReplyBasis;
+use crate::calls::{Call, Caller, EntryLocation};
+use crate::context::ShardContext;
+use crate::group::Group;
+
+impl Group {
+    pub(super) fn commit_cursor(&mut self, context: &mut ShardContext, call: Call<api::CommitCursorRequest>) {
+        let Call { caller, request } = call;
+        let (state, header) = (self.get_leader_state(), self.create_header(context));
+        let evaluation = self
+            .check_generation(context, Some(request.generation.max(1)))
+            .and_then(|()| state.get_cursors().evaluate_commit(&request, state.get_next_offset()));
+        let (cursor, previous) = match evaluation {
+            Ok(evaluation) => evaluation,
+            Err(error) => return self.reply_without_entry(context, caller, Reply::Error(error.with_header(header))),
+        };
+        let start_offset = state.get_start_offset();
+        let reply =
+            Reply::CommitCursor(api::CommitCursorReply { header: Some(header), offset: cursor.offset, start_offset });
+        if previous == Some(cursor) {
+            return self.reply_without_entry(context, caller, reply);
+        }
+        // A holding cursor must move before retention can free a disk. A plain one may advance on a full disk until
+        // it would use the space that a trim needs. The capacity for two copies never requests a fence.
+        let may_use_reserve = previous.is_some() && !request.rewind && !context.storage.is_free_space_nearly_used();
+        if !(request.holding || may_use_reserve)
+            && let Err(error) = self.request_capacity(context, self.get_capacity(context, 2))
+        {
+            return context.refuse_call(caller, error);
+        }
+        self.log_cursor_change(context, caller, &request.name, Some(cursor), reply);
+    }
+
+    pub(super) fn delete_cursor(&mut self, context: &mut ShardContext, call: Call<api::DeleteCursorRequest>) {
+        let Call { caller, request } = call;
+        let header = self.create_header(context);
+        let create_reply = |deleted| Reply::DeleteCursor(api::DeleteCursorReply { header: Some(header), deleted });
+        match self.get_leader_state().get_cursors().get_changeable_cursor(&request.name, request.holding) {
+            Ok(Some(_)) => self.log_cursor_change(context, caller, &request.name, None, create_reply(true)),
+            Ok(None) => self.reply_without_entry(context, caller, create_reply(false)),
+            Err(error) => self.reply_without_entry(context, caller, Reply::Error(error.with_header(header))),
+        }
+    }
+
+    /// Sends `reply` once the current log has committed and the leadership is confirmed.
+    pub(super) fn reply_without_entry(&mut self, context: &mut ShardContext, caller: Caller, reply: Reply) {
+        self.queue_reply(context, caller, reply, ReplyBasis::ExistingEntries(EntryLocation::default()), 1);
+    }
+
+    fn log_cursor_change(
+        &mut self,
+        context: &mut ShardContext,
+        caller: Caller,
+        name: &str,
+        cursor: Option<Cursor>,
+        reply: Reply,
+    ) {
+        let command = context.encoder.encode_cursor_change(name, cursor);
+        let index = self.append_command(context, command);
+        self.reply_after_commit(context, caller, index, reply, 1);
+    }
+
+    /// Answers from the applied state, once the leadership is confirmed (R8).
+    pub(super) fn serve_cursor_list(&self, context: &mut ShardContext, call: Call<api::ListCursorsRequest>) {
+        let mut cursors = self.describe_cursors(context);
+        cursors.retain(|cursor| call.request.name.is_empty() || cursor.name == call.request.name);
+        let state = context.get_log(self.id).get_state();
+        let reply = api::ListCursorsReply {
+            header: Some(self.create_header(context)),
+            cursors,
+            start_offset: state.get_start_offset(),
+            end_offset: state.get_next_offset(),
+            two_copy_offset: self.get_two_copy_offset(context),
+        };
+        context.send_reply(call.caller, Reply::ListCursors(reply.into()));
+    }
+
+    /// Returns the applied cursors with their lag.
+    pub(crate) fn describe_cursors(&self, context: &ShardContext) -> Vec<api::Cursor> {
+        let log = context.get_log(self.id);
+        let describe_cursor = |(name, cursor): (&str, Cursor)| {
+            let timestamp_ms = log.estimate_timestamp_ms(cursor.offset.max(log.get_state().get_start_offset()));
+            let now_ms = context.clock.estimate_unix_ms(context.now);
+            api::Cursor {
+                name: name.to_owned(),
+                offset: cursor.offset,
+                generation: cursor.generation,
+                holding: cursor.is_holding,
+                lag_ms: timestamp_ms.map_or(0, |timestamp_ms| now_ms.saturating_sub(timestamp_ms)),
+            }
+        };
+        log.get_state().get_cursors().iterate_cursors().map(describe_cursor).collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! Named cursors: their calls, their hold on history, and `twinlog cursor`.
+
+use twinlog_client::limits::{MAX_HOLDING_CURSORS, MAX_PLAIN_CURSORS};
+use twinlog_tools::wait::wait_until;
+
+use crate::api::shell::Shell;
+use crate::api::*;
+
+/// Returns a commit in group 0.
+fn create_commit(name: &str, offset: u64) -> CommitCursorRequest {
+    CommitCursorRequest { name: name.to_owned(), offset, ..Default::default() }
+}
+
+fn create_holding_commit(name: &str, offset: u64) -> CommitCursorRequest {
+    CommitCursorRequest { holding: true, ..create_commit(name, offset) }
+}
+
+async fn append_records(client: &Client, record_count: usize) {
+    client.append(create_append(vec![NewRecord::put("", "value"); record_count])).await.unwrap();
+}
+
+/// Returns `NAME=OFFSET@GENERATION` for each cursor of group 0.
+async fn describe_cursors(client: &Client) -> Vec<String> {
+    let cursors = client.list_cursors(ListCursorsRequest::default()).await.unwrap().cursors;
+    cursors.iter().map(|cursor| format!("{}={}@{}", cursor.name, cursor.offset, cursor.generation)).collect()
+}
+
+#[tokio::test]
+async fn cursors_move_forward_unless_rewound_and_survive_a_restart_and_a_rebuild() {
+    let cluster = TestCluster::start(2, 2).await;
+    let client = cluster.connect_client().await;
+    append_records(&client, 10).await;
+    assert_refused(client.commit_cursor(create_commit("billing", 11)).await, ErrorCode::OffsetOutOfRange);
+    for node_id in 0..2 {
+        let mut stub = connect_stub(&cluster, node_id);
+        assert_eq!(stub.commit_cursor(create_commit("billing", 7)).await.unwrap().into_inner().offset, 7);
+        stub.commit_cursor(create_commit("unused", 1)).await.unwrap();
+        let list = ListCursorsRequest { name: "unused".to_owned(), ..Default::default() };
+        assert_eq!(stub.list_cursors(list).await.unwrap().into_inner().cursors.len(), 1);
+        let deletion = DeleteCursorRequest { name: "unused".to_owned(), ..Default::default() };
+        assert!(stub.delete_cursor(deletion.clone()).await.unwrap().into_inner().deleted);
+        assert!(!client.delete_cursor(deletion).await.unwrap().deleted);
+    }
+    assert_eq!(client.commit_cursor(create_commit("billing", 3)).await.unwrap().offset, 7);
+    let rewind = CommitCursorRequest { rewind: true, ..create_commit("billing", 3) };
+    assert_eq!(client.commit_cursor(rewind).await.unwrap().offset, 3);
+    client.commit_cursor(create_holding_commit("backup", 9)).await.unwrap();
+    client.trim(TrimRequest { before_offset: 9, ..Default::default() }).await.unwrap();
+
+    for fault in ["kill --target nodes", "wipe --target node:0", "wipe --target node:1"] {
+        cluster.inject(fault).await;
+        cluster.heal_faults().await.unwrap();
+        cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+        assert_eq!(describe_cursors(&client).await, ["backup=9@1", "billing=3@1"], "after {fault}");
+        let trim = TrimRequest { before_offset: 10, ..Default::default() };
+        assert_refused(client.trim(trim).await, ErrorCode::HeldByCursor);
+    }
+}
+
+#[tokio::test]
+async fn plain_cursors_cannot_exclude_move_or_delete_a_holding_one() {
+    let cluster = TestCluster::start(2, 2).await;
+    let client = cluster.connect_client().await;
+    append_records(&client, 10).await;
+    for name in ["", "two words", "quote\"", "é", &"x".repeat(65)] {
+        assert_refused(client.commit_cursor(create_commit(name, 0)).await, ErrorCode::InvalidArgument);
+    }
+    for index in 0..MAX_PLAIN_CURSORS {
+        client.commit_cursor(create_commit(&format!("cursor-{index}"), 10)).await.unwrap();
+    }
+    assert_refused(client.commit_cursor(create_commit("further", 0)).await, ErrorCode::TooManyCursors);
+    for index in 1..MAX_HOLDING_CURSORS {
+        client.commit_cursor(create_holding_commit(&format!("hold-{index}"), 10)).await.unwrap();
+    }
+    assert_eq!(client.commit_cursor(create_holding_commit("cursor-0", 2)).await.unwrap().offset, 2);
+    assert_refused(client.commit_cursor(create_holding_commit("cursor-1", 0)).await, ErrorCode::TooManyCursors);
+
+    assert_refused(client.commit_cursor(create_commit("cursor-0", 5)).await, ErrorCode::InvalidArgument);
+    let deletion = DeleteCursorRequest { name: "cursor-0".to_owned(), ..Default::default() };
+    assert_refused(client.delete_cursor(deletion.clone()).await, ErrorCode::InvalidArgument);
+    assert!(client.delete_cursor(DeleteCursorRequest { holding: true, ..deletion }).await.unwrap().deleted);
+}
+
+#[tokio::test]
+async fn retention_stops_at_a_holding_cursor_and_passes_a_plain_one() {
+    let setup = ClusterSetup { retention_bytes: Some(1), ..Default::default() };
+    let cluster = start_with_settings(&["shard.maintenance_interval=100ms", "storage.checkpoint_mb=1"], setup).await;
+    let client = cluster.connect_client().await;
+    append_records(&client, 10).await;
+    client.commit_cursor(create_commit("billing", 1)).await.unwrap();
+    let wait_for_trim = async |previous_offset| {
+        let is_trimmed = async || {
+            client.append(create_append([NewRecord::put("", vec![0; 100_000])])).await.unwrap();
+            client.get_offset_range(0).await.unwrap().start > previous_offset
+        };
+        wait_until("retention to trim the log", CONDITION_TIMEOUT, is_trimmed).await.unwrap();
+        client.get_offset_range(0).await.unwrap().start
+    };
+    for (previous_offset, held_offset) in [(0, 4), (4, 6)] {
+        client.commit_cursor(create_holding_commit("backup", held_offset)).await.unwrap();
+        assert_eq!(wait_for_trim(previous_offset).await, held_offset);
+    }
+    let deletion = DeleteCursorRequest { name: "backup".to_owned(), holding: true, ..Default::default() };
+    client.delete_cursor(deletion).await.unwrap();
+    assert!(wait_for_trim(6).await >= 10);
+}
+
+#[tokio::test]
+async fn commands_show_the_lag_and_protect_a_hold() {
+    let shell = Shell::start().await;
+    assert_eq!(shell.get_text("cursor list"), "no cursors\n");
+    append_records(&shell.cluster.connect_client().await, 10).await;
+    assert_eq!(shell.get_text("cursor set backup --holding --to start"), "set the cursor backup in 4 groups\n");
+    shell.assert_fails("cursor set billing --to 8", "needs --group");
+    shell.get_text("cursor set billing --to 8 --group 0");
+    assert_eq!(shell.get_json("cursor list billing")["groups"][0]["offset"], 8);
+    shell.assert_fails("cursor list unknown", "the cursor unknown does not exist");
+
+    shell.assert_fails("trim --group 0 --before 3", "offset 0 of the holding cursor backup");
+    shell.get_text("cursor set backup --holding --to 9 --group 0");
+    shell.get_text("trim --group 0 --before 9");
+    for command in ["cursor list", "cluster status"] {
+        let cursors = &shell.get_json(command)["cursors"];
+        assert_eq!([&cursors[0]["name"], &cursors[1]["name"]], ["backup", "billing"]);
+        assert_eq!([&cursors[0]["lag_records"], &cursors[1]["lag_records"]], [1, 2]);
+        assert!(cursors[0]["lag_ms"].as_u64().unwrap() > 0, "{cursors}");
+        assert!(shell.get_text(command).contains("a trim has passed it in 1 groups"));
+    }
+    let metrics = shell.cluster.fetch_monitoring_page(0, "/metrics").await
+        + &shell.cluster.fetch_monitoring_page(1, "/metrics").await;
+    let has_lag = |line: &str| {
+        line.starts_with("twinlog_cursor_lag_records{") && line.ends_with(r#"cursor="backup",holding="true"} 1"#)
+    };
+    assert!(metrics.lines().any(has_lag), "{metrics}");
+
+    shell.assert_fails("cursor delete backup", "pass --holding");
+    assert_eq!(shell.get_json("cursor delete backup --holding")["group_count"], 4);
+    shell.get_text("trim --group 0 --before 10");
+}
+
+#[tokio::test]
+async fn forced_recovery_leaves_the_cursor_of_the_surviving_log_with_its_generation() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    append_records(&client, 5).await;
+    client.commit_cursor(create_commit("billing", 4)).await.unwrap();
+    shell.cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    shell.cluster.inject("kill --target node:1").await;
+    append_records(&client, 5).await;
+    client.commit_cursor(create_commit("billing", 9)).await.unwrap();
+    let generation = shell.recover_group_from_node_1().await;
+
+    assert_eq!(describe_cursors(&client).await, ["billing=4@1"]);
+    assert_refused(client.commit_cursor(create_commit("billing", 5)).await, ErrorCode::GenerationMismatch);
+    shell.get_text("cursor set billing --to stored --group 0");
+    assert_eq!(describe_cursors(&client).await, [format!("billing=4@{generation}")]);
+}
