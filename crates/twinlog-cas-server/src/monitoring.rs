@@ -52,6 +52,8 @@ async fn serve_metrics<S: Service>(
     let mut process_metrics = Registry::with_prefix("twinlog");
     let expiry_time = ConstGauge::new(service.get_certificate_expiry_s(&network) as f64);
     process_metrics.register("certificate_expiry_timestamp_seconds", "A Unix time, or 0 without TLS", expiry_time);
+    let revoked_count = ConstGauge::new(network.count_revoked_certificates() as i64);
+    process_metrics.register("revoked_certificates", "The certificates in the loaded revocation lists", revoked_count);
     let mut text = String::new();
     encode_registry(&mut text, &process_metrics).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     encode(&mut text, &service.collect_metrics()).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;

@@ -1,7 +1,7 @@
-//! A certificate authority in a directory, which issues certificates with a role.
+//! A certificate authority in a directory, which issues certificates with a role and revokes them.
 
 use std::{
-    fs::{self, OpenOptions},
+    fs::{self, File, OpenOptions},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
@@ -9,14 +9,15 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
 use time::{Duration, OffsetDateTime};
 
 use crate::{
     NetError, Role, TlsOptions,
     config::is_valid_host,
-    pem::{load_certificates, load_private_key},
+    pem::{load_certificates, load_private_key, read_file},
+    revocation_list::add_revocation,
     role::ROLE_DOMAIN,
     tls::{create_file_error, create_tls_error},
 };
@@ -29,7 +30,7 @@ const MAX_VALIDITY_DAYS: u32 = 36_500;
 /// A certificate is valid from this long before its creation, for hosts whose clock is behind.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::hours(1);
 
-/// The files `ca.pem` and `ca-key.pem` of a directory. No method overwrites a file.
+/// The files `ca.pem` and `ca-key.pem` of a directory. No method overwrites a key or a certificate.
 #[derive(Clone, Debug)]
 pub struct CertificateAuthority {
     directory: PathBuf,
@@ -81,12 +82,7 @@ impl CertificateAuthority {
                 "host {host:?} must be an IP address or a DNS name outside {ROLE_DOMAIN}"
             )));
         }
-        let (ca_path, ca_key_path) = self.get_own_paths();
-        let ca_key = KeyPair::try_from(&load_private_key(&ca_key_path)?)
-            .map_err(|_| create_file_error(&ca_key_path, "it holds no unencrypted PKCS #8 private key"))?;
-        let issuer = Issuer::from_ca_cert_der(&load_certificates(&ca_path)?[0], ca_key)
-            .map_err(|error| create_file_error(&ca_path, error))?;
-
+        let issuer = self.load_issuer()?;
         let alternative_names = std::iter::once(role.get_dns_name()).chain(hosts.iter().cloned());
         let mut parameters = create_parameters(name, alternative_names, validity_days)?;
         parameters.use_authority_key_identifier_extension = true;
@@ -98,10 +94,40 @@ impl CertificateAuthority {
         let key = KeyPair::generate_for(KEY_ALGORITHM).map_err(create_tls_error)?;
         self.write_credentials(name, &parameters.signed_by(&key, &issuer).map_err(create_tls_error)?.pem(), &key)?;
         let (cert_path, key_path) = self.get_paths(name);
-        Ok(TlsOptions { ca: Some(ca_path), cert: Some(cert_path), key: Some(key_path) })
+        Ok(TlsOptions { ca: Some(self.get_own_paths().0), cert: Some(cert_path), key: Some(key_path) })
     }
 
-    fn get_paths(&self, name: &str) -> (PathBuf, PathBuf) {
+    /// Adds the certificate in `certificate_path` to the revocation list in `ca.pem`, unless it is there already.
+    /// Returns the number of certificates in that list.
+    pub fn revoke_certificate(&self, certificate_path: &Path) -> Result<usize, NetError> {
+        let (chain, (ca_path, key_path)) = (load_certificates(certificate_path)?, self.get_own_paths());
+        // Without the lock, one of two concurrent revocations would be lost.
+        let lock = File::open(&key_path).and_then(|file| file.lock().map(|()| file));
+        let _lock = lock.map_err(|cause| NetError::ReadFile { path: key_path, cause })?;
+        let revocation = add_revocation(&read_file(&ca_path)?, &self.load_issuer()?, &chain[0]);
+        let (text, revoked_count) = revocation.map_err(|cause| {
+            create_tls_error(format!("cannot revoke {} in {}: {cause}", certificate_path.display(), ca_path.display()))
+        })?;
+        replace_file(&ca_path, &text).map_err(|cause| NetError::WriteFile { path: ca_path, cause })?;
+        Ok(revoked_count)
+    }
+
+    fn load_issuer(&self) -> Result<Issuer<'static, KeyPair>, NetError> {
+        let (ca_path, key_path) = self.get_own_paths();
+        let key = KeyPair::try_from(&load_private_key(&key_path)?)
+            .map_err(|_| create_file_error(&key_path, "it holds no unencrypted PKCS #8 private key"))?;
+        let certificate = load_certificates(&ca_path)?.swap_remove(0);
+        let parsed =
+            x509_parser::parse_x509_certificate(&certificate).map_err(|error| create_file_error(&ca_path, error))?;
+        if parsed.1.public_key().subject_public_key.data != key.der_bytes() {
+            let reason = format!("it does not belong to the first certificate of {}", ca_path.display());
+            return Err(create_file_error(&key_path, reason));
+        }
+        Issuer::from_ca_cert_der(&certificate, key).map_err(|error| create_file_error(&ca_path, error))
+    }
+
+    /// Returns the paths of the certificate and the key that were issued as `name`.
+    pub fn get_paths(&self, name: &str) -> (PathBuf, PathBuf) {
         (self.directory.join(format!("{name}.pem")), self.directory.join(format!("{name}-key.pem")))
     }
 
@@ -131,6 +157,18 @@ fn create_parameters(
     parameters.not_before = OffsetDateTime::now_utc() - CLOCK_SKEW_ALLOWANCE;
     parameters.not_after = OffsetDateTime::now_utc() + Duration::days(validity_days.into());
     Ok(parameters)
+}
+
+/// A process that reloads `path` meanwhile reads either the old or the new text.
+fn replace_file(path: &Path, text: &str) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    let new_path = path.with_extension("new");
+    let mut file = File::create(&new_path)?;
+    file.set_permissions(path.metadata()?.permissions())?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(new_path, &path)?;
+    File::open(path.with_file_name(""))?.sync_all()
 }
 
 fn write_new_file(path: PathBuf, text: &str, mode: u32) -> Result<(), NetError> {

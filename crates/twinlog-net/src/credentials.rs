@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rustls::CertificateError;
 use rustls::pki_types::{ServerName, UnixTime};
 use tokio_rustls::TlsStream;
 
@@ -87,27 +88,30 @@ impl Credentials {
         if context.validity.start > UnixTime::now() {
             return Err(create_tls_error("the certificate is not valid yet"));
         }
-        self.replace_context(context)
+        self.replace_context(context, None)
     }
 
-    /// Adopts a changed CA file alone, so that an unusable certificate file does not keep a removed CA trusted.
+    /// Adopts a changed CA file alone, so that an unusable or revoked certificate does not keep a removed CA trusted.
     fn reload_ca_file(&self, options: &TlsOptions) {
         let previous_context = self.get_context();
         if let Some(Ok(context)) = options.ca.as_ref().map(|path| previous_context.reload_authorities(path))
-            && context.authorities.certificates != previous_context.authorities.certificates
+            && (context.authorities.certificates != previous_context.authorities.certificates
+                || context.authorities.revocation_lists != previous_context.authorities.revocation_lists)
             && context.authorities.expiry_time >= UnixTime::now()
-            && self.replace_context(context).is_ok()
+            && self.replace_context(context, Some(CertificateError::Revoked.into())).is_ok()
         {
             tracing::info!("reloaded the CA file");
         }
     }
 
-    fn replace_context(&self, context: TlsContext) -> Result<(), NetError> {
+    fn replace_context(&self, context: TlsContext, allowed_error: Option<rustls::Error>) -> Result<(), NetError> {
         // An external store may verify its clients with another CA than its own, so a start does not require this.
         let previous_context = self.get_context();
         let usage_count = if self.has_listener.load(Ordering::Relaxed) { 2 } else { 1 };
         for errors in context.verification_errors.iter().zip(&previous_context.verification_errors).take(usage_count) {
-            if let (Some(error), None) = errors {
+            if let (Some(error), None) = errors
+                && allowed_error.as_ref() != Some(error)
+            {
                 return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
             }
         }

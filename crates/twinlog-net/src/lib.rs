@@ -24,6 +24,8 @@ mod pem;
 mod process;
 mod remote_certificates;
 mod resolver;
+#[cfg(feature = "program")]
+mod revocation_list;
 mod role;
 mod runtime;
 mod socket;

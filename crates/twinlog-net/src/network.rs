@@ -56,6 +56,13 @@ impl Network {
         self.get_tls_context().map_or(0, |tls| tls.validity.end.as_secs())
     }
 
+    /// Returns the number of certificates in the loaded revocation lists.
+    pub fn count_revoked_certificates(&self) -> u64 {
+        self.tls
+            .as_ref()
+            .map_or(0, |credentials| credentials.get_context().authorities.revoked_certificate_count as u64)
+    }
+
     pub(crate) fn get_tls_context(&self) -> Option<Arc<TlsContext>> {
         self.tls.as_deref().map(Credentials::get_context)
     }

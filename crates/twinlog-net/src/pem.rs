@@ -2,9 +2,12 @@
 
 use std::{fs, path::Path};
 
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, pem::PemObject};
 
 use crate::NetError;
+
+pub(crate) const LIST_START_LINE: &str = "-----BEGIN X509 CRL-----";
+pub(crate) const LIST_END_LINE: &str = "-----END X509 CRL-----";
 
 /// Returns the certificates in the `contents` of a PEM file, at least one. It skips none silently.
 pub fn parse_pem_certificates(contents: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
@@ -26,6 +29,19 @@ pub fn parse_pem_certificates(contents: &[u8]) -> Result<Vec<CertificateDer<'sta
     }
 }
 
+/// Returns the revocation lists in the `contents` of a PEM file. It skips none silently.
+pub(crate) fn parse_revocation_lists(contents: &[u8]) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
+    let text = normalize_pem(contents);
+    let lists = CertificateRevocationListDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
+    let lists = lists.map_err(|_| "it holds a revocation list that is incomplete or not valid Base64")?;
+    let count_lines = |expected_line| text.lines().filter(|line| *line == expected_line).count();
+    let (parsed_count, block_count) = (lists.len(), count_lines(LIST_START_LINE).max(count_lines(LIST_END_LINE)));
+    if parsed_count < block_count {
+        return Err(format!("only {parsed_count} of its {block_count} revocation lists start with {LIST_START_LINE}"));
+    }
+    Ok(lists)
+}
+
 pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NetError> {
     parse_pem_certificates(&read_file(path)?).map_err(|reason| NetError::InvalidFile { path: path.into(), reason })
 }
@@ -37,13 +53,13 @@ pub(crate) fn load_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, Ne
     })
 }
 
-fn read_file(path: &Path) -> Result<Vec<u8>, NetError> {
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, NetError> {
     fs::read(path).map_err(|cause| NetError::ReadFile { path: path.into(), cause })
 }
 
 /// The parser skips a block whose first line has a prefix: the byte order mark of its file, or the last line of the
 /// previous one. Text between blocks may have any encoding.
-fn normalize_pem(contents: &[u8]) -> String {
+pub(crate) fn normalize_pem(contents: &[u8]) -> String {
     let text =
         String::from_utf8_lossy(contents).replace('\u{feff}', "").replace("----------BEGIN ", "-----\n-----BEGIN ");
     text.split(['\r', '\n']).flat_map(|line| [line.trim(), "\n"]).collect()

@@ -120,7 +120,7 @@ impl GuardedStream {
     ) -> Poll<io::Result<T>> {
         get_waker(&self.state).register(context.waker());
         if self.state.is_closed.load(SeqCst) {
-            let message = "the remote certificate has expired, or its CA has been removed";
+            let message = "the remote certificate has expired, or its CA has been removed or has revoked it";
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::ConnectionAborted, message)));
         }
         poll_stream(Pin::new(&mut self.stream), context)

@@ -23,7 +23,7 @@ use x509_parser::asn1_rs::Tag;
 
 use crate::{
     NetError, Role, parse_address,
-    pem::{load_certificates, load_private_key},
+    pem::{load_certificates, load_private_key, parse_pem_certificates, parse_revocation_lists, read_file},
     tickets::ExpiringTicketer,
     trust::{TrustedAuthorities, create_crypto_provider, read_validity},
 };
@@ -245,7 +245,10 @@ pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError 
 }
 
 fn load_authorities(path: &Path) -> Result<TrustedAuthorities, NetError> {
-    TrustedAuthorities::new(load_certificates(path)?).map_err(|error| create_file_error(path, error))
+    let contents = read_file(path)?;
+    let certificates = parse_pem_certificates(&contents).map_err(|error| create_file_error(path, error))?;
+    let revocation_lists = parse_revocation_lists(&contents).map_err(|error| create_file_error(path, error))?;
+    TrustedAuthorities::new(certificates, revocation_lists).map_err(|error| create_file_error(path, error))
 }
 
 /// Returns the last common name of the subject of `certificate`, which is the most specific one.

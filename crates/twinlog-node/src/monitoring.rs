@@ -48,6 +48,7 @@ async fn serve_metrics(State(sources): State<Arc<MonitoringSources>>, network: N
     let mut status = get_status(&sources, GetNodeStatusRequest::default()).await?;
     let certificate_expiry_s = sources.witness.get_first_certificate_expiry_s(&network);
     status.gauges.insert("certificate_expiry_timestamp_seconds".into(), certificate_expiry_s);
+    status.gauges.insert("revoked_certificates".into(), network.count_revoked_certificates());
     let text = sources.metrics.encode_with_status(&status).map_err(create_failure)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text).into_response())
 }

@@ -16,7 +16,7 @@ use crate::{connect_to_listener, create_listener};
 const DAY_S: i64 = 86_400;
 const DEFAULT_VALIDITY_S: Range<i64> = -DAY_S..100 * DAY_S;
 /// Only a failing test waits this long.
-const CONDITION_TIMEOUT: Duration = Duration::from_secs(60);
+pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
@@ -75,13 +75,13 @@ async fn connect_processes(client: &CredentialFiles, server: &CredentialFiles) -
     connect_to_listener(&client.create_network(), &mut listener).await
 }
 
-async fn wait_until_closed(connection: &mut Connection) {
+pub async fn wait_until_closed(connection: &mut Connection) {
     let error = timeout(CONDITION_TIMEOUT, connection.read_u8()).await.expect("the connection fails").unwrap_err();
     assert!(error.to_string().contains("has expired, or its CA has been removed"), "{error}");
     connection.write_u8(1).await.unwrap_err();
 }
 
-async fn assert_open((mut dialer, mut acceptor): (Connection, Connection)) {
+pub async fn assert_open((mut dialer, mut acceptor): (Connection, Connection)) {
     dialer.write_u8(7).await.unwrap();
     dialer.flush().await.unwrap();
     assert_eq!(acceptor.read_u8().await.unwrap(), 7);

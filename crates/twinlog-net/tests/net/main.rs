@@ -5,6 +5,7 @@ mod certificate_changes;
 mod config;
 mod faults;
 mod listeners;
+mod revocation;
 mod tls;
 
 use futures::StreamExt;

@@ -8,7 +8,7 @@ use twinlog_net::{CertificateAuthority, Role};
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
-/// Create a certificate authority, and issue certificates for mutual TLS
+/// Create a certificate authority, and issue and revoke certificates for mutual TLS
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -48,6 +48,21 @@ enum Subcommand {
         #[command(flatten)]
         output: OutputArguments,
     },
+    /// Revoke a certificate: adds it to the revocation list in DIR/ca.pem
+    #[command(group = clap::ArgGroup::new("certificate").required(true))]
+    Revoke {
+        /// The directory of the authority
+        #[arg(long)]
+        dir: PathBuf,
+        /// Revoke DIR/NAME.pem
+        #[arg(long, group = "certificate")]
+        name: Option<String>,
+        /// Revoke the certificate in this PEM file
+        #[arg(long, group = "certificate", value_name = "FILE")]
+        cert: Option<PathBuf>,
+        #[command(flatten)]
+        output: OutputArguments,
+    },
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -58,6 +73,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 return print_json(&json!({ "cert": cert, "key": key }));
             }
             print_line(format_args!("Created {} and {}. Keep the key off the nodes.", cert.display(), key.display()))
+        }
+        Subcommand::Revoke { dir, name, cert, output } => {
+            let authority = CertificateAuthority::from_directory(&dir);
+            let cert = cert.unwrap_or_else(|| authority.get_paths(&name.unwrap_or_default()).0);
+            let (revoked_count, (ca, _)) = (authority.revoke_certificate(&cert)?, authority.get_own_paths());
+            if output.json {
+                return print_json(&json!({ "ca": ca, "cert": cert, "revoked_count": revoked_count }));
+            }
+            print_line(format_args!(
+                "Revoked {} ({revoked_count} in total). It stays usable until you copy {} over the CA file of every \
+                 process.",
+                cert.display(),
+                ca.display()
+            ))
         }
         Subcommand::Issue { dir, name, role, hosts, days, output } => {
             let options = CertificateAuthority::from_directory(&dir).issue_certificate(&name, role, &hosts, days)?;
