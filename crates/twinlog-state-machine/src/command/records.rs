@@ -55,7 +55,12 @@ pub struct RecordRef<'a> {
     pub origin: Option<CreditOrigin>,
 }
 
-impl RecordRef<'_> {
+impl<'a> RecordRef<'a> {
+    /// Iterates over the keys and values of the headers.
+    pub fn iterate_headers(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        iterate_headers(self.headers)
+    }
+
     /// Appends the record at `offset`, which follows `gap` unused offsets.
     #[inline]
     pub(crate) fn encode(&self, output: &mut Vec<u8>, format_version: StoredVersion, offset: u64, gap: u64) {

@@ -126,9 +126,7 @@ impl S3Store {
         }
         let ca_file =
             config.tls.ca.as_ref().map(|path| ReloadingFile::load_file(path, parse_certificates)).transpose()?;
-        // The HTTP client takes its TLS implementation from this process-wide setting.
-        #[allow(deprecated, reason = "twinlog-net uses ring as well")]
-        let _already_installed = rustls::crypto::ring::default_provider().install_default();
+        install_tls_provider();
         let transport =
             Transport::new(region.clone(), HttpSettings { resolver: Resolver::new(host.into(), port), ca_file });
         let http_client = transport.connect(&options).map_err(|error| describe_error(&error))?;
@@ -347,6 +345,23 @@ impl Store for S3Store {
     }
 }
 
+/// Returns whether `builder` has another source of credentials than the instance metadata service.
+pub fn has_s3_credentials(builder: &AmazonS3Builder) -> bool {
+    let sources: [&[AmazonS3ConfigKey]; 4] = [
+        &[AmazonS3ConfigKey::AccessKeyId],
+        &[AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn],
+        &[AmazonS3ConfigKey::ContainerCredentialsRelativeUri],
+        &[AmazonS3ConfigKey::ContainerCredentialsFullUri, AmazonS3ConfigKey::ContainerAuthorizationTokenFile],
+    ];
+    sources.iter().any(|keys| keys.iter().all(|key| builder.get_config_value(key).is_some()))
+}
+
+/// Sets the process-wide TLS implementation, which the HTTP client needs.
+pub fn install_tls_provider() {
+    #[allow(deprecated, reason = "twinlog-net uses ring as well")]
+    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+}
+
 /// Selects the credentials. The instance metadata service is contacted only on request.
 fn create_builder(
     environment: AmazonS3Builder,
@@ -356,15 +371,7 @@ fn create_builder(
     if let Some(provider) = secret_provider {
         return Ok(AmazonS3Builder::new().with_credentials(provider));
     }
-    let sources: [&[AmazonS3ConfigKey]; 4] = [
-        &[AmazonS3ConfigKey::AccessKeyId],
-        &[AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn],
-        &[AmazonS3ConfigKey::ContainerCredentialsRelativeUri],
-        &[AmazonS3ConfigKey::ContainerCredentialsFullUri, AmazonS3ConfigKey::ContainerAuthorizationTokenFile],
-    ];
-    if use_instance_credentials
-        || sources.iter().any(|keys| keys.iter().all(|key| environment.get_config_value(key).is_some()))
-    {
+    if use_instance_credentials || has_s3_credentials(&environment) {
         return Ok(environment);
     }
     Err("the s3 backend has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or username and \

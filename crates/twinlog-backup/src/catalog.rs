@@ -1,0 +1,231 @@
+//! The identity of a backup, and the snapshots that it contains.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use twinlog_proto::v1::ClusterMetadata;
+
+use crate::chain::{Chain, ChainState, read_document};
+use crate::checksum::encode_document;
+use crate::manifest::{Base, ChainKind, Manifest, Series};
+use crate::store::BackupStore;
+
+const FORMAT_VERSION: u32 = 1;
+const DESCRIPTOR_NAME: &str = "backup.json";
+pub(crate) const PRUNE_MARKER_NAME: &str = "pruned.json";
+/// The name of a backup's holding cursor is this, followed by its ID.
+pub const CURSOR_PREFIX: &str = "backup-";
+/// Bounds the files that one operation has in memory.
+pub(crate) const CONCURRENT_FILE_COUNT: usize = 8;
+
+/// The constant properties of a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descriptor {
+    format_version: u32,
+    /// 16 hexadecimal digits.
+    pub backup_id: String,
+    pub cluster_id: u64,
+    pub group_count: u32,
+    groups_per_partition: u32,
+}
+
+/// What `prune` has released.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PruneMarker {
+    pub first_logical_time: u64,
+    /// By the directory of the chain.
+    pub chains: BTreeMap<String, PrunedChain>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PrunedChain {
+    pub first_needed_file: u64,
+    /// It is lower while the deletion is unfinished.
+    pub first_stored_file: u64,
+}
+
+impl PruneMarker {
+    pub fn get_chain(&self, chain: &Chain) -> PrunedChain {
+        let complete_chain = PrunedChain { first_needed_file: 1, first_stored_file: 1 };
+        self.chains.get(&chain.get_directory()).copied().unwrap_or(complete_chain)
+    }
+}
+
+/// The backup of one cluster in a store.
+#[derive(Clone)]
+pub struct Backup {
+    pub(crate) store: BackupStore,
+    descriptor: Descriptor,
+}
+
+impl Backup {
+    /// Opens an existing backup.
+    pub async fn open(store: BackupStore) -> Result<Self> {
+        let url = store.get_url(DESCRIPTOR_NAME);
+        let descriptor: Option<Descriptor> = read_document(&store, DESCRIPTOR_NAME).await?;
+        let descriptor = descriptor.with_context(|| format!("there is no backup: {url} is missing"))?;
+        let version = descriptor.format_version;
+        ensure!(version == FORMAT_VERSION, "{url} has format version {version}, but this release reads {FORMAT_VERSION}");
+        ensure!(descriptor.groups_per_partition > 0 && descriptor.group_count > 0, "{url} has no groups");
+        Ok(Self { store, descriptor })
+    }
+
+    /// Opens the backup of the cluster with `metadata`, and creates it if the store has none.
+    pub async fn open_or_create(store: BackupStore, metadata: &ClusterMetadata, groups_per_partition: u32) -> Result<Self> {
+        let url = store.get_url(DESCRIPTOR_NAME);
+        if store.read_object(DESCRIPTOR_NAME).await?.is_none() {
+            let descriptor = Descriptor {
+                format_version: FORMAT_VERSION,
+                backup_id: format!("{:016x}", rand::random::<u64>()),
+                cluster_id: metadata.cluster_id,
+                group_count: metadata.groups.len() as u32,
+                groups_per_partition,
+            };
+            let backup = Self { store: store.clone(), descriptor };
+            for chain in backup.iterate_chains() {
+                ensure!(chain.create_head().await?, "{url} is missing, but the files of a backup exist beside it");
+            }
+            store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?;
+        }
+        let backup = Self::open(store).await?;
+        let (stored_id, cluster_id) = (backup.descriptor.cluster_id, metadata.cluster_id);
+        ensure!(
+            stored_id == cluster_id,
+            "{url} describes a backup of another cluster, {stored_id:016x}, and this is {cluster_id:016x}: use a new URL"
+        );
+        ensure!(
+            !backup.store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?,
+            "the store has overwritten {url} despite If-None-Match, but a backup needs conditional writes"
+        );
+        Ok(backup)
+    }
+
+    pub fn get_descriptor(&self) -> &Descriptor {
+        &self.descriptor
+    }
+
+    /// Returns the name of the cursor that holds what the backup lacks.
+    pub fn get_cursor_name(&self) -> String {
+        format!("{CURSOR_PREFIX}{}", self.descriptor.backup_id)
+    }
+
+    pub(crate) fn count_partitions(&self) -> u32 {
+        self.descriptor.group_count.div_ceil(self.descriptor.groups_per_partition)
+    }
+
+    pub(crate) fn get_chain(&self, kind: ChainKind, partition: u32) -> Chain {
+        let Descriptor { backup_id, group_count, groups_per_partition, .. } = self.descriptor.clone();
+        let first_group = partition * groups_per_partition;
+        let groups = first_group..group_count.min(first_group.saturating_add(groups_per_partition));
+        Chain { store: self.store.clone(), backup_id, kind, partition, groups }
+    }
+
+    pub(crate) fn iterate_chains(&self) -> impl Iterator<Item = Chain> {
+        let get_chains = |partition| [ChainKind::Log, ChainKind::Base].map(|kind| self.get_chain(kind, partition));
+        (0..self.count_partitions()).flat_map(get_chains)
+    }
+
+    /// Reads the last file of each chain.
+    pub async fn load_catalog(&self) -> Result<Catalog> {
+        let load_partition = |partition| async move {
+            // A base relies on the log files that precede it, so it is read first.
+            let bases = self.get_chain(ChainKind::Base, partition).load_state(None).await?.0;
+            let log = self.get_chain(ChainKind::Log, partition).load_state(None).await?.0;
+            anyhow::Ok(PartitionState { log, bases })
+        };
+        let partitions = stream::iter(0..self.count_partitions()).map(load_partition).buffered(CONCURRENT_FILE_COUNT);
+        Ok(Catalog { pruned: self.read_prune_marker().await?, partitions: partitions.try_collect().await? })
+    }
+
+    pub(crate) async fn read_prune_marker(&self) -> Result<PruneMarker> {
+        Ok(read_document(&self.store, PRUNE_MARKER_NAME).await?.unwrap_or_default())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PartitionState {
+    pub log: ChainState,
+    pub bases: ChainState,
+}
+
+impl PartitionState {
+    pub fn iterate_groups(&self) -> impl Iterator<Item = (u32, &[Series], &[Base])> {
+        let groups = self.log.manifest.iterate_groups().zip(&self.bases.manifest.groups);
+        groups.map(|((group, log), bases)| (group, &log.series[..], &bases.bases[..]))
+    }
+
+    /// Iterates over the restorable times of each group.
+    pub fn iterate_restorable_times(&self) -> impl Iterator<Item = (u32, Vec<RangeInclusive<u64>>)> {
+        self.iterate_groups().map(|(group, series, bases)| {
+            (group, series.iter().filter_map(|series| series.get_restorable_times(bases)).collect())
+        })
+    }
+}
+
+/// The contents of a backup at one time.
+#[derive(Clone, Debug)]
+pub struct Catalog {
+    pub(crate) partitions: Vec<PartitionState>,
+    pub(crate) pruned: PruneMarker,
+}
+
+impl Catalog {
+    /// Returns the logical times of the snapshots that are complete in all groups, as ascending, disjoint ranges.
+    pub fn get_restorable_times(&self) -> Vec<RangeInclusive<u64>> {
+        let groups = self.partitions.iter().flat_map(PartitionState::iterate_restorable_times);
+        groups.fold(vec![self.pruned.first_logical_time..=u64::MAX], |common, (_, own)| intersect_ranges(&common, &own))
+    }
+
+    /// Hides the bases of `group` that were added after a plan with `source_id`. For the same time, a new plan then has
+    /// the same items.
+    pub fn pin_source(&mut self, group: u32, source_id: u64) {
+        for Manifest { first_group, groups, .. } in self.partitions.iter_mut().map(|state| &mut state.bases.manifest) {
+            if let Some(manifest) = group.checked_sub(*first_group).and_then(|index| groups.get_mut(index as usize)) {
+                manifest.bases.retain(|base| base.first_file <= source_id);
+            }
+        }
+    }
+
+    /// Returns metadata with the cluster's hash ranges, and its retention policy at the last file.
+    pub fn get_settings(&self) -> Result<ClusterMetadata> {
+        Ok(ClusterMetadata::decode(&self.partitions[0].log.manifest.settings[..])?)
+    }
+}
+
+fn intersect_ranges(left: &[RangeInclusive<u64>], right: &[RangeInclusive<u64>]) -> Vec<RangeInclusive<u64>> {
+    let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
+    let ranges = pairs.map(|(left, right)| *left.start().max(right.start())..=*left.end().min(right.end()));
+    let mut ranges: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
+    ranges.sort_by_key(|range| *range.start());
+    ranges.dedup_by(|next, previous| {
+        let is_adjacent = *next.start() <= previous.end().saturating_add(1);
+        if is_adjacent {
+            *previous = *previous.start()..=*previous.end().max(next.end());
+        }
+        is_adjacent
+    });
+    ranges
+}
+
+/// Returns `logical_time` in RFC 3339, or as a number beyond the year 9999.
+pub fn format_logical_time(logical_time: u64) -> String {
+    const YEAR_10000_MS: u64 = 253_402_300_800_000;
+    if logical_time >= YEAR_10000_MS {
+        return logical_time.to_string();
+    }
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(logical_time)).to_string()
+}
+
+/// Describes the result of [`Catalog::get_restorable_times`].
+pub fn format_time_ranges(ranges: &[RangeInclusive<u64>]) -> String {
+    let format_range = |range: &RangeInclusive<u64>| match *range.start() {
+        0 => format!("any time up to {}", format_logical_time(*range.end())),
+        start => format!("{} to {}", format_logical_time(start), format_logical_time(*range.end())),
+    };
+    if ranges.is_empty() { "none".to_owned() } else { Vec::from_iter(ranges.iter().map(format_range)).join(", ") }
+}

@@ -1,0 +1,172 @@
+//! The consecutively numbered files of one kind and partition.
+//!
+//! A file is created only if its number is unused, and names the checksum of its predecessor. So one request commits
+//! its rows and its manifest, whatever other writers do. `head.json` names a recent file, which shows the loss of the last ones.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::task::spawn_blocking;
+
+use crate::checksum::{decode_document, encode_document};
+use crate::data_file::{DataFile, encode_data_file};
+use crate::item::GroupItems;
+use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
+use crate::store::BackupStore;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    last_file: u64,
+    last_file_checksum: String,
+}
+
+/// The state of a chain after one of its files.
+#[derive(Clone, Debug)]
+pub(crate) struct ChainState {
+    pub manifest: Manifest,
+    pub checksum: String,
+}
+
+impl From<DataFile> for ChainState {
+    fn from(file: DataFile) -> Self {
+        Self { manifest: file.manifest, checksum: file.checksum }
+    }
+}
+
+impl ChainState {
+    pub fn get_file_number(&self) -> u64 {
+        self.manifest.file_id.number
+    }
+
+    /// Returns the manifest of a next file that changes nothing.
+    pub fn create_next_manifest(&self) -> Manifest {
+        let file_id = FileId { number: self.get_file_number() + 1, ..self.manifest.file_id };
+        Manifest { file_id, previous_checksum: self.checksum.clone(), ..self.manifest.clone() }
+    }
+}
+
+/// Returns the JSON document `name`, or `None` if it does not exist.
+pub(crate) async fn read_document<T: DeserializeOwned>(store: &BackupStore, name: &str) -> Result<Option<T>> {
+    let document = store.read_object(name).await?.map(|contents| decode_document(&contents));
+    document.transpose().with_context(|| format!("{} is corrupt", store.get_url(name)))
+}
+
+#[derive(Clone)]
+pub(crate) struct Chain {
+    pub store: BackupStore,
+    pub backup_id: String,
+    pub kind: ChainKind,
+    pub partition: u32,
+    pub groups: Range<u32>,
+}
+
+impl Chain {
+    pub fn get_directory(&self) -> String {
+        format!("{}/{:04}", if self.kind == ChainKind::Log { "log" } else { "base" }, self.partition)
+    }
+
+    fn get_head_name(&self) -> String {
+        format!("{}/head.json", self.get_directory())
+    }
+
+    fn get_file_name(&self, number: u64) -> String {
+        format!("{}/{number:012}.parquet", self.get_directory())
+    }
+
+    pub fn get_file_url(&self, number: u64) -> String {
+        self.store.get_url(&self.get_file_name(number))
+    }
+
+    pub fn create_empty_state(&self) -> ChainState {
+        let manifest = Manifest {
+            backup_id: self.backup_id.clone(),
+            file_id: FileId { kind: self.kind, partition: self.partition, number: 0 },
+            previous_checksum: String::new(),
+            settings: Vec::new(),
+            first_group: self.groups.start,
+            groups: vec![GroupManifest::default(); self.groups.len()],
+        };
+        ChainState { manifest, checksum: String::new() }
+    }
+
+    /// Creates the head unless it exists. Returns whether it names no file.
+    pub async fn create_head(&self) -> Result<bool> {
+        let is_created = self.store.create_object(&self.get_head_name(), encode_document(&Head::default())).await?;
+        Ok(is_created || self.read_head().await?.last_file == 0)
+    }
+
+    async fn read_head(&self) -> Result<Head> {
+        let name = self.get_head_name();
+        read_document(&self.store, &name).await?.with_context(|| format!("{} is missing", self.store.get_url(&name)))
+    }
+
+    /// Makes the last file of `state` durable, which another process may have created, and names it in the head.
+    pub async fn write_head(&self, state: &ChainState) -> Result<()> {
+        let head = Head { last_file: state.get_file_number(), last_file_checksum: state.checksum.clone() };
+        self.store.flush_name(&self.get_file_name(head.last_file)).await?;
+        self.store.replace_object(&self.get_head_name(), encode_document(&head)).await
+    }
+
+    /// Returns the state after the last file, and whether the head names that. `cached` saves the read of its file.
+    pub async fn load_state(&self, cached: Option<ChainState>) -> Result<(ChainState, bool)> {
+        let head = self.read_head().await?;
+        let mut state = match cached {
+            Some(state) if state.checksum == head.last_file_checksum => state,
+            _ if head.last_file == 0 => self.create_empty_state(),
+            _ => self.read_file(head.last_file).await?.into(),
+        };
+        let url = self.get_file_url(head.last_file);
+        ensure!(state.checksum == head.last_file_checksum, "{url} is not the file that head.json names");
+        while let Some(file) = self.find_file(state.get_file_number() + 1).await? {
+            self.check_predecessor(&state, &file.manifest)?;
+            state = file.into();
+        }
+        let is_head_current = state.get_file_number() == head.last_file;
+        Ok((state, is_head_current))
+    }
+
+    pub fn check_predecessor(&self, previous: &ChainState, manifest: &Manifest) -> Result<()> {
+        let [url, previous_url] = [manifest, &previous.manifest].map(|file| self.get_file_url(file.file_id.number));
+        ensure!(manifest.previous_checksum == previous.checksum, "{url} does not continue {previous_url}");
+        Ok(())
+    }
+
+    pub async fn read_file(&self, number: u64) -> Result<DataFile> {
+        self.find_file(number).await?.ok_or_else(|| anyhow!("{} is missing", self.get_file_url(number)))
+    }
+
+    /// Returns the file `number` and its items.
+    pub async fn read_items(&self, number: u64) -> Result<(DataFile, GroupItems)> {
+        let file = self.read_file(number).await?;
+        let result = spawn_blocking(move || file.decode_items().map(|items| (file, items))).await?;
+        result.with_context(|| format!("{} is corrupt", self.get_file_url(number)))
+    }
+
+    async fn find_file(&self, number: u64) -> Result<Option<DataFile>> {
+        let Some(contents) = self.store.read_object(&self.get_file_name(number)).await? else { return Ok(None) };
+        let url = self.get_file_url(number);
+        let file = spawn_blocking(|| DataFile::open(contents)).await?.with_context(|| format!("{url} is corrupt"))?;
+        let Manifest { backup_id, file_id, first_group, groups, .. } = &file.manifest;
+        ensure!(*backup_id == self.backup_id, "{url} belongs to backup {backup_id}, not to {}", self.backup_id);
+        if *file_id != (FileId { kind: self.kind, partition: self.partition, number }) {
+            let chain = Self { kind: file_id.kind, partition: file_id.partition, ..self.clone() };
+            return Err(anyhow!("{url} has the contents of {}", chain.get_file_name(file_id.number)));
+        }
+        ensure!((*first_group, groups.len()) == (self.groups.start, self.groups.len()), "{url} has other groups");
+        Ok(Some(file))
+    }
+
+    /// Returns the state after the new file and its size, or `None` if its number is in use.
+    pub async fn create_file(&self, manifest: Manifest, items: GroupItems) -> Result<Option<(ChainState, u64)>> {
+        let name = self.get_file_name(manifest.file_id.number);
+        let ((contents, checksum), manifest) =
+            spawn_blocking(|| encode_data_file(&manifest, items).map(|file| (file, manifest))).await??;
+        let byte_count = contents.len() as u64;
+        Ok(self.store.create_object(&name, contents).await?.then_some((ChainState { manifest, checksum }, byte_count)))
+    }
+
+    pub async fn delete_file(&self, number: u64) -> Result<()> {
+        self.store.delete_object(&self.get_file_name(number)).await
+    }
+}

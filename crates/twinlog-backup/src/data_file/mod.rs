@@ -1,0 +1,92 @@
+//! One Parquet file: the rows of several groups, and the manifest in its footer.
+
+mod column;
+mod rows;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+
+use self::rows::{RowGroupBuilder, SCHEMA};
+use crate::checksum::{CHECKSUM_PLACEHOLDER, set_checksum, verify_checksum};
+use crate::item::{GroupItems, Item};
+use crate::manifest::Manifest;
+
+const MANIFEST_KEY: &str = "twinlog.manifest";
+const CHECKSUM_KEY: &str = "twinlog.checksum";
+/// A row group ends after this many bytes of items. A query for one group skips those of other groups.
+const ROW_GROUP_BYTES: usize = 2 << 20;
+
+/// A file whose checksum matches.
+pub(crate) struct DataFile {
+    pub manifest: Manifest,
+    pub checksum: String,
+    pub byte_count: u64,
+    reader: SerializedFileReader<Bytes>,
+}
+
+impl DataFile {
+    pub fn open(contents: Bytes) -> Result<Self> {
+        let (checksum, byte_count) = (verify_checksum(&contents)?, contents.len() as u64);
+        let reader = SerializedFileReader::new(contents)?;
+        let mut pairs = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let text = pairs.find(|pair| pair.key == MANIFEST_KEY).and_then(|pair| pair.value.as_ref());
+        let manifest = postcard::from_bytes(&BASE64_STANDARD.decode(text.context("its footer has no manifest")?)?)?;
+        Ok(Self { manifest, checksum, byte_count, reader })
+    }
+
+    pub fn decode_items(&self) -> Result<GroupItems> {
+        let mut items = GroupItems::new();
+        for index in 0..self.reader.num_row_groups() {
+            rows::decode_items(&*self.reader.get_row_group(index)?, &mut items)?;
+        }
+        Ok(items)
+    }
+}
+
+/// Returns the file with `items`, and its checksum.
+pub(crate) fn encode_data_file(manifest: &Manifest, items: GroupItems) -> Result<(Bytes, String)> {
+    let schema = Arc::new(parse_message_type(SCHEMA)?);
+    let output = Vec::with_capacity(items.values().flatten().map(Item::get_byte_count).sum());
+    let mut writer = SerializedFileWriter::new(output, schema, Arc::new(create_properties(manifest)?))?;
+    let mut items = items.into_iter().flat_map(|(group, list)| list.into_iter().map(move |item| (group, item))).peekable();
+    while items.peek().is_some() {
+        let (mut builder, mut byte_count) = (RowGroupBuilder::default(), 0);
+        while let Some((group, item)) = items.next_if(|_| byte_count < ROW_GROUP_BYTES) {
+            let labels = manifest.get_group(group).context("a group is outside the partition")?.get_row_labels();
+            builder.add_item(group, labels, &item)?;
+            byte_count += item.get_byte_count();
+        }
+        let mut row_group = writer.next_row_group()?;
+        builder.write_columns(&mut row_group)?;
+        row_group.close()?;
+    }
+    Ok(set_checksum(writer.into_inner()?))
+}
+
+fn create_properties(manifest: &Manifest) -> Result<WriterProperties> {
+    let pairs = vec![
+        KeyValue::new(MANIFEST_KEY.to_owned(), BASE64_STANDARD.encode(postcard::to_stdvec(manifest)?)),
+        KeyValue::new(CHECKSUM_KEY.to_owned(), CHECKSUM_PLACEHOLDER.to_owned()),
+    ];
+    let mut builder = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true)
+        .set_key_value_metadata(Some(pairs));
+    for name in ["group_id", "series", "generation", "log_index", "record_offset", "timestamp", "logical_time"] {
+        builder = builder
+            .set_column_statistics_enabled(name.into(), EnabledStatistics::Chunk)
+            .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
+    }
+    Ok(builder.build())
+}

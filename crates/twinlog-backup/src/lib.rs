@@ -1,0 +1,25 @@
+//! The backup of a cluster: Parquet files in an object store, from which a new cluster can be filled.
+//!
+//! The groups are divided into *partitions*. Each has a *chain* of log files, with every entry of its groups, and one
+//! of base files, with occasional copies of their compacted logs. `docs/internals/backup.md` has the rules and the format.
+
+#![allow(dead_code, reason = "the copier is not added yet")]
+
+mod catalog;
+mod chain;
+mod checksum;
+mod data_file;
+mod item;
+mod manifest;
+mod plan;
+mod prune;
+mod store;
+mod verification;
+
+pub use catalog::{Backup, CURSOR_PREFIX, Catalog, Descriptor, format_logical_time, format_time_ranges};
+pub use item::{GroupItems, Item, Payload};
+pub use manifest::{Base, ChainKind, FileId};
+pub use plan::{GroupPlan, PartitionPlan, RestorePlan};
+pub use prune::PruneSummary;
+pub use store::{BackupStore, StoreOptions};
+pub use verification::{ProgressCallback, VerificationSummary};

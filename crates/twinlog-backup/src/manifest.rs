@@ -1,0 +1,156 @@
+//! What the footer of a file says about all files of its chain up to itself.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use twinlog_core::StoredVersion;
+use twinlog_state_machine::Command;
+
+/// A partition has one chain of files of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChainKind {
+    Log,
+    Base,
+}
+
+/// Names one Parquet file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId {
+    pub kind: ChainKind,
+    pub partition: u32,
+    /// Counts from 1 in each chain.
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub backup_id: String,
+    /// The number is 0 for a chain without files.
+    pub file_id: FileId,
+    pub previous_checksum: String,
+    /// An encoded `ClusterMetadata` with only the hash ranges and the retention policy.
+    pub settings: Vec<u8>,
+    pub first_group: u32,
+    pub groups: Vec<GroupManifest>,
+}
+
+/// A log file has only `series`, and a base file only the other fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupManifest {
+    pub series: Vec<Series>,
+    pub bases: Vec<Base>,
+    pub pending_base: Option<Base>,
+}
+
+/// Consecutive entries of a group. The next series starts when the group's log no longer continues this one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Series {
+    /// Counts from 1.
+    pub number: u32,
+    pub first_file: u64,
+    /// The entries up to this index were compacted, so unless it is 0, a restore needs a base.
+    pub compacted_index: u64,
+    pub last_index: u64,
+    /// The generation, term and subterm in which the entry at `last_index` was logged.
+    pub last_epoch: Option<[u64; 3]>,
+    /// The latest generation whose log is known to contain the series.
+    pub generation: u64,
+    pub next_offset: u64,
+    /// The highest trim among the entries.
+    pub start_offset: u64,
+    /// The highest logical time among the entries. Every earlier snapshot is final.
+    pub logical_time: u64,
+    /// The value of `logical_time` at the last entry that changes what clients can read.
+    pub changed_logical_time: u64,
+    /// The log of a restored group has no earlier snapshot.
+    pub min_snapshot_time: u64,
+    /// The size of the commands.
+    pub byte_count: u64,
+}
+
+/// A copy of a group's compacted log and of its state, which replaces the start of a series.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub(crate) series: u32,
+    pub(crate) generation: u64,
+    /// Identifies the compacted log that all pages must come from.
+    pub(crate) compaction_id: u64,
+    pub(crate) first_file: u64,
+    pub(crate) last_file: u64,
+    /// The copy continues at least to this index.
+    pub(crate) target_index: u64,
+    /// The series continues after this index.
+    pub(crate) last_index: u64,
+    /// The index of the state, or 0 while that is not copied.
+    pub state_index: u64,
+    /// The commit index at the end of the copy. Entries up to it can have made compaction drop others.
+    pub(crate) commit_index: u64,
+    /// The logical time at `commit_index`, and so the earliest snapshot that the base can restore.
+    pub(crate) logical_time: u64,
+    /// The start offset at `commit_index`. Records below it can be missing.
+    pub start_offset: u64,
+    /// The size of the items.
+    pub(crate) byte_count: u64,
+}
+
+impl Manifest {
+    pub fn get_group(&self, group: u32) -> Option<&GroupManifest> {
+        self.groups.get(group.checked_sub(self.first_group)? as usize)
+    }
+
+    pub fn iterate_groups(&self) -> impl Iterator<Item = (u32, &GroupManifest)> {
+        (self.first_group..=u32::MAX).zip(&self.groups)
+    }
+}
+
+impl GroupManifest {
+    /// Returns the series and the generation of the group's rows in the file with this manifest.
+    pub fn get_row_labels(&self) -> (u32, u64) {
+        let base = self.pending_base.as_ref().or(self.bases.last()).map(|base| (base.series, base.generation));
+        base.or(self.series.last().map(|series| (series.number, series.generation))).unwrap_or_default()
+    }
+}
+
+/// Returns the logical time that `command` itself sets, or 0.
+pub(crate) fn get_logical_time(command: &Command<'_>) -> u64 {
+    match (command, command.get_header()) {
+        (Command::Seal { logical_time }, _) => *logical_time,
+        (_, Some(header)) if header.format_version >= StoredVersion::V2 => header.get_logical_time(),
+        _ => 0,
+    }
+}
+
+impl Series {
+    /// Advances the series past the entry at `index`. Fails if that leaves a gap in the offsets, or repeats anything.
+    pub fn add_command(&mut self, index: u64, command: &Command<'_>) -> Result<()> {
+        ensure!(index > self.last_index, "entry {index} follows entry {}", self.last_index);
+        match command {
+            Command::Append { records, .. } => {
+                let (offsets, expected) = (records.get_offsets(), self.next_offset);
+                ensure!(offsets.start == expected, "entry {index} starts at offset {}, not {expected}", offsets.start);
+                self.next_offset = offsets.end;
+            }
+            Command::Trim { before_offset } => self.start_offset = self.start_offset.max(*before_offset),
+            _ => {}
+        }
+        self.last_index = index;
+        self.logical_time = self.logical_time.max(get_logical_time(command));
+        if !matches!(command, Command::Seal { .. } | Command::TimeMark(_)) {
+            self.changed_logical_time = self.logical_time;
+        }
+        Ok(())
+    }
+
+    /// Iterates over those of `bases` that belong to the series, from old to new.
+    pub fn select_bases(self, bases: &[Base]) -> impl DoubleEndedIterator<Item = Base> {
+        bases.iter().copied().filter(move |base| base.series == self.number)
+    }
+
+    /// Returns the times of the snapshots that the series and the group's `bases` contain.
+    pub fn get_restorable_times(&self, bases: &[Base]) -> Option<RangeInclusive<u64>> {
+        let first_time = if self.compacted_index == 0 { 0 } else { self.select_bases(bases).next()?.logical_time };
+        let first_time = first_time.max(self.min_snapshot_time);
+        (first_time < self.logical_time).then(|| first_time..=self.logical_time - 1)
+    }
+}

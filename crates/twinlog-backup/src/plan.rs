@@ -1,0 +1,156 @@
+//! Selects the files and the items of one snapshot.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::catalog::{
+    Backup, CONCURRENT_FILE_COUNT, Catalog, PartitionState, format_logical_time, format_time_ranges,
+};
+use crate::chain::Chain;
+use crate::item::{GroupItems, Item};
+use crate::manifest::{Base, ChainKind, FileId, Manifest, Series};
+
+/// What a restore reads.
+#[derive(Clone, Debug)]
+pub struct RestorePlan {
+    /// The snapshot has the entries at or below this time.
+    pub logical_time: u64,
+    pub partitions: Vec<PartitionPlan>,
+}
+
+/// The part of a [`RestorePlan`] for the groups that share files.
+#[derive(Clone, Debug)]
+pub struct PartitionPlan {
+    logical_time: u64,
+    pub groups: BTreeMap<u32, GroupPlan>,
+    /// In the order in which their items apply.
+    pub files: Vec<FileId>,
+}
+
+/// The source of one group.
+#[derive(Clone, Copy, Debug)]
+pub struct GroupPlan {
+    /// The highest generation that the backup has seen, also after the snapshot.
+    pub max_generation: u64,
+    pub base: Option<Base>,
+    /// An upper bound of the size of the items.
+    pub byte_count: u64,
+    series: Series,
+}
+
+impl GroupPlan {
+    /// Returns the value with which [`Catalog::pin_source`] reproduces this plan.
+    pub fn get_source_id(&self) -> u64 {
+        self.base.map_or(0, |base| base.first_file)
+    }
+
+    /// Uses the newest base that allows `logical_time`. Returns `None` if `series` lacks that snapshot.
+    pub(crate) fn select_base(series: Series, bases: &[Base], logical_time: u64) -> Option<Self> {
+        let base = series.select_bases(bases).rfind(|base| base.logical_time <= logical_time);
+        let plan = Self { max_generation: series.generation, base, byte_count: 0, series };
+        series.get_restorable_times(bases)?.contains(&logical_time).then_some(plan)
+    }
+
+    fn find_series<'a>(&self, manifest: &'a Manifest, group: u32) -> Option<&'a Series> {
+        manifest.get_group(group)?.series.iter().find(|series| series.number == self.series.number)
+    }
+
+    fn get_base_index(&self) -> u64 {
+        self.base.map_or(0, |base| base.last_index)
+    }
+
+    /// Returns whether the log files up to that of `manifest` have an entry that follows the base.
+    pub(crate) fn has_started(&self, manifest: &Manifest, group: u32) -> bool {
+        self.find_series(manifest, group).is_some_and(|series| series.last_index > self.get_base_index())
+    }
+}
+
+/// Returns the first of `numbers` whose manifest meets the monotonic `is_reached`, or else the last.
+pub(crate) async fn search_files(
+    chain: &Chain,
+    numbers: RangeInclusive<u64>,
+    is_reached: impl Fn(&Manifest) -> bool,
+) -> Result<u64> {
+    let (mut low, mut high) = numbers.into_inner();
+    // The result is usually at one end.
+    let mut guesses = [low, high.saturating_sub(1), high.saturating_sub(3)].into_iter();
+    while low < high {
+        let number = guesses.find(|guess| (low..high).contains(guess)).unwrap_or(low.midpoint(high));
+        if is_reached(&chain.read_file(number).await?.manifest) { high = number } else { low = number + 1 }
+    }
+    Ok(low)
+}
+
+impl Backup {
+    /// Plans the restore of the snapshot at `logical_time`, or else of the latest one.
+    pub async fn plan_restore(&self, catalog: &Catalog, logical_time: Option<u64>) -> Result<RestorePlan> {
+        let ranges = catalog.get_restorable_times();
+        let Some(last_range) = ranges.last() else {
+            let mut groups = catalog.partitions.iter().flat_map(PartitionState::iterate_restorable_times);
+            match groups.find(|(_, times)| times.is_empty()) {
+                Some((group, _)) => bail!("the backup has no snapshot: the first copy of group {group} is incomplete"),
+                None => bail!("the backup has no snapshot: the copies of its groups have no time in common yet"),
+            }
+        };
+        let logical_time = logical_time.unwrap_or(*last_range.end());
+        if !ranges.iter().any(|range| range.contains(&logical_time)) {
+            let (time, ranges) = (format_logical_time(logical_time), format_time_ranges(&ranges));
+            bail!("the backup has no snapshot at {time}. It can restore {ranges}");
+        }
+        let plans = (0..self.count_partitions()).map(|partition| self.plan_partition(catalog, partition, logical_time));
+        let partitions = stream::iter(plans).buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
+        Ok(RestorePlan { logical_time, partitions })
+    }
+
+    async fn plan_partition(&self, catalog: &Catalog, partition: u32, logical_time: u64) -> Result<PartitionPlan> {
+        let state = &catalog.partitions[partition as usize];
+        let (mut groups, mut files) = (BTreeMap::new(), Vec::new());
+        for (group, series, bases) in state.iterate_groups() {
+            // The oldest series has the entries that a later forced recovery has lost.
+            let plan = series.iter().find_map(|series| GroupPlan::select_base(*series, bases, logical_time));
+            let plan = plan.expect("the time is restorable in every group");
+            let max_generation = series.iter().map(|series| series.generation).fold(0, u64::max);
+            groups.insert(group, GroupPlan { max_generation, ..plan });
+            let numbers = plan.base.into_iter().flat_map(|base| base.first_file..=base.last_file);
+            files.extend(numbers.map(|number| FileId { kind: ChainKind::Base, partition, number }));
+        }
+        files.sort();
+        files.dedup();
+        let (chain, end) = (self.get_chain(ChainKind::Log, partition), state.log.get_file_number());
+        let has_started = |manifest: &Manifest| groups.iter().any(|(group, plan)| plan.has_started(manifest, *group));
+        let first = search_files(&chain, catalog.pruned.get_chain(&chain).first_needed_file..=end, has_started).await?;
+        let has_ended = |manifest: &Manifest| {
+            let mut series = groups.iter().map(|(group, plan)| plan.find_series(manifest, *group));
+            series.all(|series| series.is_some_and(|series| series.logical_time > logical_time))
+        };
+        let last = search_files(&chain, first..=end, has_ended).await?;
+        let ((first_file, first_items), last_file) = (chain.read_items(first).await?, chain.read_file(last).await?);
+        for (group, plan) in &mut groups {
+            let [first_total, last_total] = [&first_file, &last_file]
+                .map(|file| plan.find_series(&file.manifest, *group).map_or(0, |series| series.byte_count));
+            let first_byte_count: usize = first_items.get(group).into_iter().flatten().map(Item::get_byte_count).sum();
+            plan.byte_count = plan.base.map_or(0, |base| base.byte_count) + first_byte_count as u64 + last_total - first_total;
+        }
+        files.extend((first..=last).map(|number| FileId { kind: ChainKind::Log, partition, number }));
+        Ok(PartitionPlan { logical_time, groups, files })
+    }
+
+    /// Returns the items of a file of `plan` that belong to its snapshot. Each has been checked against its checksum.
+    pub async fn read_planned_file(&self, plan: &PartitionPlan, file_id: FileId) -> Result<GroupItems> {
+        let (file, mut items) = self.get_chain(file_id.kind, file_id.partition).read_items(file_id.number).await?;
+        items.retain(|group, items| {
+            let Some((source, manifest)) = plan.groups.get(group).zip(file.manifest.get_group(*group)) else {
+                return false;
+            };
+            if file_id.kind == ChainKind::Base {
+                return source.base.is_some_and(|base| (base.first_file..=base.last_file).contains(&file_id.number));
+            }
+            items.retain(|item: &Item| item.index > source.get_base_index() && item.logical_time <= plan.logical_time);
+            manifest.get_row_labels().0 == source.series.number && !items.is_empty()
+        });
+        Ok(items)
+    }
+}

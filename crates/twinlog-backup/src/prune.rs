@@ -1,0 +1,78 @@
+//! Deletes the files that only older snapshots need.
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::catalog::{Backup, Catalog, PRUNE_MARKER_NAME, PrunedChain, format_logical_time};
+use crate::checksum::encode_document;
+use crate::manifest::{ChainKind, Manifest};
+use crate::plan::{GroupPlan, search_files};
+use crate::verification::ProgressCallback;
+
+const CONCURRENT_DELETION_COUNT: usize = 32;
+
+/// The result of [`Backup::prune_files`].
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct PruneSummary {
+    pub deleted_file_count: u64,
+}
+
+impl Backup {
+    /// Keeps every snapshot from `logical_time` on. Deletes nothing unless the files of the first one pass their check.
+    pub async fn prune_files(&self, logical_time: u64, progress: ProgressCallback<'_>) -> Result<PruneSummary> {
+        let catalog = self.load_catalog().await?;
+        let range = catalog.get_restorable_times().into_iter().find(|range| *range.end() >= logical_time);
+        let range = range.with_context(|| format!("the backup has no snapshot from {} on", format_logical_time(logical_time)))?;
+        let logical_time = logical_time.max(*range.start());
+        let (mut marker, mut deletions) = (catalog.pruned.clone(), Vec::new());
+        for partition in 0..self.count_partitions() {
+            for (kind, first_needed_file) in self.find_first_needed_files(&catalog, partition, logical_time).await? {
+                let chain = self.get_chain(kind, partition);
+                let previous = marker.get_chain(&chain);
+                if first_needed_file > previous.first_needed_file {
+                    marker.first_logical_time = logical_time;
+                    marker.chains.insert(chain.get_directory(), PrunedChain { first_needed_file, ..previous });
+                }
+                deletions.push((previous.first_stored_file..marker.get_chain(&chain).first_needed_file, chain));
+            }
+        }
+        let deleted_file_count = deletions.iter().map(|(numbers, _)| numbers.end - numbers.start).sum();
+        if deleted_file_count == 0 {
+            return Ok(PruneSummary { deleted_file_count });
+        }
+        self.verify_plan(&self.plan_restore(&catalog, Some(logical_time)).await?, progress).await?;
+        let is_unchanged = self.read_prune_marker().await?.first_logical_time == catalog.pruned.first_logical_time;
+        ensure!(is_unchanged, "another process has pruned the backup meanwhile");
+        self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        for (numbers, chain) in deletions {
+            let requests = stream::iter(numbers).map(|number| chain.delete_file(number));
+            requests.buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect::<()>().await?;
+        }
+        marker.chains.values_mut().for_each(|chain| chain.first_stored_file = chain.first_needed_file);
+        self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        Ok(PruneSummary { deleted_file_count })
+    }
+
+    async fn find_first_needed_files(
+        &self,
+        catalog: &Catalog,
+        partition: u32,
+        logical_time: u64,
+    ) -> Result<[(ChainKind, u64); 2]> {
+        let (state, mut plans) = (&catalog.partitions[partition as usize], Vec::new());
+        for (group, series, bases) in state.iterate_groups() {
+            plans.extend(series.iter().filter_map(|series| {
+                let first_time = logical_time.max(*series.get_restorable_times(bases)?.start());
+                Some((group, GroupPlan::select_base(*series, bases, first_time)?))
+            }));
+        }
+        let pending_bases = state.bases.manifest.groups.iter().filter_map(|group| group.pending_base);
+        let bases = plans.iter().filter_map(|(_, plan)| plan.base).chain(pending_bases);
+        let first_base_file = bases.map(|base| base.first_file).fold(state.bases.get_file_number(), u64::min);
+        let chain = self.get_chain(ChainKind::Log, partition);
+        let numbers = catalog.pruned.get_chain(&chain).first_needed_file..=state.log.get_file_number();
+        let has_started = |manifest: &Manifest| plans.iter().any(|(group, plan)| plan.has_started(manifest, *group));
+        Ok([(ChainKind::Base, first_base_file), (ChainKind::Log, search_files(&chain, numbers, has_started).await?)])
+    }
+}

@@ -1,0 +1,171 @@
+//! The object store behind a URL.
+
+mod directory;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path};
+use tokio::task::spawn_blocking;
+use url::Url;
+
+use self::directory::{create_directories, flush_ancestors, publish_file};
+
+/// Replaces the 30 s that `object_store` allows a request of any size, so that only [`limit_duration`] ends one.
+const CLIENT_TIMEOUT: &str = "24h";
+/// Ends a request whose reply is lost early enough for its repeat to keep the lag below a minute.
+const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_BYTES_PER_SECOND: u64 = 500_000;
+
+/// How a store is opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreOptions {
+    /// Creates the directory of a `file://` URL if it is missing.
+    pub creates_directory: bool,
+    /// Allows credentials from the instance metadata service if the environment has none.
+    pub uses_instance_credentials: bool,
+}
+
+/// The objects below one URL. A write that has returned is durable.
+#[derive(Clone)]
+pub struct BackupStore {
+    objects: Arc<dyn ObjectStore>,
+    prefix: Path,
+    url: String,
+    /// Set for a `file://` URL.
+    directory: Option<PathBuf>,
+}
+
+impl BackupStore {
+    /// Opens `s3://BUCKET/PREFIX` or `file:///DIRECTORY`.
+    pub fn open(url_text: &str, options: StoreOptions) -> Result<Self> {
+        let describe_url =
+            || format!("the URL is {url_text:?}, but must be s3://BUCKET/PREFIX or file:///ABSOLUTE/PATH");
+        let url = Url::parse(url_text).ok().with_context(describe_url)?;
+        ensure!(url.username().is_empty(), "the URL has credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        ensure!(url.query().is_none() && url.fragment().is_none(), "{}, without ? and #", describe_url());
+        let directory = url.to_file_path().ok().filter(|_| url.scheme() == "file");
+        let (objects, prefix) = match (url.scheme(), url.host_str(), &directory) {
+            ("s3", Some(bucket), _) if url.port().is_none() => {
+                (open_bucket(bucket, options)?, Path::from_url_path(url.path())?)
+            }
+            (_, _, Some(directory)) => {
+                let objects = open_directory(directory, options);
+                (
+                    objects.with_context(|| format!("cannot open the directory {}", directory.display()))?,
+                    Path::default(),
+                )
+            }
+            _ => bail!(describe_url()),
+        };
+        Ok(Self { objects, prefix, directory, url: url_text.trim_end_matches('/').to_owned() })
+    }
+
+    /// Uses all of `objects`. Messages name it `url`.
+    pub fn from_object_store(objects: Arc<dyn ObjectStore>, url: &str) -> Self {
+        Self { objects, prefix: Path::default(), url: url.to_owned(), directory: None }
+    }
+
+    pub(crate) fn get_url(&self, name: &str) -> String {
+        format!("{}/{name}", self.url)
+    }
+
+    fn get_path(&self, name: &str) -> Path {
+        self.prefix.parts().chain(name.split('/').map(Into::into)).collect()
+    }
+
+    /// Returns the contents of `name`, or `None` if it does not exist.
+    pub(crate) async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
+        let read = async {
+            match limit_duration(0, self.objects.get(&self.get_path(name))).await? {
+                Err(Error::NotFound { .. }) => anyhow::Ok(None),
+                Err(error) => Err(error.into()),
+                Ok(object) => Ok(Some(limit_duration(object.meta.size, object.bytes()).await??)),
+            }
+        };
+        read.await.with_context(|| format!("cannot read {}", self.get_url(name)))
+    }
+
+    /// Writes `name` unless it exists. False can also mean that an earlier attempt of this call has written it.
+    pub(crate) async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
+        self.put_object(name, contents, PutMode::Create).await
+    }
+
+    pub(crate) async fn replace_object(&self, name: &str, contents: Bytes) -> Result<()> {
+        let is_written = self.put_object(name, contents, PutMode::Overwrite).await?;
+        ensure!(is_written, "cannot write {}: another request conflicts with this one", self.get_url(name));
+        Ok(())
+    }
+
+    /// Succeeds also if `name` does not exist.
+    pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
+        let delete = async {
+            match limit_duration(0, self.objects.delete(&self.get_path(name))).await? {
+                Err(Error::NotFound { .. }) => anyhow::Ok(()),
+                result => Ok(result?),
+            }
+        };
+        delete.await.with_context(|| format!("cannot delete {}", self.get_url(name)))
+    }
+
+    /// Makes the directory entry of the existing object `name` durable. Its contents were flushed before it got that name.
+    pub(crate) async fn flush_name(&self, name: &str) -> Result<()> {
+        let Some(path) = self.directory.as_ref().map(|directory| directory.join(name)) else { return Ok(()) };
+        let depth = name.split('/').count();
+        let result = spawn_blocking(move || flush_ancestors(&path, depth)).await?;
+        result.with_context(|| format!("cannot flush the directory of {}", self.get_url(name)))
+    }
+
+    async fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> Result<bool> {
+        let (path, byte_count) = (self.get_path(name), contents.len() as u64);
+        let write = async {
+            if let Some(path) = self.directory.as_ref().map(|directory| directory.join(name)) {
+                let is_written =
+                    spawn_blocking(move || publish_file(&path, &contents, mode == PutMode::Overwrite)).await??;
+                return self.flush_name(name).await.map(|()| is_written);
+            }
+            match limit_duration(byte_count, self.objects.put_opts(&path, contents.into(), mode.into())).await? {
+                Err(Error::AlreadyExists { .. }) => anyhow::Ok(false),
+                result => Ok(result.map(|_| true)?),
+            }
+        };
+        write.await.with_context(|| format!("cannot write {}", self.get_url(name)))
+    }
+}
+
+/// Bounds `request`, with its retries, by a timeout that grows with the `byte_count` that it transfers.
+async fn limit_duration<T>(byte_count: u64, request: impl Future<Output = T>) -> Result<T> {
+    let timeout = SMALL_REQUEST_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
+    tokio::time::timeout(timeout, request).await.ok().with_context(|| format!("no success within {timeout:?}"))
+}
+
+fn open_directory(directory: &std::path::Path, options: StoreOptions) -> Result<Arc<dyn ObjectStore>> {
+    if options.creates_directory {
+        create_directories(directory)?;
+    }
+    ensure!(directory.metadata()?.is_dir(), "it is not a directory");
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(directory)?))
+}
+
+fn open_bucket(bucket: &str, options: StoreOptions) -> Result<Arc<dyn ObjectStore>> {
+    let mut builder =
+        AmazonS3Builder::from_env().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT);
+    ensure!(
+        options.uses_instance_credentials || twinlog_witness::has_s3_credentials(&builder),
+        "an s3:// URL needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or --use-instance-credentials"
+    );
+    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
+    let endpoint = endpoint.or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
+    if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+        builder = builder
+            .with_allow_http(true)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true");
+    }
+    twinlog_witness::install_tls_provider();
+    let builder = builder.with_bucket_name(bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
+    Ok(Arc::new(builder.build()?))
+}

@@ -1,0 +1,134 @@
+//! Checks that the files of a backup exist, are intact, and continue each other.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use tokio::task::spawn_blocking;
+use twinlog_state_machine::{AppliedState, Command};
+
+use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
+use crate::chain::{Chain, ChainState};
+use crate::item::{GroupItems, Item, Payload};
+use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest, Series};
+use crate::plan::RestorePlan;
+
+const MAX_LISTED_PROBLEM_COUNT: usize = 20;
+
+/// Receives the number of checked files, and that of all files.
+pub type ProgressCallback<'a> = &'a (dyn Fn(u64, u64) + Sync);
+
+/// What a successful check has read.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct VerificationSummary {
+    pub file_count: u64,
+    pub byte_count: u64,
+    /// The records of the log files, including system records.
+    pub record_count: u64,
+    pub restorable_times: Vec<RangeInclusive<u64>>,
+}
+
+impl Backup {
+    /// Checks every file that is not pruned, and that a snapshot is complete.
+    pub async fn verify_all_files(&self, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
+        let (catalog, mut files) = (self.load_catalog().await?, Vec::new());
+        for state in catalog.partitions.iter().flat_map(|partition| [&partition.bases, &partition.log]) {
+            let last_id = state.manifest.file_id;
+            let first = catalog.pruned.get_chain(&self.get_chain(last_id.kind, last_id.partition)).first_needed_file;
+            files.extend((first..=last_id.number).map(|number| FileId { number, ..last_id }));
+        }
+        let summary = self.verify_files(files, progress).await?;
+        self.plan_restore(&catalog, None).await?;
+        Ok(VerificationSummary { restorable_times: catalog.get_restorable_times(), ..summary })
+    }
+
+    /// Checks the files of `plan`.
+    pub async fn verify_plan(&self, plan: &RestorePlan, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
+        let files = plan.partitions.iter().flat_map(|partition| partition.files.clone()).collect();
+        let summary = self.verify_files(files, progress).await?;
+        Ok(VerificationSummary { restorable_times: vec![plan.logical_time..=plan.logical_time], ..summary })
+    }
+
+    async fn verify_files(&self, files: Vec<FileId>, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
+        let total_count = files.len() as u64;
+        let read_file = |file_id: FileId| async move {
+            let chain = self.get_chain(file_id.kind, file_id.partition);
+            // A task makes progress while the loop below waits.
+            tokio::spawn(async move { chain.read_items(file_id.number).await.map(|file| (chain, file)) }).await?
+        };
+        let mut results = stream::iter(files).map(read_file).buffered(CONCURRENT_FILE_COUNT);
+        let (mut summary, mut problems) = (VerificationSummary::default(), Vec::new());
+        let mut last_state: Option<ChainState> = None;
+        while let Some(result) = results.next().await {
+            let check = async {
+                let (chain, (file, items)) = result?;
+                summary.byte_count += file.byte_count;
+                let manifest = file.manifest.clone();
+                let previous = last_state.replace(file.into());
+                let previous = previous.filter(|state| state.create_next_manifest().file_id == manifest.file_id);
+                let previous = previous.or_else(|| (manifest.file_id.number == 1).then(|| chain.create_empty_state()));
+                summary.record_count += spawn_blocking(move || check_file(&chain, previous, &manifest, items)).await??;
+                anyhow::Ok(())
+            };
+            problems.extend(check.await.err().map(|error| format!("{error:#}")));
+            summary.file_count += 1;
+            progress(summary.file_count, total_count);
+            if problems.len() == MAX_LISTED_PROBLEM_COUNT {
+                problems.push(format!("the check has stopped after {} of {total_count} files", summary.file_count));
+                break;
+            }
+        }
+        ensure!(problems.is_empty(), "the backup fails its check:\n{}", problems.join("\n"));
+        Ok(summary)
+    }
+}
+
+/// Returns the number of records if this is a log file.
+fn check_file(chain: &Chain, previous: Option<ChainState>, manifest: &Manifest, mut items: GroupItems) -> Result<u64> {
+    if let Some(previous) = &previous {
+        chain.check_predecessor(previous, manifest)?;
+    }
+    let (url, mut record_count) = (chain.get_file_url(manifest.file_id.number), 0);
+    for (group, current) in manifest.iterate_groups() {
+        let items = items.remove(&group).unwrap_or_default();
+        let previous = previous.as_ref().and_then(|state| state.manifest.get_group(group));
+        let result = match chain.kind {
+            ChainKind::Log => check_series(previous, current, &items),
+            ChainKind::Base => check_base(&items).map(|()| 0),
+        };
+        record_count += result.with_context(|| format!("{url} is inconsistent in group {group}"))?;
+    }
+    ensure!(items.is_empty(), "{url} has rows of other groups");
+    Ok(record_count)
+}
+
+/// Checks that `items` lead from `previous` to `current`, and returns the number of their records.
+fn check_series(previous: Option<&GroupManifest>, current: &GroupManifest, items: &[Item]) -> Result<u64> {
+    let expected = current.series.last().copied().unwrap_or_default();
+    let start = previous.and_then(|previous| previous.series.last()).filter(|series| series.number == expected.number);
+    let mut series = start.copied().unwrap_or(Series { next_offset: expected.next_offset, ..Series::default() });
+    let mut first_offset = start.map(|series| series.next_offset);
+    for item in items {
+        let Payload::Command(bytes) = &item.payload else { bail!("entry {} is a state", item.index) };
+        let command = Command::parse(bytes)?;
+        if let (None, Command::Append { records, .. }) = (first_offset, command) {
+            series.next_offset = *first_offset.insert(records.get_offsets().start);
+        }
+        series.add_command(item.index, &command)?;
+    }
+    let (actual_offset, expected_offset) = (series.next_offset, expected.next_offset);
+    ensure!(actual_offset == expected_offset, "its records end at offset {actual_offset}, not {expected_offset}");
+    ensure!(start.is_none() || series.logical_time == expected.logical_time, "its logical time is not that of its rows");
+    Ok(first_offset.map_or(0, |first_offset| actual_offset - first_offset))
+}
+
+fn check_base(items: &[Item]) -> Result<()> {
+    ensure!(items.is_sorted_by_key(|item| item.index), "its entries are out of order");
+    for item in items {
+        if let Payload::State(bytes) = &item.payload {
+            AppliedState::decode(bytes)?;
+        }
+    }
+    Ok(())
+}
