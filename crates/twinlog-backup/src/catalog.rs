@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use serde::{Deserialize, Serialize};
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
 use crate::chain::{Chain, ChainState, read_document};
@@ -32,6 +33,19 @@ pub struct Descriptor {
     pub cluster_id: u64,
     pub group_count: u32,
     groups_per_partition: u32,
+}
+
+/// The choices for a new backup.
+#[derive(Clone, Copy, Debug)]
+pub struct CreationOptions {
+    pub backup_id: u64,
+    pub groups_per_partition: u32,
+}
+
+impl Default for CreationOptions {
+    fn default() -> Self {
+        Self { backup_id: rand::random(), groups_per_partition: 500 }
+    }
 }
 
 /// What `prune` has released.
@@ -70,25 +84,38 @@ impl Backup {
         let descriptor: Option<Descriptor> = read_document(&store, DESCRIPTOR_NAME).await?;
         let descriptor = descriptor.with_context(|| format!("there is no backup: {url} is missing"))?;
         let version = descriptor.format_version;
-        ensure!(version == FORMAT_VERSION, "{url} has format version {version}, but this release reads {FORMAT_VERSION}");
+        ensure!(
+            version == FORMAT_VERSION,
+            "{url} has format version {version}, but this release reads {FORMAT_VERSION}"
+        );
         ensure!(descriptor.groups_per_partition > 0 && descriptor.group_count > 0, "{url} has no groups");
         Ok(Self { store, descriptor })
     }
 
     /// Opens the backup of the cluster with `metadata`, and creates it if the store has none.
-    pub async fn open_or_create(store: BackupStore, metadata: &ClusterMetadata, groups_per_partition: u32) -> Result<Self> {
+    pub async fn open_or_create(
+        store: BackupStore,
+        metadata: &ClusterMetadata,
+        options: CreationOptions,
+    ) -> Result<Self> {
+        ensure!(
+            metadata.allows_format_version(ClusterVersion::V5),
+            "a backup needs format version 5: upgrade all nodes, and run `twinlog cluster finalize-upgrade`"
+        );
         let url = store.get_url(DESCRIPTOR_NAME);
         if store.read_object(DESCRIPTOR_NAME).await?.is_none() {
             let descriptor = Descriptor {
                 format_version: FORMAT_VERSION,
-                backup_id: format!("{:016x}", rand::random::<u64>()),
+                backup_id: format!("{:016x}", options.backup_id),
                 cluster_id: metadata.cluster_id,
                 group_count: metadata.groups.len() as u32,
-                groups_per_partition,
+                groups_per_partition: options.groups_per_partition,
             };
             let backup = Self { store: store.clone(), descriptor };
             for chain in backup.iterate_chains() {
-                ensure!(chain.create_head().await?, "{url} is missing, but the files of a backup exist beside it");
+                // Another process can have created the backup meanwhile.
+                let is_usable = chain.create_head().await? || store.read_object(DESCRIPTOR_NAME).await?.is_some();
+                ensure!(is_usable, "{url} is missing, but the files of a backup exist beside it");
             }
             store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?;
         }

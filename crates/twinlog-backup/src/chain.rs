@@ -11,9 +11,11 @@ use tokio::task::spawn_blocking;
 
 use crate::checksum::{decode_document, encode_document};
 use crate::data_file::{DataFile, encode_data_file};
-use crate::item::GroupItems;
+use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
 use crate::store::BackupStore;
+
+const MAX_INLINE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
@@ -50,6 +52,14 @@ impl ChainState {
 pub(crate) async fn read_document<T: DeserializeOwned>(store: &BackupStore, name: &str) -> Result<Option<T>> {
     let document = store.read_object(name).await?.map(|contents| decode_document(&contents));
     document.transpose().with_context(|| format!("{} is corrupt", store.get_url(name)))
+}
+
+/// Runs `compute` on another thread unless its `input_bytes` are few, which keeps the simulator deterministic.
+async fn run_computation<T: Send + 'static>(
+    input_bytes: usize,
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    Ok(if input_bytes <= MAX_INLINE_BYTES { compute() } else { spawn_blocking(compute).await? })
 }
 
 #[derive(Clone)]
@@ -139,14 +149,17 @@ impl Chain {
     /// Returns the file `number` and its items.
     pub async fn read_items(&self, number: u64) -> Result<(DataFile, GroupItems)> {
         let file = self.read_file(number).await?;
-        let result = spawn_blocking(move || file.decode_items().map(|items| (file, items))).await?;
+        let result =
+            run_computation(file.byte_count as usize, move || file.decode_items().map(|items| (file, items))).await?;
         result.with_context(|| format!("{} is corrupt", self.get_file_url(number)))
     }
 
     async fn find_file(&self, number: u64) -> Result<Option<DataFile>> {
         let Some(contents) = self.store.read_object(&self.get_file_name(number)).await? else { return Ok(None) };
         let url = self.get_file_url(number);
-        let file = spawn_blocking(|| DataFile::open(contents)).await?.with_context(|| format!("{url} is corrupt"))?;
+        let file = run_computation(contents.len(), || DataFile::open(contents))
+            .await?
+            .with_context(|| format!("{url} is corrupt"))?;
         let Manifest { backup_id, file_id, first_group, groups, .. } = &file.manifest;
         ensure!(*backup_id == self.backup_id, "{url} belongs to backup {backup_id}, not to {}", self.backup_id);
         if *file_id != (FileId { kind: self.kind, partition: self.partition, number }) {
@@ -160,8 +173,9 @@ impl Chain {
     /// Returns the state after the new file and its size, or `None` if its number is in use.
     pub async fn create_file(&self, manifest: Manifest, items: GroupItems) -> Result<Option<(ChainState, u64)>> {
         let name = self.get_file_name(manifest.file_id.number);
+        let item_bytes = items.values().flatten().map(Item::get_byte_count).sum();
         let ((contents, checksum), manifest) =
-            spawn_blocking(|| encode_data_file(&manifest, items).map(|file| (file, manifest))).await??;
+            run_computation(item_bytes, || encode_data_file(&manifest, items).map(|file| (file, manifest))).await??;
         let byte_count = contents.len() as u64;
         Ok(self.store.create_object(&name, contents).await?.then_some((ChainState { manifest, checksum }, byte_count)))
     }

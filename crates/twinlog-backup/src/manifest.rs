@@ -48,7 +48,8 @@ pub(crate) struct GroupManifest {
 pub(crate) struct Series {
     /// Counts from 1.
     pub number: u32,
-    pub first_file: u64,
+    /// The leader's clock at the start of the copy.
+    pub first_unix_ms: u64,
     /// The entries up to this index were compacted, so unless it is 0, a restore needs a base.
     pub compacted_index: u64,
     pub last_index: u64,
@@ -140,6 +141,11 @@ impl Series {
             self.changed_logical_time = self.logical_time;
         }
         Ok(())
+    }
+
+    /// Returns the time of the earliest snapshot that has every change of the series.
+    pub fn get_required_time(&self) -> u64 {
+        self.changed_logical_time.max(self.min_snapshot_time)
     }
 
     /// Iterates over those of `bases` that belong to the series, from old to new.

@@ -6,9 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::catalog::{
-    Backup, CONCURRENT_FILE_COUNT, Catalog, PartitionState, format_logical_time, format_time_ranges,
-};
+use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Catalog, PartitionState, format_logical_time, format_time_ranges};
 use crate::chain::Chain;
 use crate::item::{GroupItems, Item};
 use crate::manifest::{Base, ChainKind, FileId, Manifest, Series};
@@ -132,7 +130,8 @@ impl Backup {
             let [first_total, last_total] = [&first_file, &last_file]
                 .map(|file| plan.find_series(&file.manifest, *group).map_or(0, |series| series.byte_count));
             let first_byte_count: usize = first_items.get(group).into_iter().flatten().map(Item::get_byte_count).sum();
-            plan.byte_count = plan.base.map_or(0, |base| base.byte_count) + first_byte_count as u64 + last_total - first_total;
+            plan.byte_count =
+                plan.base.map_or(0, |base| base.byte_count) + first_byte_count as u64 + last_total - first_total;
         }
         files.extend((first..=last).map(|number| FileId { kind: ChainKind::Log, partition, number }));
         Ok(PartitionPlan { logical_time, groups, files })

@@ -23,7 +23,8 @@ impl Backup {
     pub async fn prune_files(&self, logical_time: u64, progress: ProgressCallback<'_>) -> Result<PruneSummary> {
         let catalog = self.load_catalog().await?;
         let range = catalog.get_restorable_times().into_iter().find(|range| *range.end() >= logical_time);
-        let range = range.with_context(|| format!("the backup has no snapshot from {} on", format_logical_time(logical_time)))?;
+        let range = range
+            .with_context(|| format!("the backup has no snapshot from {} on", format_logical_time(logical_time)))?;
         let logical_time = logical_time.max(*range.start());
         let (mut marker, mut deletions) = (catalog.pruned.clone(), Vec::new());
         for partition in 0..self.count_partitions() {

@@ -68,7 +68,8 @@ impl Backup {
                 let previous = last_state.replace(file.into());
                 let previous = previous.filter(|state| state.create_next_manifest().file_id == manifest.file_id);
                 let previous = previous.or_else(|| (manifest.file_id.number == 1).then(|| chain.create_empty_state()));
-                summary.record_count += spawn_blocking(move || check_file(&chain, previous, &manifest, items)).await??;
+                summary.record_count +=
+                    spawn_blocking(move || check_file(&chain, previous, &manifest, items)).await??;
                 anyhow::Ok(())
             };
             problems.extend(check.await.err().map(|error| format!("{error:#}")));
@@ -119,7 +120,10 @@ fn check_series(previous: Option<&GroupManifest>, current: &GroupManifest, items
     }
     let (actual_offset, expected_offset) = (series.next_offset, expected.next_offset);
     ensure!(actual_offset == expected_offset, "its records end at offset {actual_offset}, not {expected_offset}");
-    ensure!(start.is_none() || series.logical_time == expected.logical_time, "its logical time is not that of its rows");
+    ensure!(
+        start.is_none() || series.logical_time == expected.logical_time,
+        "its logical time is not that of its rows"
+    );
     Ok(first_offset.map_or(0, |first_offset| actual_offset - first_offset))
 }
 

@@ -57,7 +57,8 @@ pub(crate) fn encode_data_file(manifest: &Manifest, items: GroupItems) -> Result
     let schema = Arc::new(parse_message_type(SCHEMA)?);
     let output = Vec::with_capacity(items.values().flatten().map(Item::get_byte_count).sum());
     let mut writer = SerializedFileWriter::new(output, schema, Arc::new(create_properties(manifest)?))?;
-    let mut items = items.into_iter().flat_map(|(group, list)| list.into_iter().map(move |item| (group, item))).peekable();
+    let mut items =
+        items.into_iter().flat_map(|(group, list)| list.into_iter().map(move |item| (group, item))).peekable();
     while items.peek().is_some() {
         let (mut builder, mut byte_count) = (RowGroupBuilder::default(), 0);
         while let Some((group, item)) = items.next_if(|_| byte_count < ROW_GROUP_BYTES) {

@@ -139,7 +139,12 @@ fn share_text(text: &'static str) -> ByteArray {
 }
 
 /// Returns `header` with other values in the fields that have columns.
-fn replace_fields<'a>(header: CommandHeader<'a>, timestamp_ms: u64, writer: &'a [u8], key: &'a [u8]) -> CommandHeader<'a> {
+fn replace_fields<'a>(
+    header: CommandHeader<'a>,
+    timestamp_ms: u64,
+    writer: &'a [u8],
+    key: &'a [u8],
+) -> CommandHeader<'a> {
     let mut header = CommandHeader { timestamp_ms, writer, ..header };
     if let Some(RequestId::IdempotencyKey(old_key)) = header.result.as_mut().map(|result| &mut result.request_id) {
         *old_key = key;
@@ -187,7 +192,8 @@ impl RowGroupBuilder {
         self.key.push_optional(is_client_record.then(|| fields.share_bytes(record.key)));
         self.value.push_optional(is_client_record.then(|| fields.share_bytes(record.value)));
         self.delta.push_optional(record.change.map(|change| change.delta));
-        self.previous_offset.push_optional(record.change.and_then(|change| change.previous_offset).map(u64::cast_signed));
+        self.previous_offset
+            .push_optional(record.change.and_then(|change| change.previous_offset).map(u64::cast_signed));
         self.tombstone.push_required(record.is_tombstone);
         self.expires.push_required(record.expires);
         self.header_keys.push_list(record.iterate_headers().map(|(key, _)| fields.share_bytes(key)));

@@ -41,11 +41,13 @@ pub struct BackupStore {
 }
 
 impl BackupStore {
-    /// Opens `s3://BUCKET/PREFIX` or `file:///DIRECTORY`.
+    /// Opens `s3://BUCKET/PREFIX`, `file:///DIRECTORY`, or a path without a colon.
     pub fn open(url_text: &str, options: StoreOptions) -> Result<Self> {
         let describe_url =
             || format!("the URL is {url_text:?}, but must be s3://BUCKET/PREFIX or file:///ABSOLUTE/PATH");
-        let url = Url::parse(url_text).ok().with_context(describe_url)?;
+        let convert_path = || Url::from_file_path(std::path::absolute(url_text).ok()?).ok();
+        let url = if url_text.contains(':') { Url::parse(url_text).ok() } else { convert_path() }
+            .with_context(describe_url)?;
         ensure!(url.username().is_empty(), "the URL has credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
         ensure!(url.query().is_none() && url.fragment().is_none(), "{}, without ? and #", describe_url());
         let directory = url.to_file_path().ok().filter(|_| url.scheme() == "file");
