@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, join_all},
     stream::FuturesUnordered,
 };
@@ -311,7 +311,12 @@ impl AdminClient {
         request: GetNodeStatusRequest,
         call_timeout: Duration,
     ) -> Result<NodeStatus, ClusterError> {
-        let call = |channel| async move { create_stub(channel).get_node_status(request).await };
+        // On a runtime with several threads, the replies of a large cluster are decoded in parallel.
+        let call = |channel| {
+            let (task, result) = async move { create_stub(channel).get_node_status(request).await }.remote_handle();
+            tokio::spawn(task);
+            result
+        };
         self.call_node(address, call_timeout, call).await
     }
 

@@ -16,6 +16,61 @@ impl ClusterMetadata {
         xxh3_64(&self.encode_to_vec())
     }
 
+    /// Returns the fields that describe no single node or group. Every delta has them whole.
+    pub fn copy_settings(&self) -> Self {
+        Self {
+            nodes: Vec::new(),
+            groups: Vec::new(),
+            hash_ranges: None,
+            generations: BTreeMap::new(),
+            displaced_leaders: BTreeMap::new(),
+            revoked_store_ids: self.revoked_store_ids.clone(),
+            rebuild_sources: self.rebuild_sources.clone(),
+            edit_history: self.edit_history.as_ref().map(|history| EditHistory {
+                node_versions: BTreeMap::new(),
+                group_versions: Vec::new(),
+                max_age_edit_ids: history.max_age_edit_ids.clone(),
+                max_bytes_edit_ids: history.max_bytes_edit_ids.clone(),
+                idempotency_window_edit_ids: history.idempotency_window_edit_ids.clone(),
+            }),
+            ..*self
+        }
+    }
+
+    /// Returns whether each node and group that differs from `predecessor` has a version above `base_version`, so that the
+    /// delta from that version holds it. A merge keeps the old versions of its items.
+    pub fn lists_changes_after(&self, base_version: u64, predecessor: &Self) -> bool {
+        let Some((history, previous_history)) = self.edit_history.as_ref().zip(predecessor.edit_history.as_ref())
+        else {
+            return false;
+        };
+        let is_listed_or_equal = |version: Option<&u64>, previous_version: Option<&u64>, is_equal: bool| {
+            let [version, previous_version] = [version, previous_version].map(|version| *version.unwrap_or(&0));
+            version > base_version || (is_equal && version == previous_version)
+        };
+        let covers_node = |node_id: u32| {
+            let is_equal = self.find_node(node_id) == predecessor.find_node(node_id);
+            is_listed_or_equal(
+                history.node_versions.get(&node_id),
+                previous_history.node_versions.get(&node_id),
+                is_equal,
+            )
+        };
+        let covers_group = |(group, placement)| {
+            let is_equal = Some(placement) == predecessor.find_placement(group)
+                && self.displaced_leaders.get(&group) == predecessor.displaced_leaders.get(&group)
+                && self.generations.get(&group) == predecessor.generations.get(&group);
+            let index = group as usize;
+            is_listed_or_equal(history.group_versions.get(index), previous_history.group_versions.get(index), is_equal)
+        };
+        let node_ids = self.nodes.iter().chain(&predecessor.nodes).map(|node| node.node_id);
+        (self.groups.len(), &self.hash_ranges) == (predecessor.groups.len(), &predecessor.hash_ranges)
+            && node_ids
+                .chain(history.node_versions.keys().chain(previous_history.node_versions.keys()).copied())
+                .all(covers_node)
+            && self.list_placements().all(covers_group)
+    }
+
     /// Returns the changes after `base_version`. `checksum` is the result of [`Self::compute_checksum`].
     pub fn create_delta(&self, base_version: u64, checksum: u64) -> MetadataDelta {
         let empty_history = EditHistory::default();
@@ -25,22 +80,14 @@ impl ClusterMetadata {
             group_versions.filter(|(_, version)| *version > base_version).unzip();
         let node_versions = history.node_versions.iter().filter(|(_, version)| **version > base_version);
         let node_versions = BTreeMap::from_iter(node_versions.map(|(node_id, version)| (*node_id, *version)));
+        let settings = self.copy_settings();
         let changes = Self {
             nodes: node_versions.keys().filter_map(|node_id| self.find_node(*node_id)).cloned().collect(),
             groups: groups.iter().map(|group| self.groups[*group as usize]).collect(),
-            hash_ranges: None,
             generations: select_entries(&self.generations, &groups),
             displaced_leaders: select_entries(&self.displaced_leaders, &groups),
-            revoked_store_ids: self.revoked_store_ids.clone(),
-            rebuild_sources: self.rebuild_sources.clone(),
-            edit_history: self.edit_history.is_some().then(|| EditHistory {
-                node_versions,
-                group_versions,
-                max_age_edit_ids: history.max_age_edit_ids.clone(),
-                max_bytes_edit_ids: history.max_bytes_edit_ids.clone(),
-                idempotency_window_edit_ids: history.idempotency_window_edit_ids.clone(),
-            }),
-            ..*self
+            edit_history: settings.edit_history.map(|history| EditHistory { node_versions, group_versions, ..history }),
+            ..settings
         };
         MetadataDelta { base_version, checksum, changes: Some(changes), groups }
     }

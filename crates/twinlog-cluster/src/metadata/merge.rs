@@ -26,7 +26,7 @@ pub fn merge_metadata(cache: CachedMetadata, stored: &ClusterMetadata) -> Option
     if stored.cluster_id != cached.cluster_id || stored.version <= cached.version {
         return None;
     }
-    let mut merged = match cached.edit_history.as_ref().zip(stored.edit_history.as_ref()) {
+    let merged_items = match cached.edit_history.as_ref().zip(stored.edit_history.as_ref()) {
         Some((cached_history, stored_history)) if is_same_installation(cache, stored) => {
             ItemMerge::select_newer_items(cached, cached_history, stored, stored_history).resolve_conflicts()
         }
@@ -34,14 +34,33 @@ pub fn merge_metadata(cache: CachedMetadata, stored: &ClusterMetadata) -> Option
         None if is_later_rebuild_source(cached, stored) && has_same_addresses(cached, stored) => {
             let mut merged = stored.clone();
             copy_placement(&mut merged, cached);
-            merged
+            Some(merged)
         }
-        _ => stored.clone(),
+        _ => None,
     };
-    merged.format_version = merged.format_version.max(cached.format_version);
-    merge_limits(&mut merged, cached, cache.node_id);
-    merged.raise_generations(&cached.generations);
+    if merged_items.is_none() && !lacks_cached_settings(cache, stored) {
+        return None;
+    }
+    let mut merged = merged_items.unwrap_or_else(|| stored.clone());
+    merge_settings(&mut merged, cache);
     (merged != *stored).then_some(merged)
+}
+
+/// Merges all but the nodes and the placement. Of those, it reads only the node of `cache`.
+fn merge_settings(merged: &mut ClusterMetadata, cache: CachedMetadata) {
+    let cached = cache.metadata;
+    merged.format_version = merged.format_version.max(cached.format_version);
+    merge_limits(merged, cached, cache.node_id);
+    merged.raise_generations(&cached.generations);
+}
+
+/// Every node checks this for every edit, so it copies no placement.
+fn lacks_cached_settings(cache: CachedMetadata, stored: &ClusterMetadata) -> bool {
+    let nodes = stored.find_node(cache.node_id).into_iter().cloned().collect();
+    let settings = ClusterMetadata { nodes, generations: stored.generations.clone(), ..stored.copy_settings() };
+    let mut merged = settings.clone();
+    merge_settings(&mut merged, cache);
+    merged != settings
 }
 
 /// A copy of a cluster has the same identities at other addresses, and must not replace the nodes of the original.
@@ -91,17 +110,17 @@ impl<'a> ItemMerge<'a> {
     }
 
     /// Returns the merged metadata, without the cached items that contradict stored ones. For example, one history has
-    /// removed a node to which the other has moved a group.
-    fn resolve_conflicts(mut self) -> ClusterMetadata {
+    /// removed a node to which the other has moved a group. Returns `None` if no item remains.
+    fn resolve_conflicts(mut self) -> Option<ClusterMetadata> {
         loop {
             let item_count = self.count_items();
             if item_count == 0 {
-                return self.stored.clone();
+                return None;
             }
             let merged = self.apply_items();
             self.deselect_conflicting_items(&merged);
             if self.count_items() == item_count {
-                return merged;
+                return Some(merged);
             }
         }
     }

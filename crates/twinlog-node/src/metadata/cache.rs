@@ -142,14 +142,17 @@ impl MetadataCache {
     }
 
     /// Saves and publishes `metadata`, unless the current version is at least as new. Blocks on I/O. `report_unsaved`
-    /// receives valid metadata whose write has failed.
+    /// receives valid metadata whose write has failed. `checksum` is that of `metadata`, if the caller knows it.
     pub(super) fn save_metadata(
         &self,
         mut metadata: ClusterMetadata,
+        checksum: Option<u64>,
         report_unsaved: impl FnOnce(&ClusterMetadata),
     ) -> Result<(), Error> {
         let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
+        let received_version = metadata.format_version;
         let format_version = self.prepare_metadata(&mut metadata)?;
+        let checksum = checksum.filter(|_| metadata.format_version == received_version);
         match self.get_current() {
             None => self.check_membership(&metadata).map_err(Error::invalid_argument)?,
             Some(current) if current.cluster_id == metadata.cluster_id && current.version >= metadata.version => {
@@ -159,8 +162,8 @@ impl MetadataCache {
         }
         let predecessor = self.get_current().unwrap_or_default();
         self.node_file.raise_format_version(format_version);
-        let (checksum, is_unrelated) =
-            (metadata.compute_checksum(), is_unrelated_edit(&predecessor, &metadata, self.node_id));
+        let checksum = checksum.unwrap_or_else(|| metadata.compute_checksum());
+        let is_unrelated = is_unrelated_edit(&predecessor, &metadata, self.node_id);
         files.save(&metadata, checksum, is_unrelated.then_some(&predecessor)).map_err(|error| {
             report_unsaved(&metadata);
             Error::outcome_unknown(ErrorCode::Unavailable, format!("cannot save the metadata: {error}"))

@@ -45,7 +45,7 @@ impl MetadataFiles {
             let delta = metadata.create_delta(base_version, checksum);
             let base_bytes = self.node_file.get_metadata().map_or(0, |bytes| bytes.len());
             if delta.encoded_len() * MIN_SIZE_RATIO <= base_bytes
-                && predecessor.apply_unverified_delta(&delta).as_ref() == Some(metadata)
+                && metadata.lists_changes_after(base_version, predecessor)
             {
                 return Ok(self.node_file.save_metadata_delta(&delta.encode_to_vec())?);
             }
@@ -59,10 +59,7 @@ impl MetadataFiles {
 
 /// Returns whether `metadata` differs from `predecessor` only in other nodes than `node_id`, and in groups without it.
 pub(super) fn is_unrelated_edit(predecessor: &ClusterMetadata, metadata: &ClusterMetadata, node_id: u32) -> bool {
-    // A delta without any item has all other fields.
-    let get_settings = |metadata: &ClusterMetadata| {
-        metadata.create_delta(u64::MAX, 0).changes.map(|settings| ClusterMetadata { version: 0, ..settings })
-    };
+    let get_settings = |metadata: &ClusterMetadata| ClusterMetadata { version: 0, ..metadata.copy_settings() };
     let is_unrelated = |(old, new): (&GroupPlacement, &GroupPlacement)| {
         old == new || old.list_node_ids().chain(new.list_node_ids()).all(|id| id != node_id)
     };

@@ -161,7 +161,7 @@ impl MetadataSync {
                 return self.adopt_stored_successor(metadata).await;
             }
         }
-        self.adopt_metadata(metadata).await
+        self.adopt_metadata(metadata, Some(pushed_checksum)).await
     }
 
     /// Adopts the store's metadata instead of `pushed`, which differs. Fails unless that is `pushed` or a later version.
@@ -182,8 +182,8 @@ impl MetadataSync {
         )))
     }
 
-    /// Saves and publishes `metadata`, unless the current version is at least as new.
-    async fn adopt_metadata(&self, mut metadata: ClusterMetadata) -> Result<(), Error> {
+    /// Saves and publishes `metadata`, unless the current version is at least as new. A known `checksum` saves encoding it.
+    async fn adopt_metadata(&self, mut metadata: ClusterMetadata, mut checksum: Option<u64>) -> Result<(), Error> {
         if self
             .cache
             .get_current()
@@ -195,6 +195,7 @@ impl MetadataSync {
             }
             let result = self.update_store(&Generations::new()).await;
             metadata = result.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error))?;
+            checksum = None;
             tracing::warn!(
                 version = metadata.version,
                 policy = ?metadata.get_retention(),
@@ -205,7 +206,7 @@ impl MetadataSync {
         let report_unsaved = move |metadata: &ClusterMetadata| {
             poll_status.send_modify(|status| status.unsaved_generations.clone_from(&metadata.generations))
         };
-        let result = tokio::task::spawn_blocking(move || cache.save_metadata(metadata, report_unsaved)).await;
+        let result = tokio::task::spawn_blocking(move || cache.save_metadata(metadata, checksum, report_unsaved)).await;
         result.map_err(|error| Error::outcome_unknown(ErrorCode::Unavailable, error.to_string()))?
     }
 
@@ -365,7 +366,8 @@ impl MetadataSync {
         let Some(stored) = newer else { return Ok(()) };
         // Before the adoption, which fails on a full disk until retention has freed space.
         self.publish_stored_policy(start_time, &stored.metadata);
-        self.adopt_metadata(stored.metadata).await.map_err(|error| {
+        let stored_checksum = stored.get_checksum();
+        self.adopt_metadata(stored.metadata, stored_checksum).await.map_err(|error| {
             if current.is_none() && error.code() == ErrorCode::InvalidArgument {
                 *self.join_failure.lock().unwrap_or_else(PoisonError::into_inner) =
                     Some((checksum, error.message.clone()));

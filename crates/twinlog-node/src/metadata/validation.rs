@@ -1,7 +1,6 @@
 //! What metadata must satisfy before a node adopts it.
 
-use std::collections::HashSet;
-
+use foldhash::HashSet;
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
@@ -27,7 +26,7 @@ pub(super) fn validate_metadata(metadata: &ClusterMetadata) -> Result<ClusterVer
     if metadata.cluster_id == 0 || metadata.version == 0 {
         return Err("cluster_id and version must not be 0".into());
     }
-    let mut node_ids = HashSet::new();
+    let mut node_ids = HashSet::default();
     if let Some(node) = metadata.nodes.iter().find(|node| !node_ids.insert(node.node_id)) {
         return Err(format!("node {} is listed twice", node.node_id));
     }

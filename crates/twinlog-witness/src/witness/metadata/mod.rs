@@ -45,6 +45,11 @@ pub struct StoredMetadata {
 }
 
 impl StoredMetadata {
+    /// Returns the checksum of the metadata as it was read, unless the store has fields that it lacks.
+    pub fn get_checksum(&self) -> Option<u64> {
+        (self.unknown_field_bytes == 0).then_some(self.head.head.checksum)
+    }
+
     fn check_replaceable(&self) -> Result<(), WitnessError> {
         let reason = if self.metadata.format_version > ClusterVersion::NEWEST.get_number() {
             UnsupportedFormatVersion(self.metadata.format_version).to_string()

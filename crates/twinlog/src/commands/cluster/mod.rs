@@ -21,6 +21,9 @@ use twinlog_witness::{WitnessArgs, WitnessConfig};
 
 use crate::arguments::{ClusterArguments, ClusterFile, OutputArguments};
 
+/// These threads connect to the nodes and decode their reports.
+const MAX_THREAD_COUNT: usize = 8;
+
 /// Create, inspect, change and recover a cluster
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -50,7 +53,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // The commands keep one connection to every node.
     raise_open_file_limit();
     let output = arguments.output;
-    super::block_on(async {
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?.block_on(async {
         match arguments.command {
             Command::Init(arguments) => init::run(arguments, output).await,
             Command::Status(arguments) => status::run(arguments, output).await,

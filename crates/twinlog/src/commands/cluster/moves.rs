@@ -17,6 +17,8 @@ use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A small replica has moved before the first full interval ends.
+const MIN_MOVE_POLL_INTERVAL: Duration = Duration::from_millis(60);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
@@ -149,9 +151,14 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     | Command::Rebalance { options }) = &command;
     let editor = options.store.create_checked_editor().await?;
     let procedure = create_procedure(&command, &editor).await?;
-    let preview = editor.preview_moves(&procedure.first_changes, &procedure.goal).await?;
-    if options.dry_run {
-        return print_preview(&preview, output);
+    let mut planned_count = 1;
+    // The preview costs a report from every node.
+    if options.dry_run || procedure.goal.requested_move.is_none() {
+        let preview = editor.preview_moves(&procedure.first_changes, &procedure.goal).await?;
+        if options.dry_run {
+            return print_preview(&preview, output);
+        }
+        planned_count = preview.running_count + preview.waiting_count;
     }
     let previous_groups = editor.load_metadata().await?.metadata.groups;
     for change in &procedure.first_changes {
@@ -170,7 +177,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         let needs_replicas = !matches!(command, Command::AddNode { no_rebalance: true, .. });
         wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
-    wait_for_moves(&editor, &procedure.goal, options, preview.running_count + preview.waiting_count).await?;
+    wait_for_moves(&editor, &procedure.goal, options, planned_count).await?;
     for change in &procedure.first_changes {
         if let MetadataChange::DrainNode { node_id } = change {
             wait_for_tails(&editor, options, *node_id).await?;
@@ -380,7 +387,7 @@ async fn wait_for_moves(
         max_moves: options.max_moves.map_or(defaults.max_moves, NonZeroUsize::get),
     };
     let (mut activity_time, mut next_progress_time) = (Instant::now(), Instant::now());
-    let mut previous_progress = None;
+    let (mut previous_progress, mut poll_interval) = (None, MIN_MOVE_POLL_INTERVAL);
     loop {
         let plan = editor.advance_moves(goal, limits).await?;
         let (running_count, waiting_count) =
@@ -418,6 +425,7 @@ async fn wait_for_moves(
             let done_count = move_count.saturating_sub(running_count + waiting_count);
             eprintln!("moved {done_count} of {move_count} replicas: {running_count} copying, {waiting_count} waiting");
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(poll_interval).await;
+        poll_interval = POLL_INTERVAL.min(poll_interval * 2);
     }
 }
