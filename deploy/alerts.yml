@@ -199,8 +199,14 @@ groups:
         annotations:
           summary: "A rejected credit on {{ $labels.instance }} awaits its refund. See `twinlog credits rejected`."
 
+      - alert: TwinlogChannelsUnchecked
+        expr: twinlog_unchecked_groups > 0 and on () sum(twinlog_ledger_groups) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "After a forced recovery, the trial balance can be wrong. Run `twinlog credits repair`."
+
       - alert: TwinlogChannelStopped
         expr: twinlog_stopped_channels > 0
         labels: {severity: critical}
         annotations:
-          summary: "Two groups disagree about the credits between them. `twinlog cluster status` names them."
+          summary: "Two groups disagree about the credits between them. Run `twinlog credits repair`."

@@ -96,6 +96,19 @@ tests:
           - {labels: '{alertname="TwinlogTailBudgetFilling",cluster="backfilled"}', value: 1}
           - {labels: '{alertname="TwinlogUnprotectedWrites",cluster="trimmed"}', value: 1}
 
+  - name: an unchecked group alerts only in a cluster with transfers
+    interval: 15s
+    input_series:
+      - {series: 'twinlog_unchecked_groups{instance="a"}', values: 1x4}
+      - {series: 'twinlog_ledger_groups{instance="b"}', values: 0 0 0 1 1}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TwinlogChannelsUnchecked"})
+        eval_time: 15s
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="TwinlogChannelsUnchecked"})
+        eval_time: 1m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+
   - name: only old credits and stopped channels alert
     interval: 15s
     input_series:

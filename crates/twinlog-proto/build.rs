@@ -21,6 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let builder = builder.boxed(".twinlog.v1.CallReply.result.list_cursors");
     // Likewise for the appends without a transfer, and the records of users.
     let builder = builder.boxed(".twinlog.v1.AppendRequest.transfer").boxed(".twinlog.v1.Record.system");
+    let builder = builder.boxed(".twinlog.v1.ReconcileRequest.correction");
     let builder = builder.build_client(cfg!(feature = "grpc")).build_server(cfg!(feature = "grpc"));
     builder.bytes(".").btree_map(".").compile_fds(descriptors)?;
     Ok(())

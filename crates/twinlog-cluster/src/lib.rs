@@ -4,6 +4,7 @@
 //! edit it, with a compare-and-swap, and each group's leader moves its pair toward it.
 
 mod admin_client;
+mod channel_repair;
 mod controller;
 mod error;
 mod metadata;
@@ -15,6 +16,9 @@ mod status;
 mod test_support;
 
 pub use admin_client::AdminClient;
+pub use channel_repair::{
+    ChannelRepair, GroupCaller, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair,
+};
 pub use controller::{ControllerConfig, is_controller, run_controller};
 pub use error::ClusterError;
 pub use metadata::changes::MetadataChange;

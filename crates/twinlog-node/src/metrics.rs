@@ -255,6 +255,8 @@ fn derive_gauges(status: &NodeStatus) -> BTreeMap<String, u64> {
         ("rejected_credits", transfers.rejected_credit_count),
         ("oldest_rejected_credit_age_seconds", transfers.oldest_rejected_credit_age_ms / 1000),
         ("open_holds", transfers.open_hold_count),
+        ("unchecked_groups", transfers.unchecked_group_count),
+        ("ledger_groups", transfers.ledger_group_count),
         ("stopped_channels", transfers.stopped_channel_count),
         ("metadata_version", status.info.as_ref().map_or(0, |info| info.metadata_version)),
     ];

@@ -18,6 +18,8 @@ pub const MAX_APPEND_RECORDS: usize = 1024;
 pub const MAX_CONDITIONS: usize = 128;
 /// The most credits in one transfer.
 pub const MAX_CREDITS: usize = 8;
+/// The most reversals and replays in one correction of a channel.
+pub const MAX_CORRECTION_CREDITS: usize = 256;
 /// The largest amount of a credit or a hold, and the largest debit of one transfer.
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 /// The longest ID of a hold.

@@ -182,6 +182,7 @@ impl Request {
         match self {
             Self::Append(append) => append.transfer.is_some().then_some("transfer"),
             Self::Get(get) if !get.hold_ids.is_empty() => Some("hold_ids"),
+            Self::Get(get) if !get.destination_groups.is_empty() => Some("destination_groups"),
             Self::Get(get) => (!get.source_groups.is_empty()).then_some("source_groups"),
             Self::Scan(scan) => (scan.scope != 0).then_some("scope"),
             Self::GetLeader(_) => Some("GetLeader"),
@@ -250,19 +251,17 @@ impl Request {
             }
             Self::Get(get) => {
                 let key_bytes = get.keys.iter().chain(&get.hold_ids).map(|key| size_of_val(key) + key.len());
-                key_bytes.sum::<usize>() + size_of_val(&get.source_groups[..])
+                key_bytes.sum::<usize>()
+                    + size_of_val(&get.source_groups[..])
+                    + size_of_val(&get.destination_groups[..])
             }
             Self::Scan(scan) => scan.prefix.len(),
             Self::CommitCursor(CommitCursorRequest { name, .. })
             | Self::ListCursors(ListCursorsRequest { name, .. })
             | Self::DeleteCursor(DeleteCursorRequest { name, .. }) => name.len(),
             Self::Deliver(delivery) => delivery.message.len(),
-            Self::Read(_)
-            | Self::Trim(_)
-            | Self::GetLeader(_)
-            | Self::Seal(_)
-            | Self::ListCredits(_)
-            | Self::Reconcile(_) => 0,
+            Self::Reconcile(reconcile) => prost::Message::encoded_len(reconcile),
+            Self::Read(_) | Self::Trim(_) | Self::GetLeader(_) | Self::Seal(_) | Self::ListCredits(_) => 0,
         };
         CALL_OVERHEAD_BYTES + content_bytes
     }

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use crate::limits::*;
 use crate::v1::{
     AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header, NewHold, NewRecord, ReadRequest,
-    ScanRequest, ScanScope, Transfer, call::Request, transfer::Funding,
+    ReconcileRequest, ScanRequest, ScanScope, Transfer, call::Request, transfer::Funding,
 };
 
 impl Request {
@@ -41,7 +41,7 @@ impl Request {
             Self::Seal(seal) => seal.group,
             Self::ListCredits(list) => list.group,
             Self::Reconcile(reconcile) => {
-                check_group_exists("destination_group: ", reconcile.destination_group, metadata)?;
+                validate_reconcile(reconcile, metadata)?;
                 reconcile.group
             }
             Self::Deliver(_) => return Err(Error::invalid_argument("deliver is addressed to a node, not to a group")),
@@ -146,6 +146,26 @@ fn validate_credit(index: usize, credit: &Credit) -> Result<(), Error> {
     validate_headers("credits", index, &credit.headers)
 }
 
+fn validate_reconcile(request: &ReconcileRequest, metadata: &ClusterMetadata) -> Result<(), Error> {
+    let Some(correction) = &request.correction else {
+        let generation = request.generation;
+        require!(
+            generation > 1,
+            "generation is {generation} and correction is unset: only a recovered group is checked"
+        );
+        return Ok(());
+    };
+    let source_group = correction.position.map_or(request.group, |position| position.group);
+    require!(source_group != request.group, "correction.position must name another group than {source_group}");
+    check_group_exists("correction.position: ", source_group, metadata)?;
+    let credits = correction.reversals.iter().map(|reversal| &reversal.credit);
+    let credits = credits.chain(correction.replays.iter().map(|replay| &replay.credit));
+    check_limit("the number of reversals and replays", credits.clone().count(), MAX_CORRECTION_CREDITS)?;
+    credits
+        .enumerate()
+        .try_for_each(|(index, credit)| validate_credit(index, credit.as_ref().unwrap_or(&Credit::default())))
+}
+
 fn validate_new_hold(hold: &NewHold) -> Result<(), Error> {
     validate_hold_id("new_hold.id", &hold.id)?;
     require!(
@@ -212,9 +232,12 @@ fn validate_producer(append: &AppendRequest) -> Result<(), Error> {
 }
 
 fn validate_get(get: &GetRequest) -> Result<(), Error> {
-    let system_count = get.hold_ids.len() + get.source_groups.len();
+    let system_count = get.hold_ids.len() + get.source_groups.len() + get.destination_groups.len();
     require!(get.keys.len() + system_count > 0, "keys is empty: a get needs at least 1 key");
-    require!(system_count == 0 || get.group.is_some(), "group is unset: hold_ids and source_groups require it");
+    require!(
+        system_count == 0 || get.group.is_some(),
+        "group is unset: hold_ids, source_groups and destination_groups require it"
+    );
     check_limit("the key count", get.keys.len() + system_count, MAX_GET_KEYS)?;
     get.hold_ids.iter().try_for_each(|hold_id| validate_hold_id("an element of hold_ids", hold_id))?;
     get.keys.iter().enumerate().try_for_each(|(index, key)| validate_key("keys", index, key))

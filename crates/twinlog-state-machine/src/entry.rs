@@ -106,6 +106,7 @@ pub fn compact_entry(
         | Command::ForgetProducers(_)
         | Command::TimeMark(_)
         | Command::SetCursor { .. }
+        | Command::RecoveryMark(_)
         | Command::Seal { .. } => None,
     }
 }

@@ -1,6 +1,6 @@
 //! The keys and values of system records. `docs/internals/transfers.md` has the format.
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use smallvec::SmallVec;
 use twinlog_core::{DecodeError, Decoder, put_varint};
 use twinlog_proto::limits::REJECTED_CREDIT_PREFIX;
@@ -51,6 +51,7 @@ impl RowKey {
     /// Returns the system keys that follow the `keys` of `request`.
     pub fn list_for_get(request: &api::GetRequest) -> Vec<Self> {
         let positions = request.source_groups.iter().copied().map(Self::for_received_position);
+        let positions = positions.chain(request.destination_groups.iter().copied().map(Self::for_settled_position));
         request.hold_ids.iter().map(|hold_id| Self::for_hold(hold_id)).chain(positions).collect()
     }
 
@@ -134,22 +135,30 @@ pub struct ChannelPosition {
     pub sequence: u64,
     /// That of the source at the debit.
     pub generation: u64,
-    /// Distinguishes the credits that have had this sequence before and after a loss of entries.
-    pub checksum: u32,
+    /// That of the leader which logged the debit. Logs that share a position share all records before it.
+    pub term: u64,
 }
 
 impl ChannelPosition {
     /// Stands for a position that corruption has destroyed.
-    pub const LOST: Self = Self { sequence: u64::MAX, generation: 0, checksum: 0 };
+    pub const LOST: Self = Self { sequence: u64::MAX, generation: 0, term: 0 };
+
+    /// Distinguishes the credits that have had this sequence before and after a loss of entries.
+    pub(crate) fn compute_checksum(self) -> u32 {
+        twinlog_core::compute_checksum([self.generation, self.term].map(u64::to_le_bytes).as_flattened())
+    }
 
     pub(crate) fn encode(self, output: &mut Vec<u8>) {
-        put_varint(output, self.sequence);
-        put_varint(output, self.generation);
-        output.put_u32_le(self.checksum);
+        [self.sequence, self.generation, self.term].into_iter().for_each(|field| put_varint(output, field));
     }
 
     pub(crate) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
-        Ok(Self { sequence: decoder.read_varint()?, generation: decoder.read_varint()?, checksum: decoder.read_u32()? })
+        Ok(Self { sequence: decoder.read_varint()?, generation: decoder.read_varint()?, term: decoder.read_varint()? })
+    }
+
+    /// `group` is the other end of the channel.
+    pub fn to_api_position(self, group: u32) -> api::ChannelPosition {
+        api::ChannelPosition { group, sequence: self.sequence, generation: self.generation, term: self.term }
     }
 }
 
@@ -192,13 +201,14 @@ pub enum SystemRecord<'a> {
     Outbox {
         destination_group: u32,
         generation: u64,
+        term: u64,
         credit: CreditRef<'a>,
     },
-    /// Removes the channel's credits up to `position` from the outbox, unless an operator has set the position.
+    /// Removes the channel's credits from `first_sequence` up to `position` from the outbox.
     Settled {
         destination_group: u32,
         position: ChannelPosition,
-        is_reconciliation: bool,
+        first_sequence: u64,
     },
     Received {
         source_group: u32,
@@ -235,15 +245,20 @@ impl<'a> SystemRecord<'a> {
     pub fn parse(key: &'a [u8], value: &'a [u8], is_tombstone: bool) -> Result<Self, DecodeError> {
         let (mut key, mut value) = (Decoder::new(key), Decoder::new(value));
         if key.remaining.is_empty() {
-            let (destination_group, generation) = read_outbox_prefix(&mut value)?;
-            return Ok(Self::Outbox { destination_group, generation, credit: CreditRef::parse(value.remaining)? });
+            let (destination_group, generation, term) = read_outbox_prefix(&mut value)?;
+            return Ok(Self::Outbox {
+                destination_group,
+                generation,
+                term,
+                credit: CreditRef::parse(value.remaining)?,
+            });
         }
         Ok(match key.read_u8()? {
-            KIND_SETTLED => Self::Settled {
-                destination_group: key.read_u32()?,
-                position: ChannelPosition::decode(&mut value)?,
-                is_reconciliation: value.read_u8()? != 0,
-            },
+            KIND_SETTLED => {
+                let position = ChannelPosition::decode(&mut value)?;
+                let first_sequence = position.sequence.wrapping_sub(value.read_varint()?);
+                Self::Settled { destination_group: key.read_u32()?, position, first_sequence }
+            }
             KIND_RECEIVED => Self::Received {
                 source_group: key.read_u32()?,
                 position: ChannelPosition::decode(&mut value)?,
@@ -289,14 +304,15 @@ impl<'a> SystemRecord<'a> {
 
     pub(crate) fn encode_value(&self, output: &mut Vec<u8>) {
         match *self {
-            Self::Outbox { destination_group, generation, credit } => {
+            Self::Outbox { destination_group, generation, term, credit } => {
                 put_varint(output, destination_group.into());
                 put_varint(output, generation);
+                put_varint(output, term);
                 credit.encode(output);
             }
-            Self::Settled { position, is_reconciliation, .. } => {
+            Self::Settled { position, first_sequence, .. } => {
                 position.encode(output);
-                output.push(is_reconciliation.into());
+                put_varint(output, position.sequence.wrapping_sub(first_sequence));
             }
             Self::Received { position, in_doubt_until, .. } => {
                 position.encode(output);
@@ -327,7 +343,7 @@ impl<'a> SystemRecord<'a> {
             headers: convert_headers(credit.headers, value),
         };
         Some(match self {
-            Self::Outbox { destination_group, credit, .. } => {
+            Self::Outbox { destination_group, generation, term, credit } => {
                 let credit = api::Credit {
                     group: Some(destination_group),
                     key: value.slice_ref(credit.key),
@@ -335,22 +351,24 @@ impl<'a> SystemRecord<'a> {
                     require_existing: credit.requires_existing,
                     headers: convert_headers(credit.headers, value),
                 };
-                Row::Outbox(api::OutboxCredit { sequence: offset, credit: Some(credit) })
+                Row::Outbox(api::OutboxCredit { sequence: offset, credit: Some(credit), generation, term })
             }
-            Self::Received { source_group, position, .. } => {
-                Row::Received(api::ChannelPosition { group: source_group, sequence: position.sequence })
-            }
+            Self::Received { source_group, position, .. } => Row::Received(position.to_api_position(source_group)),
+            Self::Settled { destination_group, position, first_sequence } => Row::Settled(api::Settlement {
+                position: Some(position.to_api_position(destination_group)),
+                first_sequence,
+            }),
             Self::Hold { id, hold } => Row::Hold(convert_hold(id, hold)),
             Self::ClosedHold { id, hold, has_expired: false } => Row::ClosedHold(convert_hold(id, hold)),
             Self::ClosedHold { id, hold, has_expired: true } => Row::ExpiredHold(convert_hold(id, hold)),
-            Self::Settled { .. } | Self::Timer { .. } | Self::Rejection { .. } => return None,
+            Self::Timer { .. } | Self::Rejection { .. } => return None,
         })
     }
 }
 
-/// Reads the destination and the generation that precede the credit in the value of an outbox record.
-pub(crate) fn read_outbox_prefix(value: &mut Decoder<'_>) -> Result<(u32, u64), DecodeError> {
-    Ok((read_group(value)?, value.read_varint()?))
+/// Reads the destination, the generation and the term that precede the credit in the value of an outbox record.
+pub(crate) fn read_outbox_prefix(value: &mut Decoder<'_>) -> Result<(u32, u64, u64), DecodeError> {
+    Ok((read_group(value)?, value.read_varint()?, value.read_varint()?))
 }
 
 /// Converts `headers`, which are a part of `buffer`.

@@ -1,10 +1,10 @@
-# Covered by: reconciliation_keeps_every_pending_credit
-"""The documented repair of a stopped channel loses credits whose debits have survived.
+# Covered by: interrupted_and_repeated_repairs_under_load_conserve_money_through_two_losses_of_a_rack
+"""A forced recovery leaves credits without their debits, and debits without their credits.
 
 Steps, under a load of transfers, holds and snapshots:
 1. Cut the racks, and wipe a survivor and its holder. --control wipes only the survivor. A long fence_timeout lets the
    leaders of the losing rack log debits that only the forced recovery commits.
-2. Recover the unavailable groups, follow "Stopped channels" of docs/transfers.md, and repeat every call.
+2. Recover the unavailable groups, which repairs the channels, and repeat every call.
 
 The arguments `SCENARIO SEED [SETTING=VALUE...]` run another function of SCENARIOS.
 
@@ -80,7 +80,7 @@ def lose_rack_while_node_is_down(run):
     run.run_step("local fault wipe --target rack-a", 1)
     run.run_step("local heal", 3)
     run.recover_groups()
-    run.repair_channels()
+    run.check_repair()
 
 
 def lose_rack_during_catch_up(run):
@@ -90,7 +90,7 @@ def lose_rack_during_catch_up(run):
     run.run_step("local fault wipe --target rack-a", 1)
     run.run_step("local heal", 3)
     run.recover_groups()
-    run.repair_channels()
+    run.check_repair()
 
 
 def lose_survivor_and_holder(run):
@@ -99,7 +99,7 @@ def lose_survivor_and_holder(run):
     run.run_step("local fault wipe --target node:2", 1)
     run.run_step("local heal", 3)
     run.recover_groups()
-    run.repair_channels()
+    run.check_repair()
 
 
 def fill_disks(run):

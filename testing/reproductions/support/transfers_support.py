@@ -1,7 +1,5 @@
 """Records transfers, holds and snapshots during a fault scenario, and checks the history."""
 
-import itertools
-import json
 import random
 import subprocess
 import threading
@@ -15,7 +13,7 @@ from support import TWINLOG, LocalCluster, create_stub, decode_error, grpc, log_
 NODE_COUNT, GROUP_COUNT, CLIENT_COUNT = 6, 12, 24
 ACCOUNTS = [(group, b"account/%d" % index) for group in range(GROUP_COUNT) for index in range(4)]
 REFUSALS = (log_pb2.ERROR_CODE_OVERDRAFT, log_pb2.ERROR_CODE_HOLD_NOT_OPEN, log_pb2.ERROR_CODE_HOLD_EXCEEDED)
-CLOSED_KEY, SUSPENSE_KEY = b"closed", b"suspense"
+CLOSED_KEY = b"closed"
 
 
 @dataclass
@@ -89,9 +87,10 @@ class ScenarioRun:
                 )
 
     def read_trial_balance(self):
+        totals = self.snapshot_totals  # A repair replaces the list.
         result = self.run_command("scan --all --summary --timeout 3s")
         if result.returncode == 0:
-            self.snapshot_totals.append(int(result.stdout.split()[-1]))
+            totals.append(int(result.stdout.split()[-1]))
         return result.stdout or result.stderr
 
     def read_trial_balances(self):
@@ -174,6 +173,10 @@ class ScenarioRun:
                 hold = record.system.hold
                 stored_balances[group, record.key or hold.key] += hold.amount or int(record.value)
             for record in self.read_log(group) if self.checks_logs else []:
+                if record.HasField("source_group") and (record.delta < 0 or record.system.closed_hold.id):
+                    reversed_headers = record.headers or record.system.closed_hold.headers
+                    logged_credits.subtract(header.value for header in reversed_headers)
+                    continue
                 logged_credits.update(header.value for header in record.headers or record.system.hold.headers)
                 logged_resolutions.update(filter(None, [record.system.closed_hold.id, record.system.expired_hold.id]))
         self.compare_counts("balance", balances, stored_balances)
@@ -186,47 +189,11 @@ class ScenarioRun:
         for node in (1, 3, 5, 0, 2, 4):
             self.run_step(f"cluster recover --all-unavailable --keep-node {node} --accept-data-loss")
 
-    def book_correction(self, group, delta, **fields):
-        """Runs a transfer from or to an account that gets delta from nowhere in the same append."""
-        record = log_pb2.NewRecord(key=SUSPENSE_KEY, add=log_pb2.BalanceChange(delta=delta))
-        request = log_pb2.AppendRequest(group=group, records=[record], transfer=log_pb2.Transfer(**fields))
-        request.idempotency_key = random.randbytes(16)
-        assert self.send_request("Append", request, 20).header
-
-    def list_stopped_channels(self):
-        """Returns the stopped channels, or None while another channel has a pending credit."""
-        lines = map(json.loads, self.run_command("credits pending --json").stdout.splitlines())
-        pending_channels = {(line["group"], line["system"]["outbox"]["group"]) for line in lines}
-        requests = (log_pb2.ListCreditsRequest(group=group) for group in range(GROUP_COUNT))
-        replies = [self.send_request("ListCredits", request, 20) for request in requests]
-        channels = [channel for reply in replies for channel in reply.stopped_channels]
-        return channels if len(channels) == len(pending_channels) else None
-
-    def repair_channels(self):
-        """Follows the steps of docs/transfers.md for stopped channels."""
-        self.stop_load()
-        self.checks_logs = False  # The corrections are further records of their credits.
-        for source, destination in itertools.permutations(range(GROUP_COUNT), 2):
-            payer = log_pb2.Payer(key=b"probe", minimum=-GROUP_COUNT)
-            credit = log_pb2.Credit(group=destination, key=b"probe", amount=1)
-            self.record_transfer(b"probe/%d" % destination, source, payer=payer, credits=[credit])
-        for channel in wait_until(self.list_stopped_channels, 10):
-            source, destination = channel.source_group, channel.destination_group
-            settled, received = channel.settled_sequence, channel.received_sequence
-            for record in self.read_log(source)[received + 1 : settled + 1]:
-                credit = record.system.outbox.credit
-                if credit.amount and credit.group == destination:
-                    payer = log_pb2.Payer(key=SUSPENSE_KEY)
-                    self.book_correction(destination, credit.amount, payer=payer, credits=[credit])
-            for record in self.read_log(destination):
-                if record.source_group == source and settled < record.sequence <= received:
-                    hold, payer = record.system.hold, log_pb2.Payer(key=record.key, minimum=-(2**63))
-                    credit = log_pb2.Credit(group=destination, key=SUSPENSE_KEY, amount=hold.amount or record.delta)
-                    funding = {"hold_id": hold.id} if hold.id else {"payer": payer}
-                    self.book_correction(destination, -credit.amount, credits=[credit], **funding)
-            command = f"credits reconcile --group {source} --to-group {destination} --received {received}"
-            self.run_command(command).check_returncode()
-        self.snapshot_totals.clear()
+    def check_repair(self):
+        """Requires that `cluster recover` has repaired every channel. Only the later trial balances count."""
+        if (result := self.run_command("credits repair --all --dry-run")).returncode:
+            self.violations.append(f"not repaired: {result.stdout[-600:]}{result.stderr}")
+        self.snapshot_totals = []
 
     def trim_groups(self):
         self.checks_logs = False

@@ -5,6 +5,7 @@
 //! [`run_seed`] runs a random fault schedule, and a [`Simulation`] runs a scripted one.
 
 mod capacity;
+mod channel_repair;
 mod checker;
 mod client;
 mod clock;

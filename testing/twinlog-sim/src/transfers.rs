@@ -165,13 +165,15 @@ impl Simulation {
         let channels = groups().flat_map(|source| groups().map(move |destination| (source, destination)));
         let count_credits = |(source, destination): (u32, u32)| {
             let debit_count = self.checker.get_history(source as usize).1.list_debits(destination).len();
-            debit_count.saturating_sub(self.checker.get_history(destination as usize).1.list_outcomes(source).len())
+            debit_count.saturating_sub(
+                self.checker.get_history(destination as usize).1.list_effective_outcomes(source, u64::MAX).len(),
+            )
         };
         channels.map(count_credits).sum()
     }
 
     /// Requires that the paired cluster delivers every credit exactly once and expires every due hold, and that all
-    /// snapshots are balanced. The operator reconciles the channels that a loss has stopped.
+    /// snapshots are balanced. The operator repairs the channels if a node asks for it.
     pub(crate) fn verify_transfers(&mut self) -> Result<(), Violation> {
         if self.config.transfer_share == 0.0 {
             return Ok(());
@@ -179,8 +181,8 @@ impl Simulation {
         let is_drained = self.try_run_until(DRAIN_TIMEOUT, |simulation| {
             simulation.run_for(Duration::from_millis(200))?;
             simulation.free_full_disks()?;
-            simulation.reconcile_stopped_channels()?;
-            Ok((0..simulation.config.group_count).all(|group| simulation.is_ledger_idle(group)))
+            Ok(!simulation.repair_reported_channels()?
+                && (0..simulation.config.group_count).all(|group| simulation.is_ledger_idle(group)))
         })?;
         let busy_groups: Vec<_> = (0..self.config.group_count).filter(|group| !self.is_ledger_idle(*group)).collect();
         require!(
@@ -203,21 +205,6 @@ impl Simulation {
                 _ => continue,
             };
             self.statistics.add_count(name, 1);
-        }
-        Ok(())
-    }
-
-    fn reconcile_stopped_channels(&mut self) -> Result<(), Violation> {
-        for channel in self.list_transfer_statuses()?.into_iter().flat_map(|status| status.stopped_channels) {
-            let api::StoppedChannel { source_group: group, destination_group, received_sequence, .. } = channel;
-            require!(
-                self.checker.may_have_stopped((group, destination_group)),
-                Liveness,
-                "{channel:?} has had no loss"
-            );
-            self.checker.record_reconciliation(channel);
-            let request = api::ReconcileRequest { group, destination_group, received_sequence, no_forward: true };
-            self.submit_request(group, Request::Reconcile(request));
         }
         Ok(())
     }

@@ -216,7 +216,7 @@ fn finish_groups(mut readers: Vec<GroupReader>) -> Vec<GroupSnapshot<RecordFilte
     let positions: Vec<_> = readers.iter_mut().map(|reader| std::mem::take(&mut reader.received_sequences)).collect();
     let finish_group = |GroupReader { group, key_prefix, snapshot, holds, credits, .. }| {
         let is_in_transit = |outbox: &OutboxCredit| {
-            positions[get_destination(outbox)].get(&group).is_none_or(|received| outbox.sequence > *received)
+            positions[get_destination(outbox)].get(&group).is_none_or(|(_, received)| outbox.sequence > *received)
                 && outbox.credit.as_ref().is_some_and(|credit| credit.key.starts_with(&key_prefix))
         };
         let holds = holds.into_holds().filter(|hold| hold.key.starts_with(&key_prefix)).collect();
@@ -241,8 +241,8 @@ struct GroupReader {
     listed_end_offset: u64,
     /// The groups that have listed a pending credit for this one.
     listed_source_groups: BTreeSet<u32>,
-    /// By source group.
-    received_sequences: HashMap<u32, u64, foldhash::fast::RandomState>,
+    /// The offset and the sequence of the latest `received` record, by source group. A repair can lower the sequence.
+    received_sequences: HashMap<u32, (u64, u64), foldhash::fast::RandomState>,
     /// No record of the snapshot is at or above this offset.
     sealed_end_offset: u64,
 }
@@ -343,8 +343,8 @@ impl GroupReader {
                     self.credits.insert(outbox.sequence, outbox.clone());
                 }
                 Some(SystemRow::Received(position)) => {
-                    let sequence = self.received_sequences.entry(position.group).or_default();
-                    *sequence = position.sequence.max(*sequence);
+                    let latest = self.received_sequences.entry(position.group).or_default();
+                    *latest = (record.offset, position.sequence).max(*latest);
                 }
                 _ => self.holds.apply_record(record),
             }

@@ -7,7 +7,7 @@ use twinlog_proto::limits::{MAX_READ_RECORDS, REJECTED_CREDIT_PREFIX};
 
 use crate::{
     AppendReply, AppendRequest, Client, Credit, Error, GetRequest, Hold, ListCreditsReply, ListCreditsRequest, NewHold,
-    Payer, ReconcileReply, ReconcileRequest, Record, ScanReply, ScanRequest, ScanScope, SystemRow,
+    Payer, Record, ScanReply, ScanRequest, ScanScope, SystemRow,
 };
 
 /// The open holds of one group, by ID.
@@ -131,11 +131,6 @@ impl Client {
             list = ListCreditsReply { records: list.records, end_offset: list.end_offset, ..page };
         }
         Ok(list)
-    }
-
-    /// Resumes a stopped channel from its destination's position. With TLS, this needs the role `operator`.
-    pub async fn reconcile_channel(&self, request: ReconcileRequest) -> Result<ReconcileReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
     }
 
     /// Passes each page of a scan to `visit_page`.

@@ -14,6 +14,8 @@ pub struct TransferSummary {
     pub rejected_credit_count: u64,
     pub oldest_rejected_credit_age_ms: u64,
     pub open_hold_count: u64,
+    /// The groups whose channels have not been compared since a forced recovery. 0 if no group has had a transfer.
+    pub unchecked_group_count: u64,
     pub stopped_channel_count: u64,
     /// At most 100 for each node.
     pub stopped_channels: Vec<ChannelSummary>,
@@ -31,13 +33,15 @@ pub struct ChannelSummary {
 }
 
 pub(super) fn summarize_transfers(reports: &NodeReports) -> TransferSummary {
-    let mut sum = TransferSummary::default();
+    let (mut sum, mut has_transfers) = (TransferSummary::default(), false);
     for node in reports.values().flatten().filter_map(|status| status.transfers.as_ref()) {
         sum.pending_credit_count += node.pending_credit_count;
         sum.oldest_pending_credit_age_ms = sum.oldest_pending_credit_age_ms.max(node.oldest_pending_credit_age_ms);
         sum.rejected_credit_count += node.rejected_credit_count;
         sum.oldest_rejected_credit_age_ms = sum.oldest_rejected_credit_age_ms.max(node.oldest_rejected_credit_age_ms);
         sum.open_hold_count += node.open_hold_count;
+        has_transfers |= node.ledger_group_count > 0;
+        sum.unchecked_group_count += node.unchecked_group_count;
         sum.stopped_channel_count += node.stopped_channel_count;
         sum.stopped_channels.extend(node.stopped_channels.iter().map(|channel| ChannelSummary {
             source_group: channel.source_group,
@@ -46,5 +50,6 @@ pub(super) fn summarize_transfers(reports: &NodeReports) -> TransferSummary {
             received_sequence: channel.received_sequence,
         }));
     }
+    sum.unchecked_group_count *= u64::from(has_transfers);
     sum
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, MonotonicTime};
+use twinlog_proto::v1::RecoveryMark;
 use twinlog_storage::ReadId;
 
 pub(crate) use self::router::{ChannelRouter, DeliveryTask};
@@ -29,6 +30,11 @@ pub(crate) struct NodeChannels {
     lookups: BTreeMap<ReadId, GroupId>,
     /// The memory of the outboxes of the groups that the node leads.
     pub outbox_bytes: usize,
+    /// The share of their memory that the other outboxes took at the last count.
+    pub follower_outbox_percent: u32,
+    pub next_outbox_count_at: MonotonicTime,
+    /// The marks that the leaders of new generations have yet to log.
+    pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
 }
 
 impl NodeChannels {

@@ -77,12 +77,23 @@ struct FailedDestination {
     retry_at: MonotonicTime,
 }
 
+/// What the replies to this node have shown of a group.
+#[derive(Clone, Copy, Default)]
+struct Destination {
+    /// Without a hint, the primary node is tried first.
+    leader_hint: Option<NodeId>,
+    /// The highest term of an acknowledgement.
+    max_term: u64,
+    /// No later term had acknowledged a credit to any node before this time.
+    confirmed_at: Option<MonotonicTime>,
+}
+
 #[derive(Default)]
 pub(crate) struct ChannelRouter {
     links: BTreeMap<NodeId, Link>,
     due_links: BTreeSet<(MonotonicTime, NodeId)>,
-    /// By group. Without a hint, the primary node is tried first.
-    leader_hints: Vec<Option<NodeId>>,
+    /// By group.
+    destinations: Vec<Destination>,
     /// In the order of their numbers. `None` for one that has ended, which the first never has.
     attempts: VecDeque<Option<Attempt>>,
     first_attempt_number: u64,
@@ -97,6 +108,19 @@ fn list_placement(metadata: &ClusterMetadata, group_id: GroupId) -> impl Iterato
 }
 
 impl ChannelRouter {
+    /// Sets the number of the first attempt, so that no reply to an earlier process of this node matches an attempt.
+    pub fn initialize_attempt_numbers(&mut self, draw_number: impl FnOnce() -> u64) {
+        if self.first_attempt_number == 0 && self.attempts.is_empty() {
+            self.first_attempt_number = draw_number();
+        }
+    }
+
+    /// Returns a bound on the terms of the acknowledgements of `group_id` to this node, and to any node before `time`.
+    pub fn find_max_term(&self, group_id: GroupId, time: Option<MonotonicTime>) -> Option<u64> {
+        let destination = self.destinations.get(group_id.0 as usize).copied().unwrap_or_default();
+        (time.is_none() || time < destination.confirmed_at).then_some(destination.max_term)
+    }
+
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let deadlines = [
             self.due_links.first().map(|(due_at, _)| *due_at),
@@ -155,13 +179,21 @@ impl ChannelRouter {
         (sender, tag): (NodeId, AttemptTag),
         reply: &DeliveryReply,
     ) -> Option<DeliveryTask> {
-        let task = self.end_attempt(sender, tag);
+        let (task, sent_at) = self.end_attempt(sender, tag).map(|attempt| (attempt.task, attempt.sent_at)).unzip();
         match reply {
             DeliveryReply::Acknowledgement(acknowledgement) => {
                 if task.is_none() {
                     self.get_link(sender).slow_period_end = now + SLOW_PERIOD;
                 }
-                self.set_leader_hint(metadata, tag.destination_group, Some(sender));
+                if let Some(destination) = self.find_destination(metadata, tag.destination_group) {
+                    *destination = Destination {
+                        leader_hint: Some(sender),
+                        max_term: destination.max_term.max(acknowledgement.term),
+                        confirmed_at: destination
+                            .confirmed_at
+                            .max(sent_at.filter(|_| acknowledgement.is_leader_confirmed)),
+                    };
+                }
                 self.release_tasks(metadata, (tag.destination_group, DeliveryKind::Credits));
                 if acknowledgement.has_two_copies {
                     self.release_tasks(metadata, (tag.destination_group, DeliveryKind::Confirmation));
@@ -200,7 +232,7 @@ impl ChannelRouter {
         &mut self,
         (now, timeout): (MonotonicTime, Duration),
         metadata: &ClusterMetadata,
-        mut encode_delivery: impl FnMut(DeliveryTask, &mut Vec<u8>) -> Option<usize>,
+        mut encode_delivery: impl FnMut(&Self, DeliveryTask, &mut Vec<u8>) -> Option<usize>,
     ) -> Option<(NodeId, Vec<u8>)> {
         self.due_links.first().filter(|(due_at, _)| *due_at <= now)?;
         let (_, node_id) = self.due_links.pop_first()?;
@@ -220,7 +252,7 @@ impl ChannelRouter {
             let (start, number) = (items.len(), self.first_attempt_number + self.attempts.len() as u64);
             AttemptTag { number, source_group: task.source.group_id, destination_group: task.destination_group }
                 .start_delivery(&mut items);
-            if let Some(credit_count) = encode_delivery(task, &mut items) {
+            if let Some(credit_count) = encode_delivery(self, task, &mut items) {
                 self.get_link(node_id).credits_in_flight += credit_count;
                 self.attempts.push_back(Some(Attempt {
                     task,
@@ -258,18 +290,16 @@ impl ChannelRouter {
     }
 
     fn find_leader(&self, metadata: &ClusterMetadata, group_id: GroupId) -> Option<NodeId> {
-        let hint = self.leader_hints.get(group_id.0 as usize).copied().flatten();
+        let hint = self.destinations.get(group_id.0 as usize).and_then(|destination| destination.leader_hint);
         hint.or_else(|| list_placement(metadata, group_id).next())
     }
 
-    fn set_leader_hint(&mut self, metadata: &ClusterMetadata, group_id: GroupId, hint: Option<NodeId>) {
-        self.leader_hints.resize(metadata.groups.len(), None);
-        if let Some(slot) = self.leader_hints.get_mut(group_id.0 as usize) {
-            *slot = hint;
-        }
+    fn find_destination(&mut self, metadata: &ClusterMetadata, group_id: GroupId) -> Option<&mut Destination> {
+        self.destinations.resize(metadata.groups.len(), Destination::default());
+        self.destinations.get_mut(group_id.0 as usize)
     }
 
-    fn end_attempt(&mut self, sender: NodeId, tag: AttemptTag) -> Option<DeliveryTask> {
+    fn end_attempt(&mut self, sender: NodeId, tag: AttemptTag) -> Option<Attempt> {
         let index = usize::try_from(tag.number.checked_sub(self.first_attempt_number)?).ok()?;
         // An earlier process of this node has used the same numbers.
         let attempt = self.attempts.get_mut(index)?.take_if(|Attempt { task, node_id, .. }| {
@@ -277,7 +307,7 @@ impl ChannelRouter {
                 == (sender, tag.source_group, tag.destination_group)
         })?;
         self.release_window(&attempt);
-        Some(attempt.task)
+        Some(attempt)
     }
 
     /// Frees the share of the window of an attempt that has been taken from `attempts`.
@@ -293,7 +323,9 @@ impl ChannelRouter {
     /// Without a `hint`, the next attempt goes to the node that follows `node_id` in the group's placement.
     fn fail_attempt(&mut self, metadata: &ClusterMetadata, task: DeliveryTask, node_id: NodeId, hint: Option<NodeId>) {
         let next_node_id = list_placement(metadata, task.destination_group).skip_while(|id| *id != node_id).nth(1);
-        self.set_leader_hint(metadata, task.destination_group, hint.or(next_node_id));
+        if let Some(destination) = self.find_destination(metadata, task.destination_group) {
+            destination.leader_hint = hint.or(next_node_id);
+        }
         self.add_failed_task(task);
     }
 

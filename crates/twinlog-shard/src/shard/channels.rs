@@ -1,5 +1,7 @@
 //! Carries credits and their acknowledgements between the groups of this node and those of all others.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use twinlog_consensus::MonotonicTime;
 use twinlog_proto::v1::call_reply::Result as Reply;
@@ -10,10 +12,25 @@ use super::prefetch::PREFETCH_BATCH_SIZE;
 use crate::channels::message::{ChannelMessage, DeliveryReply};
 use crate::interface::Output;
 
+/// The period in which a node sums the outboxes of its followers.
+const OUTBOX_COUNT_INTERVAL: Duration = Duration::from_millis(250);
+
 impl Shard {
+    /// Updates the share that this node reports to its peers, whose leaders then reject transfers (X9).
+    fn count_follower_outboxes(&mut self) {
+        let (context, mut byte_count) = (&mut self.context, 0);
+        context.channels.next_outbox_count_at = context.now.monotonic + OUTBOX_COUNT_INTERVAL;
+        self.groups.for_each_group(|group| {
+            if !group.replica.is_leader() {
+                byte_count += context.get_log(group.id).get_state().get_ledger().get_outbox_bytes();
+            }
+        });
+        context.channels.follower_outbox_percent = (100 * byte_count / context.get_max_outbox_bytes().max(1)) as u32;
+    }
+
     pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {
         let context = &self.context;
-        let ChannelMessage { cluster_id, sender, deliveries, replies } =
+        let ChannelMessage { cluster_id, sender, mut deliveries, mut replies } =
             ChannelMessage::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
         if cluster_id != context.metadata.cluster_id {
             let message =
@@ -21,6 +38,16 @@ impl Shard {
             return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
         }
         tracing::trace!(%sender, ?deliveries, ?replies, "a channel message arrives");
+        // A late item of an earlier generation would change a channel after its check (X11).
+        deliveries.retain(|(tag, delivery)| {
+            delivery.source_generation >= context.metadata.get_generation(tag.source_group.0)
+        });
+        replies.retain(|(tag, reply)| match reply {
+            DeliveryReply::Acknowledgement(acknowledgement) => {
+                acknowledgement.generation >= context.metadata.get_generation(tag.destination_group.0)
+            }
+            DeliveryReply::Rejection { .. } => true,
+        });
         replies.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_delivery_replies(batch));
         let context = &mut self.context;
         context.channels.router.record_message(context.now.monotonic, sender);
@@ -44,6 +71,9 @@ impl Shard {
     }
 
     pub(super) fn handle_channel_timers(&mut self) {
+        if self.context.now.monotonic >= self.context.channels.next_outbox_count_at {
+            self.count_follower_outboxes();
+        }
         let context = &mut self.context;
         context.channels.router.handle_timers(context.now.monotonic, &context.metadata);
         while let Some((due_at, handle)) = context.channels.pop_due_timer(context.now.monotonic) {
@@ -58,9 +88,9 @@ impl Shard {
         loop {
             let (context, mut idle_group_ids) = (&mut self.context, Vec::new());
             let times = (context.now.monotonic, context.config.fence_timeout);
-            let due_items = context.channels.router.take_due_items(times, &context.metadata, |task, output| {
+            let due_items = context.channels.router.take_due_items(times, &context.metadata, |router, task, output| {
                 let group = self.groups.get_mut(task.source.group_id)?;
-                let credit_count = group.encode_delivery(&context.metadata, task, output);
+                let credit_count = group.encode_delivery(&context.metadata, router, task, output);
                 context.counters.delivered_credits += credit_count.unwrap_or(0) as u64;
                 idle_group_ids.extend(credit_count.is_none().then_some(group.id));
                 credit_count

@@ -283,6 +283,7 @@ impl Shard {
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
         if format_version >= twinlog_core::ClusterVersion::V5 {
             report.extension.is_disk_space_low = self.maintenance.is_disk_space_low;
+            report.extension.follower_outbox_percent = context.channels.follower_outbox_percent;
             report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
         }
         report.extension.has_fragmented_key_index = context.storage.has_fragmented_key_index();

@@ -127,6 +127,11 @@ impl NodeClock {
         self.is_confirmed.then(|| self.estimate_unix_ms(now))
     }
 
+    /// Returns whether the estimate is a confirmed time, or continues one.
+    pub fn has_confirmed_origin(&self) -> bool {
+        self.plausible_origins_ms.is_none()
+    }
+
     /// Returns by how much the difference of two confirmed times can exceed the real time between them: the earlier
     /// one can be low by an offset and the delay of a reading, and the later one high by an offset.
     pub fn get_age_error_ms(&self) -> u64 {

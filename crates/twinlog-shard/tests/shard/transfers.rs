@@ -111,7 +111,10 @@ fn record_of_a_credit_names_its_origin_and_its_predecessor() {
     let [_, credit, position] = &reply.records[..] else { panic!("the records are {:?}", reply.records) };
     assert_eq!((credit.parse_balance(), credit.delta, credit.previous_offset), (Some(34), Some(4), Some(0)));
     assert_eq!((credit.source_group, credit.sequence, &credit.headers), (Some(0), 2, &credits[1].headers));
-    assert_eq!(position.get_system_row(), Some(&Row::Received(api::ChannelPosition { group: 0, sequence: 2 })));
+    assert!(matches!(
+        position.get_system_row(),
+        Some(Row::Received(api::ChannelPosition { group: 0, sequence: 2, generation: 1, term: 1.. }))
+    ));
     assert!(position.key.is_empty() && position.value.is_empty() && position.last_in_append);
 }
 

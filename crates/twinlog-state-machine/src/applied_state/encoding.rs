@@ -5,12 +5,15 @@ use twinlog_consensus::LogIndex;
 use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_varint};
 
 use super::{AppliedState, LedgerState, TrimPoint};
+use crate::recovery_mark::{put_recovery_mark, read_recovery_mark};
 use crate::{Cursors, Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
 
 /// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
 const VERSION_MARKER: [u8; 2] = [0x80, 0];
 /// Precedes the cursors, if there are any. The optional field after them is a varint too.
 const CURSORS_MARKER: [u8; 2] = VERSION_MARKER;
+/// Precedes the mark of a forced recovery, if there is one. It is a longer padded zero.
+const RECOVERY_MARKER: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0];
 
 impl AppliedState {
     /// Returns the state in the newest version among its commands.
@@ -39,6 +42,10 @@ impl AppliedState {
             output.put_slice(&CURSORS_MARKER);
             self.cursors.encode(&mut output);
         }
+        if let Some(mark) = &self.recovery_mark {
+            output.put_slice(&RECOVERY_MARKER);
+            put_recovery_mark(&mut output, mark);
+        }
         if self.logical_time > 0 || self.ledger.is_some() {
             put_varint(&mut output, self.logical_time);
         }
@@ -65,6 +72,12 @@ impl AppliedState {
         {
             decoder.remaining = remaining;
             state.cursors = Cursors::decode(&mut decoder)?;
+        }
+        if state.format_version >= StoredVersion::V5
+            && let Some(remaining) = decoder.remaining.strip_prefix(&RECOVERY_MARKER)
+        {
+            decoder.remaining = remaining;
+            state.recovery_mark = Some(read_recovery_mark(&mut decoder)?.into());
         }
         if state.format_version >= StoredVersion::V5 && !decoder.remaining.is_empty() {
             state.logical_time = decoder.read_varint()?;

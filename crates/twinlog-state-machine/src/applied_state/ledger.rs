@@ -7,7 +7,6 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use twinlog_consensus::{LogIndex, prefetch_address, prefetch_value};
 use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::system_record::read_outbox_prefix;
 use crate::{ChannelPosition, CommandHeader, CreditRef, Record, RecordAttributes, Records, SystemRecord};
@@ -25,23 +24,22 @@ pub struct OutboxCredit {
     pub logical_time: u64,
     pub destination_group: u32,
     pub generation: u64,
+    pub term: u64,
     /// The encoding of a [`CreditRef`].
     pub(crate) body: SmallVec<[u8; 32]>,
 }
 
 impl OutboxCredit {
-    pub(crate) fn get_position(&self) -> ChannelPosition {
-        let fields = [self.index.0, self.timestamp_ms, self.logical_time, xxh3_64(&self.body)];
-        let checksum = xxh3_64(fields.map(u64::to_le_bytes).as_flattened()) as u32;
-        ChannelPosition { sequence: self.sequence, generation: self.generation, checksum }
+    pub fn get_position(&self) -> ChannelPosition {
+        ChannelPosition { sequence: self.sequence, generation: self.generation, term: self.term }
     }
 
     /// Returns the outbox record of the credit, without what depends on the rest of its append.
     pub fn to_record(&self) -> Record {
         let mut value = Vec::new();
-        let Self { timestamp_ms, logical_time, destination_group, generation, .. } = *self;
+        let Self { timestamp_ms, logical_time, destination_group, generation, term, .. } = *self;
         let credit = CreditRef::parse(&self.body).expect("the body has been parsed");
-        SystemRecord::Outbox { destination_group, generation, credit }.encode_value(&mut value);
+        SystemRecord::Outbox { destination_group, generation, term, credit }.encode_value(&mut value);
         let attributes = RecordAttributes { timestamp_ms, logical_time, is_system: true, ..Default::default() };
         Record { offset: self.sequence, key: Bytes::new(), value: value.into(), is_tombstone: false, attributes }
     }
@@ -51,12 +49,23 @@ impl OutboxCredit {
     }
 }
 
-/// The timers that have one delay. Timestamps never decrease, so they are due in the order of their numbers.
+/// The timers that have one delay. They are due in the order of their numbers, unless the hold clock steps back.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TimerQueue {
     pub delay_ms: u64,
     /// Not empty.
     pub numbers: Range<u64>,
+}
+
+/// The time by which holds expire. It is the timestamp, except while wrong clocks have left that in the future.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct HoldClock {
+    /// The start of the last timer.
+    time_ms: u64,
+    /// That of the timer's record.
+    timestamp_ms: u64,
+    /// The timers below this offset precede the last step back.
+    step_offset: u64,
 }
 
 /// The open rejected credits from `first_offset` up to that of the next range.
@@ -74,6 +83,8 @@ pub struct LedgerState {
     outbox: VecDeque<OutboxCredit>,
     outbox_bytes: usize,
     timer_queues: Vec<TimerQueue>,
+    /// The default while there is no timer.
+    hold_clock: HoldClock,
     /// Without rejected credits.
     open_hold_count: u64,
     rejected_ranges: Vec<RejectedRange>,
@@ -85,6 +96,7 @@ impl LedgerState {
             outbox: VecDeque::new(),
             outbox_bytes: 0,
             timer_queues: Vec::new(),
+            hold_clock: HoldClock { time_ms: 0, timestamp_ms: 0, step_offset: 0 },
             open_hold_count: 0,
             rejected_ranges: Vec::new(),
         }
@@ -131,6 +143,16 @@ impl LedgerState {
         &self.timer_queues
     }
 
+    /// Returns the lowest hold time of an entry at `timestamp_ms` that is no step back.
+    pub fn get_min_hold_time_ms(&self, timestamp_ms: u64) -> u64 {
+        if timestamp_ms == self.hold_clock.timestamp_ms { self.hold_clock.time_ms } else { timestamp_ms }
+    }
+
+    /// Returns the offset below which timers must be started again at `hold_time_ms`.
+    pub(crate) fn get_clock_step_offset(&self, hold_time_ms: u64) -> u64 {
+        if hold_time_ms < self.hold_clock.time_ms { u64::MAX } else { self.hold_clock.step_offset }
+    }
+
     pub fn get_open_hold_count(&self) -> u64 {
         self.open_hold_count
     }
@@ -150,7 +172,7 @@ impl LedgerState {
         let mut settled_sequences = Vec::new();
         for (offset, record) in records.filter(|(_, record)| record.is_system) {
             match SystemRecord::parse(record.key, record.value, record.is_tombstone) {
-                Ok(SystemRecord::Outbox { destination_group, generation, .. }) => {
+                Ok(SystemRecord::Outbox { destination_group, generation, term, .. }) => {
                     let mut value = Decoder::new(record.value);
                     read_outbox_prefix(&mut value).expect("the record has been parsed");
                     self.add_credit(OutboxCredit {
@@ -160,10 +182,11 @@ impl LedgerState {
                         logical_time: header.get_logical_time(),
                         destination_group,
                         generation,
+                        term,
                         body: SmallVec::from_slice(value.remaining),
                     });
                 }
-                Ok(SystemRecord::Settled { destination_group, position, is_reconciliation: false }) => {
+                Ok(SystemRecord::Settled { destination_group, position, .. }) => {
                     settled_sequences.push((destination_group, position.sequence));
                 }
                 Ok(SystemRecord::Hold { hold, .. }) if hold.deadline_ms == 0 => {
@@ -172,10 +195,17 @@ impl LedgerState {
                 Ok(SystemRecord::ClosedHold { hold, .. }) if hold.deadline_ms == 0 => {
                     self.remove_rejected_credit(record.change.and_then(|change| change.previous_offset).unwrap_or(0));
                 }
-                Ok(SystemRecord::Hold { .. }) => self.open_hold_count += 1,
+                // With a previous record, it only changes the deadline.
+                Ok(SystemRecord::Hold { .. }) => self.open_hold_count += u64::from(record.change.is_none()),
                 Ok(SystemRecord::ClosedHold { .. }) => self.open_hold_count = self.open_hold_count.saturating_sub(1),
                 Ok(SystemRecord::Timer { delay_ms, number, timer }) => {
-                    self.apply_timer(delay_ms, number, timer.is_some())
+                    self.apply_timer(delay_ms, number, timer.is_some());
+                    if let Some(time_ms) = timer.map(|timer| timer.due_ms.saturating_sub(delay_ms)) {
+                        let step_offset = self.get_clock_step_offset(time_ms).min(offset);
+                        self.hold_clock = HoldClock { time_ms, timestamp_ms: header.timestamp_ms, step_offset };
+                    } else if self.timer_queues.is_empty() {
+                        self.hold_clock = HoldClock::default();
+                    }
                 }
                 _ => {}
             }
@@ -239,11 +269,16 @@ impl LedgerState {
             }
             put_varint(output, credit.destination_group.into());
             put_varint(output, credit.generation);
+            put_varint(output, credit.term);
             put_prefixed_bytes(output, &credit.body);
         }
         put_varint(output, self.timer_queues.len() as u64);
         for TimerQueue { delay_ms, numbers } in &self.timer_queues {
             [*delay_ms, numbers.start, numbers.end].into_iter().for_each(|field| put_varint(output, field));
+        }
+        if !self.timer_queues.is_empty() {
+            let HoldClock { time_ms, timestamp_ms, step_offset } = self.hold_clock;
+            [time_ms, timestamp_ms, step_offset].into_iter().for_each(|field| put_varint(output, field));
         }
         put_varint(output, self.open_hold_count);
         put_varint(output, self.rejected_ranges.len() as u64);
@@ -260,7 +295,7 @@ impl LedgerState {
                 *field = field.wrapping_add(decoder.read_varint()?);
             }
             let [sequence, index, timestamp_ms, logical_time] = fields;
-            let ((destination_group, generation), body) =
+            let ((destination_group, generation, term), body) =
                 (read_outbox_prefix(decoder)?, decoder.read_prefixed_bytes()?);
             CreditRef::parse(body)?;
             let (index, body) = (LogIndex(index), SmallVec::from_slice(body));
@@ -271,12 +306,20 @@ impl LedgerState {
                 logical_time,
                 destination_group,
                 generation,
+                term,
                 body,
             });
         }
         for _ in 0..decoder.read_varint()? {
             let (delay_ms, numbers) = (decoder.read_varint()?, decoder.read_varint()?..decoder.read_varint()?);
             state.timer_queues.push(TimerQueue { delay_ms, numbers });
+        }
+        if !state.timer_queues.is_empty() {
+            state.hold_clock = HoldClock {
+                time_ms: decoder.read_varint()?,
+                timestamp_ms: decoder.read_varint()?,
+                step_offset: decoder.read_varint()?,
+            };
         }
         state.open_hold_count = decoder.read_varint()?;
         for _ in 0..decoder.read_varint()? {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use twinlog_consensus::{Entry, LogIndex, prefetch_value};
 use twinlog_core::StoredVersion;
+use twinlog_proto::v1::RecoveryMark;
 
 pub(crate) use self::ledger::TimerQueue;
 pub use self::ledger::{LedgerState, OutboxCredit};
@@ -35,6 +36,7 @@ pub struct AppliedState {
     logical_time: u64,
     /// `None` until the group logs a system record.
     ledger: Option<Box<LedgerState>>,
+    recovery_mark: Option<Box<RecoveryMark>>,
     time_marks: TimeMarks,
     cursors: Cursors,
     expired_producer_count: u64,
@@ -54,6 +56,7 @@ impl Default for AppliedState {
             last_timestamp_ms: 0,
             logical_time: 0,
             ledger: None,
+            recovery_mark: None,
             time_marks: TimeMarks::default(),
             cursors: Cursors::default(),
             expired_producer_count: 0,
@@ -87,6 +90,10 @@ impl AppliedState {
                     self.format_version = StoredVersion::V5;
                     self.ledger.get_or_insert_default().apply_records(index, header, *records);
                 }
+            }
+            Command::RecoveryMark(mark) => {
+                self.format_version = StoredVersion::V5;
+                self.recovery_mark = Some(Box::new(*mark));
             }
             Command::Seal { logical_time } => self.raise_logical_time(*logical_time),
             Command::Refusal { header } | Command::Renewal { header, .. } => self.apply_header(index, header, command),
@@ -203,6 +210,11 @@ impl AppliedState {
     /// Returns the lowest logical time that the next command may have.
     pub fn get_logical_time(&self) -> u64 {
         self.logical_time.max(self.last_timestamp_ms)
+    }
+
+    /// Returns the last mark that a leader has logged after a forced recovery.
+    pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
+        self.recovery_mark.as_deref().copied()
     }
 
     /// Returns whether the group has logged a system record.

@@ -55,6 +55,13 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Encodes a [`Command::RecoveryMark`]. Needs version 5.
+    pub fn encode_recovery_mark(&mut self, mark: &twinlog_proto::v1::RecoveryMark) -> Bytes {
+        start_command(&mut self.scratch, KIND_RECOVERY_MARK);
+        crate::recovery_mark::put_recovery_mark(&mut self.scratch, mark);
+        self.finish_command()
+    }
+
     /// Encodes a [`Command::Seal`]. Needs version 5.
     pub fn encode_seal(&mut self, logical_time: u64) -> Bytes {
         start_command(&mut self.scratch, KIND_SEAL);

@@ -29,6 +29,7 @@ const KIND_TIME_MARK: u8 = 7;
 const KIND_RENEWAL: u8 = 8;
 const KIND_FORGET_PRODUCERS: u8 = 9;
 const KIND_SEAL: u8 = 10;
+const KIND_RECOVERY_MARK: u8 = 11;
 const KIND_SET_CURSOR: u8 = 20;
 /// An append or a refusal, whose low six bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
@@ -187,6 +188,8 @@ pub enum Command<'a> {
         name: &'a str,
         cursor: Option<Cursor>,
     },
+    /// Replaces what the group knows about its forced recoveries.
+    RecoveryMark(twinlog_proto::v1::RecoveryMark),
     /// Raises the logical time of the group.
     Seal {
         logical_time: u64,
@@ -249,6 +252,7 @@ impl<'a> Command<'a> {
                 name: read_cursor_name(&mut decoder)?,
                 cursor: (!decoder.remaining.is_empty()).then(|| Cursor::decode(&mut decoder)).transpose()?,
             }),
+            KIND_RECOVERY_MARK => crate::recovery_mark::read_recovery_mark(&mut decoder).map(Self::RecoveryMark),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),
             _ => Err(DecodeError("the kind of a command is unknown")),
         }

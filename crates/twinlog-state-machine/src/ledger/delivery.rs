@@ -13,8 +13,9 @@ pub(super) const MAX_DELIVERY_BYTES: usize = 128 << 10;
 /// What the source knows about the credit before the first one of a delivery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Predecessor {
-    /// If there is one, it has an acknowledgement of two copies. Its position would take a lookup.
-    Unnamed,
+    /// If there is one, a leader of the destination up to `max_term` has acknowledged two copies of it. Its position
+    /// would take a lookup.
+    Unnamed { max_term: u64 },
     /// It has an acknowledgement of two copies.
     Acknowledged(ChannelPosition),
     /// It has an acknowledgement of one copy.
@@ -24,23 +25,26 @@ pub(super) enum Predecessor {
 impl Predecessor {
     pub fn get_position(self) -> Option<ChannelPosition> {
         match self {
-            Self::Unnamed => None,
+            Self::Unnamed { .. } => None,
             Self::Acknowledged(position) | Self::Pending(position) => Some(position),
         }
     }
 
     fn encode(self, output: &mut Vec<u8>) {
         output.push(match self {
-            Self::Unnamed => 0,
+            Self::Unnamed { .. } => 0,
             Self::Acknowledged(_) => 1,
             Self::Pending(_) => 2,
         });
-        self.get_position().into_iter().for_each(|position| position.encode(output));
+        match self {
+            Self::Unnamed { max_term } => put_varint(output, max_term),
+            Self::Acknowledged(position) | Self::Pending(position) => position.encode(output),
+        }
     }
 
     fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
         match decoder.read_u8()? {
-            0 => Ok(Self::Unnamed),
+            0 => Ok(Self::Unnamed { max_term: decoder.read_varint()? }),
             1 => ChannelPosition::decode(decoder).map(Self::Acknowledged),
             2 => ChannelPosition::decode(decoder).map(Self::Pending),
             _ => Err(DecodeError("the kind of a delivery's predecessor is unknown")),
@@ -52,8 +56,7 @@ impl Predecessor {
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub source_group: u32,
-    /// Set if the source has had a forced recovery.
-    pub(super) is_source_recovered: bool,
+    pub source_generation: u64,
     pub(super) predecessor: Predecessor,
     /// That of the debit of the first credit.
     pub(super) first_logical_time: u64,
@@ -67,11 +70,11 @@ impl Delivery {
     /// Appends a delivery of `credits`, which are not empty.
     pub(super) fn encode(
         output: &mut Vec<u8>,
-        is_source_recovered: bool,
+        source_generation: u64,
         predecessor: Predecessor,
         credits: &[&OutboxCredit],
     ) {
-        output.push(is_source_recovered.into());
+        put_varint(output, source_generation);
         predecessor.encode(output);
         put_varint(output, credits[0].logical_time);
         put_varint(output, credits[credits.len() - 1].logical_time.wrapping_sub(credits[0].logical_time));
@@ -84,7 +87,7 @@ impl Delivery {
 
     /// Reads a delivery from `decoder`, whose bytes are a part of `message`.
     pub fn decode(source_group: u32, decoder: &mut Decoder<'_>, message: &Bytes) -> Result<Self, DecodeError> {
-        let (is_source_recovered, predecessor) = (decoder.read_u8()? != 0, Predecessor::decode(decoder)?);
+        let (source_generation, predecessor) = (decoder.read_varint()?, Predecessor::decode(decoder)?);
         let first_logical_time = decoder.read_varint()?;
         let last_logical_time = first_logical_time.wrapping_add(decoder.read_varint()?);
         let credit_count = decoder.read_varint()? as usize;
@@ -96,7 +99,7 @@ impl Delivery {
         let encoded_credits = message.slice_ref(&start[..start.len() - decoder.remaining.len()]);
         Ok(Self {
             source_group,
-            is_source_recovered,
+            source_generation,
             predecessor,
             first_logical_time,
             last_logical_time,
@@ -119,8 +122,8 @@ impl Delivery {
         std::iter::from_fn(move || read_credit(&mut decoder).ok())
     }
 
-    pub(super) fn get_first_sequence(&self) -> u64 {
-        Decoder::new(&self.encoded_credits).read_varint().expect("a delivery has a credit")
+    pub(super) fn get_first_position(&self) -> ChannelPosition {
+        ChannelPosition::decode(&mut Decoder::new(&self.encoded_credits)).expect("a delivery has a credit")
     }
 }
 
@@ -148,7 +151,7 @@ pub(super) fn get_credit_state(rejection: Option<Rejection>) -> CreditState {
     }
 }
 
-/// The state of a channel at its destination after a [`Delivery`]. It stays true however late it arrives.
+/// The state of a channel at its destination after a [`Delivery`]. It stays true in `generation`, however late it arrives.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Acknowledgement {
     /// That of the delivery.
@@ -164,11 +167,20 @@ pub struct Acknowledgement {
     pub has_two_copies: bool,
     /// False if `received` is none of the delivery's credits. An outdated leader must not send that.
     pub is_match: bool,
+    /// Set if the leader was current at some time after the delivery had arrived.
+    pub is_leader_confirmed: bool,
+    /// That of the destination.
+    pub generation: u64,
+    pub term: u64,
 }
 
 impl Acknowledgement {
     pub fn encode(&self, output: &mut Vec<u8>) {
-        output.push(u8::from(self.has_two_copies) | u8::from(self.is_match) << 1);
+        output.push(
+            u8::from(self.has_two_copies) | u8::from(self.is_match) << 1 | u8::from(self.is_leader_confirmed) << 2,
+        );
+        put_varint(output, self.generation);
+        put_varint(output, self.term);
         self.predecessor.encode(output);
         put_varint(output, self.first_sequence);
         put_varint(output, self.credit_count as u64);
@@ -186,6 +198,9 @@ impl Acknowledgement {
         Ok(Self {
             has_two_copies: flags & 1 != 0,
             is_match: flags & 2 != 0,
+            is_leader_confirmed: flags & 4 != 0,
+            generation: decoder.read_varint()?,
+            term: decoder.read_varint()?,
             predecessor: Predecessor::decode(decoder)?,
             first_sequence: decoder.read_varint()?,
             credit_count: decoder.read_varint()? as usize,

@@ -7,7 +7,7 @@ use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use super::rows::Rows;
 use super::transaction::Transaction;
 use crate::applied_state::TimerQueue;
-use crate::{LedgerState, RowKey, SystemRecord, TimerRef};
+use crate::{HoldRef, LedgerState, RowKey, SystemRecord, TimerRef};
 
 /// A timer takes up to three records: its tombstone, that of its hold, and the balance.
 const MAX_BATCH_TIMER_COUNT: u64 = MAX_APPEND_RECORDS as u64 / 4;
@@ -36,8 +36,10 @@ pub struct HoldExpiry {
     hints: BTreeMap<u64, QueueHint>,
     /// The timers of the current batch.
     batch: Vec<TimerQueue>,
-    /// The timestamp at the start of that batch.
+    /// The hold time at the start of that batch.
     batch_time_ms: u64,
+    /// That batch restarts the timers below this offset.
+    step_offset: u64,
     /// A hold that a request has found open after its deadline. Corruption may have destroyed its timer.
     overdue_hold_id: Option<Box<[u8]>>,
 }
@@ -47,10 +49,11 @@ impl HoldExpiry {
         self.hints.get(&queue.delay_ms).copied().unwrap_or_default()
     }
 
-    /// Returns the earliest timestamp at which a timer can be due, or `None` if the group has no timer.
-    pub fn find_next_due_ms(&self, ledger: &LedgerState) -> Option<u64> {
-        let due_times_ms = ledger.get_timer_queues().iter().map(|queue| self.get_hint(queue).min_due_ms);
-        due_times_ms.chain(self.overdue_hold_id.as_ref().map(|_| 0)).min()
+    /// Returns whether a timer can be due at `hold_time_ms`.
+    pub fn is_due(&self, ledger: &LedgerState, hold_time_ms: u64) -> bool {
+        let has_stepped = ledger.get_clock_step_offset(hold_time_ms) != self.step_offset;
+        let is_queue_due = |queue| has_stepped || self.get_hint(queue).min_due_ms <= hold_time_ms;
+        self.overdue_hold_id.is_some() || ledger.get_timer_queues().iter().any(is_queue_due)
     }
 
     /// Makes the next batch give the hold `hold_id` a new timer, if it is still open.
@@ -58,18 +61,21 @@ impl HoldExpiry {
         self.overdue_hold_id = Some(hold_id.into());
     }
 
-    /// Selects timers that may be due at `timestamp_ms`.
-    pub fn start_batch(&mut self, ledger: &LedgerState, timestamp_ms: u64) {
-        let queues = ledger.get_timer_queues();
+    /// Selects timers that may be due at `hold_time_ms`.
+    pub fn start_batch(&mut self, ledger: &LedgerState, hold_time_ms: u64) {
+        let (queues, step_offset) = (ledger.get_timer_queues(), ledger.get_clock_step_offset(hold_time_ms));
+        if std::mem::replace(&mut self.step_offset, step_offset) != step_offset {
+            self.hints.clear();
+        }
         self.hints.retain(|delay_ms, _| queues.iter().any(|queue| queue.delay_ms == *delay_ms));
-        let due_queues = queues.iter().filter(|queue| self.get_hint(queue).min_due_ms <= timestamp_ms);
+        let due_queues = queues.iter().filter(|queue| self.get_hint(queue).min_due_ms <= hold_time_ms);
         let max_count = MAX_BATCH_TIMER_COUNT / due_queues.clone().count().max(1) as u64;
         let select_timers = |queue: &TimerQueue| {
             let end = queue.numbers.end.min(queue.numbers.start + self.get_hint(queue).timer_count.min(max_count));
             TimerQueue { delay_ms: queue.delay_ms, numbers: queue.numbers.start..end }
         };
         self.batch = due_queues.map(select_timers).collect();
-        self.batch_time_ms = timestamp_ms;
+        self.batch_time_ms = hold_time_ms;
     }
 
     /// Visits the keys that the batch needs, as far as `rows` show them.
@@ -78,8 +84,8 @@ impl HoldExpiry {
         for TimerQueue { delay_ms, numbers } in &self.batch {
             for number in numbers.clone() {
                 visit(RowKey::for_timer(*delay_ms, number));
-                let timer = find_timer(rows, *delay_ms, number).filter(|timer| timer.due_ms <= self.batch_time_ms);
-                let Some(timer) = timer else { continue };
+                let timer = find_timer(rows, *delay_ms, number).filter(|row| self.is_in_batch(row));
+                let Some((_, timer)) = timer else { continue };
                 visit(RowKey::for_hold(timer.hold_id));
                 let hold = rows.find_hold(timer.hold_id).filter(|(_, hold)| hold.has_expired(self.batch_time_ms));
                 hold.into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
@@ -91,17 +97,17 @@ impl HoldExpiry {
     /// expires, or gets a timer for its remaining time. Returns whether further timers may be due.
     pub fn apply_batch(&mut self, transaction: &mut Transaction<'_>) -> bool {
         let mut has_more = false;
-        self.batch_time_ms = self.batch_time_ms.min(transaction.header.timestamp_ms);
+        self.batch_time_ms = self.batch_time_ms.min(transaction.hold_time_ms);
         for TimerQueue { delay_ms, numbers } in std::mem::take(&mut self.batch) {
             let mut hint = QueueHint { min_due_ms: 0, timer_count: 4 * (numbers.end - numbers.start) };
             for number in numbers.clone() {
                 let timer = find_timer(transaction.rows, delay_ms, number);
-                if let Some(timer) = timer.filter(|timer| timer.due_ms > self.batch_time_ms) {
+                if let Some((_, timer)) = timer.filter(|row| !self.is_in_batch(row)) {
                     hint = QueueHint { min_due_ms: timer.due_ms, timer_count: number - numbers.start + 4 };
                     break;
                 }
                 transaction.add_system_record(SystemRecord::Timer { delay_ms, number, timer: None });
-                timer.into_iter().for_each(|timer| self.check_hold(transaction, timer));
+                timer.into_iter().for_each(|(_, timer)| self.check_hold(transaction, delay_ms, timer));
             }
             has_more |= hint.min_due_ms == 0;
             self.hints.insert(delay_ms, hint);
@@ -114,7 +120,16 @@ impl HoldExpiry {
         has_more
     }
 
-    fn check_hold(&self, transaction: &mut Transaction<'_>, TimerRef { hold_id, hold_offset, .. }: TimerRef<'_>) {
+    fn is_in_batch(&self, (offset, timer): &(u64, TimerRef<'_>)) -> bool {
+        timer.due_ms <= self.batch_time_ms || *offset < self.step_offset
+    }
+
+    fn check_hold(
+        &self,
+        transaction: &mut Transaction<'_>,
+        delay_ms: u64,
+        TimerRef { hold_id, hold_offset, due_ms }: TimerRef<'_>,
+    ) {
         let rows = transaction.rows;
         // A later hold with the same ID has a timer of its own.
         match rows.find_hold(hold_id).filter(|(offset, _)| *offset == hold_offset) {
@@ -124,9 +139,15 @@ impl HoldExpiry {
                 transaction.close_hold(hold_id, row, 0);
                 transaction.counts.expired_holds += 1;
             }
-            Some((_, hold)) => {
-                let remaining_ms = hold.deadline_ms.saturating_sub(transaction.header.timestamp_ms);
-                transaction.add_rounded_timer(hold_id, hold_offset, remaining_ms);
+            Some((mut offset, hold)) => {
+                // A hold that was opened in the future has its deadline from clocks that were ahead.
+                let start_ms = due_ms.saturating_sub(delay_ms).min(rows.get_timestamp_ms(&RowKey::for_hold(hold_id)));
+                let lead_ms = start_ms.saturating_sub(transaction.hold_time_ms);
+                let deadline_ms = hold.deadline_ms.saturating_sub(lead_ms).max(1);
+                if lead_ms > 0 {
+                    offset = transaction.replace_hold(hold_id, offset, HoldRef { deadline_ms, ..hold });
+                }
+                transaction.add_rounded_timer(hold_id, offset, deadline_ms.saturating_sub(transaction.hold_time_ms));
             }
             None if rows.is_unreadable(&RowKey::for_hold(hold_id)) => {
                 transaction.add_rounded_timer(hold_id, hold_offset, UNREADABLE_HOLD_DELAY_MS);
@@ -136,10 +157,10 @@ impl HoldExpiry {
     }
 }
 
-/// Returns `None` for a timer that corruption has destroyed, or that has not been looked up.
-fn find_timer(rows: &Rows, delay_ms: u64, number: u64) -> Option<TimerRef<'_>> {
+/// Returns a timer and its offset, or `None` for one that corruption has destroyed, or that has not been looked up.
+fn find_timer(rows: &Rows, delay_ms: u64, number: u64) -> Option<(u64, TimerRef<'_>)> {
     match rows.find_record(&RowKey::for_timer(delay_ms, number))? {
-        (_, SystemRecord::Timer { timer, .. }) => timer,
+        (offset, SystemRecord::Timer { timer, .. }) => Some((offset, timer?)),
         _ => None,
     }
 }

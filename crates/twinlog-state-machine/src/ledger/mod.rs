@@ -3,6 +3,7 @@
 //! Each decision first names the [`Rows`] that it needs, possibly in several rounds, and then writes its records to a
 //! [`Transaction`].
 
+mod correction;
 mod delivery;
 mod expiry;
 mod receiver;
@@ -13,6 +14,7 @@ mod tests;
 mod transaction;
 mod transfer;
 
+pub use self::correction::Correction;
 pub use self::delivery::{Acknowledgement, Delivery};
 pub use self::expiry::HoldExpiry;
 pub use self::receiver::CreditReceiver;

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
+use twinlog_proto::v1 as api;
 
+use super::correction::Correction;
 use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_CREDIT_COUNT, Predecessor, Rejection};
 use super::rows::Rows;
 use super::transaction::Transaction;
@@ -15,6 +17,7 @@ const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 3;
 const _: () = assert!(MAX_DELIVERY_CREDIT_COUNT <= MAX_BATCH_CREDIT_COUNT);
 
 /// A channel for which this leader has recently logged a credit.
+#[derive(Clone, Copy)]
 struct RecentChannel {
     received: ChannelPosition,
     /// That of the [`SystemRecord::Received`].
@@ -27,8 +30,8 @@ struct RecentChannel {
 
 /// What one leader remembers of its channels, so that a new credit needs no lookup of its channel's row.
 pub struct CreditReceiver {
-    /// Set if the group has had a forced recovery.
-    is_recovered: bool,
+    generation: u64,
+    term: u64,
     recent_channels: HashMap<u32, RecentChannel, FixedState>,
     /// Outside `recent_channels`, the log has no credit whose debit has a higher logical time.
     evicted_logical_time: u64,
@@ -36,8 +39,8 @@ pub struct CreditReceiver {
 
 impl CreditReceiver {
     /// `state` is that at the end of the leader's log.
-    pub fn new(state: &AppliedState, is_recovered: bool) -> Self {
-        Self { is_recovered, recent_channels: HashMap::default(), evicted_logical_time: state.get_logical_time() }
+    pub fn new(state: &AppliedState, generation: u64, term: u64) -> Self {
+        Self { generation, term, recent_channels: HashMap::default(), evicted_logical_time: state.get_logical_time() }
     }
 
     pub fn has_recent_channels(&self) -> bool {
@@ -68,9 +71,11 @@ impl CreditReceiver {
     }
 
     /// Returns whether every credit before `delivery` is known to be in the log. Only a forced recovery loses entries
-    /// with two copies, so after one the positions of both ends must agree (X11).
+    /// with two copies, so after one the positions of both ends must agree (X11). An outdated leader lacks the credits
+    /// that a later term has acknowledged.
     fn trusts_predecessors(&self, delivery: &Delivery) -> bool {
-        delivery.predecessor == Predecessor::Unnamed && !self.is_recovered && !delivery.is_source_recovered
+        matches!(delivery.predecessor, Predecessor::Unnamed { max_term } if max_term <= self.term)
+            && (self.generation, delivery.source_generation) == (1, 1)
     }
 
     /// Returns the channel's position without a lookup, or one that has the same effect on `delivery`.
@@ -100,7 +105,10 @@ impl CreditReceiver {
 
     /// Returns how many credits of `delivery` precede its new ones, or `None` if it does not continue `received`.
     fn count_duplicates(&self, delivery: &Delivery, received: ChannelPosition) -> Option<usize> {
-        let follows = self.trusts_predecessors(delivery) && received.sequence < delivery.get_first_sequence();
+        let first = delivery.get_first_position();
+        let follows = self.trusts_predecessors(delivery)
+            && received.generation <= first.generation
+            && received.sequence < first.sequence;
         if follows || delivery.predecessor.get_position() == Some(received) {
             return Some(0);
         }
@@ -114,12 +122,12 @@ impl CreditReceiver {
             visit(RowKey::for_received_position(source_group));
             rows.find_position(&RowKey::for_received_position(source_group))
         });
-        for (ChannelPosition { sequence, checksum, .. }, credit) in delivery.iterate_credits() {
+        for (position @ ChannelPosition { sequence, .. }, credit) in delivery.iterate_credits() {
             visit(RowKey::for_balance(credit.key));
             if !self.trusts_predecessors(delivery) || received.is_some_and(|received| sequence <= received.sequence) {
-                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }, checksum));
+                visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }, position.compute_checksum()));
             }
-            if delivery.is_source_recovered {
+            if delivery.source_generation > 1 {
                 visit(RowKey::for_rejected_hold(CreditOrigin { source_group, sequence }));
             }
         }
@@ -157,7 +165,7 @@ impl CreditReceiver {
         let (mut received, mut is_match, mut rejections) = (old_position, false, Vec::new());
         for (index, (position, credit)) in delivery.iterate_credits().enumerate() {
             let origin = CreditOrigin { source_group, sequence: position.sequence };
-            let key = RowKey::for_rejection(origin, position.checksum);
+            let key = RowKey::for_rejection(origin, position.compute_checksum());
             let new_rejection = new_rejections.iter().find(|(other_key, _)| *other_key == key).map(|entry| entry.1);
             let mut rejection = new_rejection.or_else(|| rows.find_rejection(&key));
             if index >= first_new_index {
@@ -172,28 +180,50 @@ impl CreditReceiver {
             is_match |= position == received;
         }
         if received != old_position {
-            transaction.add_system_record(SystemRecord::Received { source_group, position: received, in_doubt_until });
-            transaction.raise_logical_time(delivery.last_logical_time);
-            let new_channel = RecentChannel { received, in_doubt_until, logical_time: 0, is_used: true };
-            let channel = self.recent_channels.entry(source_group).or_insert(new_channel);
-            let logical_time = channel.logical_time.max(delivery.last_logical_time);
-            *channel = RecentChannel { received, in_doubt_until, logical_time, is_used: true };
+            let channel =
+                RecentChannel { received, in_doubt_until, logical_time: delivery.last_logical_time, is_used: true };
+            self.log_position(transaction, source_group, channel);
         }
         Acknowledgement {
             predecessor: delivery.predecessor,
-            first_sequence: delivery.get_first_sequence(),
+            first_sequence: delivery.get_first_position().sequence,
             credit_count: delivery.credit_count,
             received,
             logical_time: 0,
             rejections,
             has_two_copies: false,
             is_match,
+            is_leader_confirmed: false,
+            generation: self.generation,
+            term: self.term,
         }
+    }
+
+    fn log_position(&mut self, transaction: &mut Transaction<'_>, source_group: u32, mut channel: RecentChannel) {
+        let RecentChannel { received: position, in_doubt_until, .. } = channel;
+        transaction.add_system_record(SystemRecord::Received { source_group, position, in_doubt_until });
+        transaction.raise_logical_time(channel.logical_time);
+        let entry = self.recent_channels.entry(source_group).or_insert(channel);
+        channel.logical_time = channel.logical_time.max(entry.logical_time);
+        *entry = channel;
+    }
+
+    /// Adds the records of `correction` to `transaction`, which the caller must log (X11). An error leaves it empty.
+    pub fn apply_correction(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        correction: &Correction<'_>,
+    ) -> Result<(), api::Error> {
+        let in_doubt_until = correction.log_credits(transaction).inspect_err(|_| transaction.discard_records())?;
+        let logical_time = transaction.header.get_logical_time();
+        let channel = RecentChannel { received: correction.position, in_doubt_until, logical_time, is_used: true };
+        self.log_position(transaction, correction.source_group, channel);
+        Ok(())
     }
 }
 
 /// Applies `credit`, or else logs its hold and its rejection, and returns that.
-fn log_credit(
+pub(super) fn log_credit(
     transaction: &mut Transaction<'_>,
     origin: CreditOrigin,
     (position, credit): (ChannelPosition, CreditRef<'_>),
@@ -204,7 +234,7 @@ fn log_credit(
     } else if transaction.apply_credit(credit, Some(origin), position.generation) {
         return None;
     }
-    let rejection = SystemRecord::Rejection { origin, checksum: position.checksum, is_in_doubt };
+    let rejection = SystemRecord::Rejection { origin, checksum: position.compute_checksum(), is_in_doubt };
     transaction.add_system_record(rejection);
     Some(Rejection { is_in_doubt })
 }

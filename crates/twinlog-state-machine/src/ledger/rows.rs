@@ -40,6 +40,7 @@ enum RowValue {
     Absent,
     Present {
         offset: u64,
+        timestamp_ms: u64,
         value: Bytes,
     },
     /// Corruption has destroyed the record, or its value is too large for a balance.
@@ -63,7 +64,11 @@ impl Rows {
         let values = values.iter_mut().map(|value| match value.take() {
             // A trim that is not applied yet has expired the key too.
             Some(IndexValue::Record(record)) if !record.attributes.expires || record.offset >= start_offset => {
-                RowValue::Present { offset: record.offset, value: record.value }
+                RowValue::Present {
+                    offset: record.offset,
+                    timestamp_ms: record.attributes.timestamp_ms,
+                    value: record.value,
+                }
             }
             _ => RowValue::Absent,
         });
@@ -96,7 +101,7 @@ impl Rows {
     pub(super) fn list_key_states(&self) -> SmallVec<[Option<KeyState>; 4]> {
         let convert_value = |value: &RowValue| match value {
             RowValue::Absent => None,
-            RowValue::Present { offset, value } => Some(KeyState::new(*offset, value)),
+            RowValue::Present { offset, value, .. } => Some(KeyState::new(*offset, value)),
             RowValue::Unreadable => Some(KeyState::new(0, &[])),
         };
         self.values.iter().map(convert_value).collect()
@@ -109,8 +114,16 @@ impl Rows {
     /// Returns a system record and its offset, unless it is absent, unreadable or not looked up.
     pub(super) fn find_record(&self, key: &RowKey) -> Option<(u64, SystemRecord<'_>)> {
         let position = self.find_key(key)?;
-        let RowValue::Present { offset, value } = &self.values[position] else { return None };
+        let RowValue::Present { offset, value, .. } = &self.values[position] else { return None };
         Some((*offset, SystemRecord::parse(self.keys.0[position].get_record_key(), value, false).ok()?))
+    }
+
+    /// Returns the timestamp of the record of `key`, or 0.
+    pub(super) fn get_timestamp_ms(&self, key: &RowKey) -> u64 {
+        match self.find_key(key).map(|position| &self.values[position]) {
+            Some(RowValue::Present { timestamp_ms, .. }) => *timestamp_ms,
+            _ => 0,
+        }
     }
 
     /// Returns an open hold and the offset of its record.

@@ -62,8 +62,7 @@ struct Channel {
 
 /// What one leader knows about the credits in its outbox. Every `ledger` is the state at the end of its log.
 pub struct CreditSender {
-    /// Set if the group has had a forced recovery.
-    is_recovered: bool,
+    generation: u64,
     /// The channels with a pending credit, by destination. Nothing depends on their order.
     channels: HashMap<u32, Channel, FixedState>,
     /// The credits from this sequence on are in no channel yet.
@@ -75,8 +74,8 @@ pub struct CreditSender {
     /// The destinations whose settled position must be looked up before their next delivery.
     unknown_positions: BTreeSet<u32>,
     stopped_channels: BTreeMap<u32, StoppedChannel>,
-    /// The destination and the last credit of each acknowledgement that is not logged yet.
-    settlements: Vec<(u32, ChannelPosition)>,
+    /// The destination, the last credit and the first sequence of each acknowledgement that is not logged yet.
+    settlements: Vec<(u32, ChannelPosition, u64)>,
     /// The rejections of the acknowledged credits by sequence, until their rows are logged.
     rejections: BTreeMap<u64, Rejection>,
     /// The highest sequence that has left `rejections`.
@@ -92,9 +91,9 @@ fn get_credit(ledger: &LedgerState, sequence: u64) -> &OutboxCredit {
 
 impl CreditSender {
     /// `state` is that at the end of the leader's log.
-    pub fn new(state: &AppliedState, is_recovered: bool) -> Self {
+    pub fn new(state: &AppliedState, generation: u64) -> Self {
         Self {
-            is_recovered,
+            generation,
             channels: HashMap::default(),
             next_sequence: 0,
             sendable_end: 0,
@@ -159,12 +158,13 @@ impl CreditSender {
     }
 
     /// Appends a scheduled [`Delivery`] to `output`, and returns the number of its credits. Returns `None` if there is
-    /// nothing to send.
+    /// nothing to send. `max_term` bounds the terms of all acknowledgements of the channel, also those to earlier leaders.
+    /// Without it, the delivery names its predecessor.
     pub fn encode_delivery(
         &mut self,
         ledger: &LedgerState,
         (destination_group, kind): (u32, DeliveryKind),
-        is_destination_recovered: bool,
+        max_term: Option<u64>,
         output: &mut Vec<u8>,
     ) -> Option<usize> {
         let channel = self.channels.get_mut(&destination_group)?;
@@ -179,8 +179,8 @@ impl CreditSender {
             byte_count += credit.body.len();
             credits.push(credit);
         }
-        channel.names_predecessor |= self.is_recovered || is_destination_recovered;
-        let needs_lookup = channel.names_predecessor && channel.acknowledged.is_none();
+        let names_predecessor = channel.names_predecessor || self.generation > 1 || max_term.is_none();
+        let needs_lookup = names_predecessor && channel.acknowledged.is_none();
         if needs_lookup || credits.is_empty() {
             self.unknown_positions.extend(needs_lookup.then_some(destination_group));
             channel.is_scheduled[kind as usize] = false;
@@ -190,10 +190,10 @@ impl CreditSender {
             (Some(index), _) => {
                 Predecessor::Pending(get_credit(ledger, channel.pending_sequences[index]).get_position())
             }
-            (None, Some(position)) if channel.names_predecessor => Predecessor::Acknowledged(position),
-            (None, _) => Predecessor::Unnamed,
+            (None, Some(position)) if names_predecessor => Predecessor::Acknowledged(position),
+            (None, _) => Predecessor::Unnamed { max_term: max_term.unwrap_or(u64::MAX) },
         };
-        Delivery::encode(output, self.is_recovered, predecessor, &credits);
+        Delivery::encode(output, self.generation, predecessor, &credits);
         Some(credits.len())
     }
 
@@ -211,9 +211,9 @@ impl CreditSender {
         self.unknown_positions.remove(&destination_group);
         if let Some(channel) = self.channels.get_mut(&destination_group) {
             let key = RowKey::for_settled_position(destination_group);
-            let settlement = self.settlements.iter().rfind(|(group, _)| *group == destination_group);
+            let settlement = self.settlements.iter().rfind(|(group, ..)| *group == destination_group);
             channel.acknowledged =
-                channel.acknowledged.or(settlement.map(|(_, position)| *position)).or(rows.find_position(&key));
+                channel.acknowledged.or(settlement.map(|(_, position, _)| *position)).or(rows.find_position(&key));
         }
     }
 
@@ -255,7 +255,7 @@ impl CreditSender {
             false => get_credit(ledger, last_sequence).get_position(),
         };
         channel.acknowledged = Some(position);
-        self.settlements.push((destination_group, position));
+        self.settlements.push((destination_group, position, first_sequence));
         for sequence in channel.pending_sequences.drain(..credit_count) {
             let index = acknowledgement.rejections.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
             let rejection = index.ok().map(|index| acknowledgement.rejections[index].1);
@@ -285,8 +285,13 @@ impl CreditSender {
     /// Adds records that remove acknowledged credits from the outbox to `transaction`, which the caller must log.
     pub fn settle_credits(&mut self, transaction: &mut Transaction<'_>) {
         transaction.raise_logical_time(self.acknowledged_logical_time);
-        self.settlements.sort_unstable_by_key(|(group, position)| (*group, Reverse(position.sequence)));
-        self.settlements.dedup_by_key(|(group, _)| *group);
+        self.settlements.sort_unstable_by_key(|(group, position, _)| (*group, Reverse(position.sequence)));
+        self.settlements.dedup_by(|(group, _, first_sequence), (later_group, _, later_first_sequence)| {
+            if group == later_group {
+                *later_first_sequence = *first_sequence;
+            }
+            group == later_group
+        });
         for _ in 0..MAX_APPEND_RECORDS {
             let record = if let Some((sequence, Rejection { is_in_doubt })) = self.rejections.pop_first() {
                 self.last_logged_rejection = self.last_logged_rejection.max(sequence);
@@ -295,8 +300,8 @@ impl CreditSender {
                     checksum: 0,
                     is_in_doubt,
                 }
-            } else if let Some((destination_group, position)) = self.settlements.pop() {
-                SystemRecord::Settled { destination_group, position, is_reconciliation: false }
+            } else if let Some((destination_group, position, first_sequence)) = self.settlements.pop() {
+                SystemRecord::Settled { destination_group, position, first_sequence }
             } else {
                 break;
             };
@@ -304,20 +309,6 @@ impl CreditSender {
         }
         self.settlements.shrink_to(64);
         self.channels.shrink_to(4 * self.channels.len() + 3);
-    }
-
-    /// Makes a stopped channel continue from the position of its destination. No credit may be unsettled, and the
-    /// caller must log `transaction`.
-    ///
-    /// Every pending credit is delivered again. A sequence below `received` does not prove that the destination has the
-    /// credit, because a forced recovery can commit the entries of an outdated leader.
-    pub fn reconcile_channel(&mut self, transaction: &mut Transaction<'_>, destination_group: u32) {
-        assert!(!self.has_unsettled_credits(), "a later settlement would use the position of the destination");
-        let Some(StoppedChannel { received, .. }) = self.stopped_channels.remove(&destination_group) else { return };
-        let Some(channel) = self.channels.get_mut(&destination_group) else { return };
-        (channel.acknowledged, channel.single_copy_count) = (Some(received), 0);
-        let record = SystemRecord::Settled { destination_group, position: received, is_reconciliation: true };
-        transaction.add_system_record(record);
     }
 
     pub fn get_stopped_channels(&self) -> &BTreeMap<u32, StoppedChannel> {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex};
 use twinlog_core::{Decoder, StoredVersion};
-use twinlog_proto::v1::{AppendRequest, Credit, CreditState, NewHold, Payer};
+use twinlog_proto::v1::{self as api, AppendRequest, Credit, CreditState, NewHold, Payer};
 
 use super::*;
 use crate::{
@@ -12,7 +12,10 @@ use crate::{
 };
 
 const CREDIT: CreditRef = CreditRef { key: b"k", amount: 30, requires_existing: true, headers: b"\x01a\x01b" };
-const OUTBOX_RECORD: SystemRecord = SystemRecord::Outbox { destination_group: 7, generation: 1, credit: CREDIT };
+/// The last term of the destination that the source knows.
+const MAX_TERM: u64 = 5;
+const OUTBOX_RECORD: SystemRecord =
+    SystemRecord::Outbox { destination_group: 7, generation: 1, term: 2, credit: CREDIT };
 
 /// Applies the records that `fill_transaction` adds as the entry at `index`, and returns its command.
 fn apply_transaction(
@@ -31,25 +34,25 @@ fn apply_transaction(
 #[test]
 fn system_records_have_their_golden_bytes() {
     let (position, hold) =
-        (ChannelPosition { sequence: 9, generation: 1, checksum: 2 }, HoldRef { deadline_ms: 5, credit: CREDIT });
+        (ChannelPosition { sequence: 9, generation: 1, term: 2 }, HoldRef { deadline_ms: 5, credit: CREDIT });
     let timer = Some(TimerRef { due_ms: 5, hold_offset: 6, hold_id: b"h" });
     let origin = CreditOrigin { source_group: 7, sequence: 9 };
     let cases: [(_, &[u8], &[u8]); 9] = [
-        (OUTBOX_RECORD, b"", b"\x07\x01\x3d\x01k\x01a\x01b"),
+        (OUTBOX_RECORD, b"", b"\x07\x01\x02\x3d\x01k\x01a\x01b"),
         (
-            SystemRecord::Settled { destination_group: 7, position, is_reconciliation: true },
+            SystemRecord::Settled { destination_group: 7, position, first_sequence: 8 },
             b"\x01\x07\0\0\0",
-            b"\x09\x01\x02\0\0\0\x01",
+            b"\x09\x01\x02\x01",
         ),
         (
             SystemRecord::Received { source_group: 7, position, in_doubt_until: Some(5) },
             b"\x02\x07\0\0\0",
-            b"\x09\x01\x02\0\0\0\x05",
+            b"\x09\x01\x02\x05",
         ),
         (
             SystemRecord::Received { source_group: 7, position, in_doubt_until: None },
             b"\x02\x07\0\0\0",
-            b"\x09\x01\x02\0\0\0",
+            b"\x09\x01\x02",
         ),
         (SystemRecord::Hold { id: b"h", hold }, b"\x03h", b"\x05\x3d\x01k\x01a\x01b"),
         (SystemRecord::ClosedHold { id: b"h", hold, has_expired: true }, b"\x03h", b"\x01\x05\x3d\x01k\x01a\x01b"),
@@ -87,14 +90,15 @@ fn state_keeps_its_outbox_timers_holds_and_logical_time() {
         transaction.raise_logical_time(105);
         transaction.add_system_record(OUTBOX_RECORD);
     });
-    assert_eq!(command[4..], *b"\xb0\x64\x05\x00\x01\x00\x13\x08\x07\x01\x3d\x01k\x01a\x01b");
+    assert_eq!(command[4..], *b"\xb0\x64\x05\x00\x01\x00\x15\x08\x07\x01\x02\x3d\x01k\x01a\x01b");
     apply_transaction(&mut state, 4, |transaction| {
         transaction.open_hold(b"k", &NewHold::new("h", 1, Duration::from_millis(50)));
         transaction
             .add_system_record(SystemRecord::Hold { id: b"r", hold: HoldRef { deadline_ms: 0, credit: CREDIT } });
     });
     let bytes = state.encode();
-    let expected_end = b"\x69\x01\x00\x03\x64\x69\x07\x01\x07\x3d\x01k\x01a\x01b\x01\x32\x00\x01\x01\x01\x03\x64\x01";
+    let expected_end =
+        b"\x69\x01\x00\x03\x64\x69\x07\x01\x02\x07\x3d\x01k\x01a\x01b\x01\x32\x00\x01\x64\x64\x00\x01\x01\x03\x64\x01";
     assert!(bytes.ends_with(expected_end), "{bytes:?}");
     assert_eq!(AppliedState::decode(&bytes), Ok(state));
 }
@@ -158,6 +162,7 @@ impl TestLog {
             latest_values.insert(key, (!record.is_tombstone).then(|| IndexValue::Record(record.clone().into())));
         }
         latest_values.entry(RowKey::for_balance(b"k")).or_default();
+        latest_values.entry(RowKey::for_balance(b"k/suspense")).or_default();
         latest_values.entry(RowKey::for_received_position(0)).or_default();
         latest_values.retain(|key, _| !self.unreadable_keys.contains(key));
         let mut keys = RowKeys::default();
@@ -180,6 +185,15 @@ impl TestLog {
             receiver.apply_deliveries(transaction, std::iter::once(delivery))[0].encode(&mut output)
         });
         Acknowledgement { has_two_copies: true, ..Acknowledgement::decode(&mut Decoder::new(&output)).unwrap() }
+    }
+
+    /// Returns whether `correction` is logged.
+    fn apply_correction(&mut self, receiver: &mut CreditReceiver, correction: &api::ChannelCorrection) -> bool {
+        let mut is_logged = false;
+        self.log_transaction(100, |transaction| {
+            is_logged = receiver.apply_correction(transaction, &Correction::new(correction)).is_ok();
+        });
+        is_logged
     }
 
     fn open_account(&mut self) {
@@ -206,8 +220,8 @@ fn hold_whose_timer_is_lost_expires_once_after_requests_have_found_it() {
     log.records.pop();
     log.expire_holds(&mut expiry, 200);
     assert_eq!(
-        (log.state.get_ledger().get_open_hold_count(), expiry.find_next_due_ms(log.state.get_ledger())),
-        (1, None)
+        (log.state.get_ledger().get_open_hold_count(), expiry.is_due(log.state.get_ledger(), u64::MAX)),
+        (1, false)
     );
     for _ in 0..2 {
         expiry.report_overdue_hold(b"h");
@@ -238,7 +252,7 @@ impl TestSource {
     }
 
     fn from_state(mut state: AppliedState) -> Self {
-        let mut sender = CreditSender::new(&state, false);
+        let mut sender = CreditSender::new(&state, 1);
         for index in [1, 2] {
             apply_transaction(&mut state, index, |transaction| transaction.add_system_record(OUTBOX_RECORD));
         }
@@ -254,7 +268,7 @@ impl TestSource {
 
     fn create_delivery(&mut self, kind: DeliveryKind) -> Option<Delivery> {
         let mut output = Vec::new();
-        self.sender.encode_delivery(self.state.get_ledger(), (7, kind), false, &mut output)?;
+        self.sender.encode_delivery(self.state.get_ledger(), (7, kind), Some(MAX_TERM), &mut output)?;
         let message = Bytes::from(output);
         Some(Delivery::decode(0, &mut Decoder::new(&message), &message).unwrap())
     }
@@ -267,13 +281,16 @@ impl TestSource {
     ) -> AcknowledgementEffect {
         let acknowledgement = Acknowledgement {
             predecessor: delivery.predecessor,
-            first_sequence: delivery.get_first_sequence(),
+            first_sequence: delivery.get_first_position().sequence,
             credit_count: delivery.credit_count,
             received,
             logical_time: 0,
             rejections: Vec::new(),
             has_two_copies,
             is_match: true,
+            is_leader_confirmed: true,
+            generation: 1,
+            term: MAX_TERM,
         };
         self.sender.end_delivery(7, DeliveryKind::Credits);
         self.sender.handle_acknowledgement(self.state.get_ledger(), 7, &acknowledgement, |_, _| {})
@@ -285,10 +302,6 @@ impl TestSource {
         let mut states = Vec::new();
         self.sender.handle_acknowledgement(self.state.get_ledger(), 7, &acknowledgement, |_, state| states.push(state));
         states
-    }
-
-    fn reconcile_channel(&mut self) {
-        apply_transaction(&mut self.state, 4, |transaction| self.sender.reconcile_channel(transaction, 7));
     }
 
     fn get_position(&self, sequence: u64) -> ChannelPosition {
@@ -308,21 +321,30 @@ fn confirmation_resumes_when_the_source_has_two_copies_again() {
 }
 
 #[test]
-fn reconciliation_keeps_every_pending_credit() {
-    for generation in [1, 2] {
-        let mut source = TestSource::new();
-        source.set_protected_index(1);
-        let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
-        source.acknowledge_delivery(&delivery, source.get_position(0), true);
-        apply_transaction(&mut source.state, 3, |transaction| source.sender.settle_credits(transaction));
-        source.set_protected_index(3);
-        for expected in [AcknowledgementEffect::Continue, AcknowledgementEffect::Stop { is_new: true }] {
-            let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
-            let lost_position = ChannelPosition { sequence: 9, generation, checksum: 0 };
-            assert_eq!(source.acknowledge_delivery(&delivery, lost_position, true), expected);
+fn leader_of_an_earlier_term_than_an_acknowledgement_logs_no_credit() {
+    let mut source = TestSource::with_leading_record();
+    source.set_protected_index(2);
+    let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
+    for (term, expected_match) in [(MAX_TERM - 1, false), (MAX_TERM, true)] {
+        let mut log = TestLog::default();
+        let acknowledgement = log.apply_delivery(&mut CreditReceiver::new(&log.state, 1, term), &delivery);
+        assert_eq!([acknowledgement.is_match, !log.records.is_empty()], [expected_match; 2]);
+    }
+}
+
+#[test]
+fn reversal_applies_once_and_does_not_reopen_a_closed_account() {
+    for (is_open, expected_key, expected_value) in [(true, "k", "-29"), (false, "k/suspense", "-30")] {
+        let mut log = TestLog::default();
+        if is_open {
+            log.open_account();
         }
-        source.reconcile_channel();
-        assert_eq!([source.state.get_ledger().get_outbox().len(), source.sender.get_pending_count()], [1, 1]);
+        let reversals = vec![api::CreditReversal { credit: Some(Credit::new("k", 30)), ..Default::default() }];
+        let correction = api::ChannelCorrection { reversals, ..Default::default() };
+        let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
+        assert_eq!([(); 2].map(|()| log.apply_correction(&mut receiver, &correction)), [true, false]);
+        let [.., reversal, _] = &log.records[..] else { panic!("the correction has no records") };
+        assert_eq!((&reversal.key[..], &reversal.value[..]), (expected_key.as_bytes(), expected_value.as_bytes()));
     }
 }
 
@@ -333,10 +355,10 @@ fn credits_after_a_lost_position_become_holds_and_stay_pending() {
         log.open_account();
         source.set_protected_index(2);
         let delivery = source.create_delivery(DeliveryKind::Credits).unwrap();
-        log.apply_delivery(&mut CreditReceiver::new(&log.state, false), &delivery);
+        log.apply_delivery(&mut CreditReceiver::new(&log.state, 1, MAX_TERM), &delivery);
 
         // The acknowledgement is lost, and each credit is repeated in a separate delivery.
-        let mut receiver = CreditReceiver::new(&log.state, false);
+        let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
         source.set_protected_index(1);
         for _ in 0..2 {
             log.unreadable_keys.push(RowKey::for_received_position(0));
@@ -345,15 +367,15 @@ fn credits_after_a_lost_position_become_holds_and_stay_pending() {
             keys.insert(RowKey::for_settled_position(7));
             source.sender.load_position(7, &Rows::new(&mut LeaderState::new(&log), &log, keys, &mut [None]));
         }
-        source.reconcile_channel();
         log.unreadable_keys.push(RowKey::for_received_position(0));
+        assert!(log.apply_correction(&mut receiver, &api::ChannelCorrection { in_doubt: true, ..Default::default() }));
         for index in [1, 2] {
             source.set_protected_index(index);
             let states = source.deliver_credits(&mut log, &mut receiver);
             assert_eq!((log.get_balance(), states), (&b"61"[..], vec![CreditState::Pending]));
             assert_eq!(log.state.get_ledger().count_rejected_credits(), index);
             if has_failover {
-                receiver = CreditReceiver::new(&log.state, false);
+                receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
             }
         }
 
@@ -371,11 +393,11 @@ fn credits_after_a_lost_position_become_holds_and_stay_pending() {
 #[test]
 fn duplicate_whose_rejection_is_lost_stays_pending() {
     let (mut source, mut log) = (TestSource::with_leading_record(), TestLog::default());
-    let mut receiver = CreditReceiver::new(&log.state, false);
+    let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
     source.set_protected_index(2);
     log.apply_delivery(&mut receiver, &source.create_delivery(DeliveryKind::Credits).unwrap());
     let origin = CreditOrigin { source_group: 0, sequence: 1 };
-    log.unreadable_keys.push(RowKey::for_rejection(origin, source.get_position(1).checksum));
+    log.unreadable_keys.push(RowKey::for_rejection(origin, source.get_position(1).compute_checksum()));
     assert_eq!(source.deliver_credits(&mut log, &mut receiver), [CreditState::Pending, CreditState::Rejected]);
 
     let mut source_log = TestLog::default();

@@ -32,6 +32,8 @@ pub struct Transaction<'a> {
     pub(super) group: u32,
     pub(super) rows: &'a Rows,
     pub(crate) header: CommandHeader<'static>,
+    /// The time by which holds expire.
+    pub(super) hold_time_ms: u64,
     pub(super) timer_queues: &'a [TimerQueue],
     key_states: SmallVec<[Option<KeyState>; 4]>,
     /// The delay of each timer that the transaction has started.
@@ -50,6 +52,7 @@ impl<'a> Transaction<'a> {
             group,
             rows,
             header,
+            hold_time_ms: header.timestamp_ms,
             timer_queues: state.get_ledger().get_timer_queues(),
             key_states: rows.list_key_states(),
             new_timer_delays_ms: SmallVec::new(),
@@ -59,6 +62,11 @@ impl<'a> Transaction<'a> {
             encoded_records: Vec::with_capacity(256),
             counts: TransactionCounts::default(),
         }
+    }
+
+    /// Makes holds expire by `hold_time_ms` instead of the timestamp.
+    pub fn set_hold_time(&mut self, hold_time_ms: u64) {
+        self.hold_time_ms = hold_time_ms;
     }
 
     pub fn get_counts(&self) -> TransactionCounts {
@@ -78,6 +86,12 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn get_next_offset(&self) -> u64 {
         self.next_offset
+    }
+
+    /// Removes all records. The transaction takes no further one.
+    pub(super) fn discard_records(&mut self) {
+        self.encoded_records.clear();
+        self.next_offset = self.first_offset;
     }
 
     /// X12.
@@ -126,6 +140,10 @@ impl<'a> Transaction<'a> {
         self.rows.find_key(&RowKey::for_balance(key)).expect("the key of each balance change has been looked up")
     }
 
+    pub(super) fn has_key(&self, key: &[u8]) -> bool {
+        self.key_states[self.find_balance(key)].is_some()
+    }
+
     /// Logs `record` with the result of `change` as its value, and returns that.
     pub(super) fn change_balance(&mut self, record: RecordRef<'_>, change: api::BalanceChange) -> Result<i64, Refusal> {
         let position = self.find_balance(record.key);
@@ -145,7 +163,7 @@ impl<'a> Transaction<'a> {
         origin: Option<CreditOrigin>,
         generation: u64,
     ) -> bool {
-        let is_closed = credit.requires_existing && self.key_states[self.find_balance(credit.key)].is_none();
+        let is_closed = credit.requires_existing && !self.has_key(credit.key);
         let record = RecordRef { key: credit.key, headers: credit.headers, origin, ..RecordRef::default() };
         let change = api::BalanceChange { delta: credit.amount, minimum: None };
         if !is_closed && self.change_balance(record, change).is_ok() {
@@ -184,7 +202,7 @@ impl<'a> Transaction<'a> {
     pub(super) fn open_hold(&mut self, key: &[u8], api::NewHold { id, amount, timeout_ms }: &api::NewHold) {
         // The remainder must not reopen an account that has been closed meanwhile.
         let credit = CreditRef { key, amount: amount.cast_signed(), requires_existing: true, headers: &[] };
-        let hold = HoldRef { deadline_ms: self.header.timestamp_ms.saturating_add(*timeout_ms), credit };
+        let hold = HoldRef { deadline_ms: self.hold_time_ms.saturating_add(*timeout_ms), credit };
         let hold_offset = self.next_offset;
         self.add_system_record(SystemRecord::Hold { id, hold });
         self.counts.opened_holds += 1;
@@ -194,6 +212,14 @@ impl<'a> Transaction<'a> {
         } else {
             self.add_rounded_timer(id, hold_offset, *timeout_ms);
         }
+    }
+
+    /// Logs a later record of the open hold at `hold_offset`, and returns its offset.
+    pub(super) fn replace_hold(&mut self, id: &[u8], hold_offset: u64, hold: HoldRef<'_>) -> u64 {
+        let change = Some(LoggedChange { delta: 0, previous_offset: Some(hold_offset) });
+        self.add_system_record_with(SystemRecord::Hold { id, hold }, RecordRef { change, ..RecordRef::default() });
+        self.closed_hold_offsets.push(hold_offset);
+        self.next_offset - 1
     }
 
     /// Logs a timer whose delay is the largest power of two up to `remaining_ms`.
@@ -206,7 +232,7 @@ impl<'a> Transaction<'a> {
         let new_count = self.new_timer_delays_ms.iter().filter(|other_ms| **other_ms == delay_ms).count();
         let number = queue.map_or(0, |queue| queue.numbers.end) + new_count as u64;
         self.new_timer_delays_ms.push(delay_ms);
-        let timer = TimerRef { due_ms: self.header.timestamp_ms.saturating_add(delay_ms), hold_offset, hold_id };
+        let timer = TimerRef { due_ms: self.hold_time_ms.saturating_add(delay_ms), hold_offset, hold_id };
         self.add_system_record(SystemRecord::Timer { delay_ms, number, timer: Some(timer) });
     }
 
@@ -214,12 +240,22 @@ impl<'a> Transaction<'a> {
         self.closed_hold_offsets.contains(&hold_offset)
     }
 
-    /// Deletes the hold whose record is at `hold_offset`, and returns all but `captured_amount` to its key (X18).
-    pub(super) fn close_hold(&mut self, id: &[u8], (hold_offset, hold): (u64, HoldRef<'_>), captured_amount: i64) {
-        let record = SystemRecord::ClosedHold { id, hold, has_expired: hold.has_expired(self.header.timestamp_ms) };
+    /// Deletes the hold whose record is at `hold_offset`. With `origin`, that reverses a rejected credit.
+    pub(super) fn delete_hold(
+        &mut self,
+        id: &[u8],
+        (hold_offset, hold): (u64, HoldRef<'_>),
+        origin: Option<CreditOrigin>,
+    ) {
+        let record = SystemRecord::ClosedHold { id, hold, has_expired: hold.has_expired(self.hold_time_ms) };
         let change = LoggedChange { delta: -hold.credit.amount, previous_offset: Some(hold_offset) };
-        self.add_system_record_with(record, RecordRef { change: Some(change), ..RecordRef::default() });
+        self.add_system_record_with(record, RecordRef { change: Some(change), origin, ..RecordRef::default() });
         self.closed_hold_offsets.push(hold_offset);
+    }
+
+    /// Deletes a hold, and returns all but `captured_amount` to its key (X18).
+    pub(super) fn close_hold(&mut self, id: &[u8], row @ (_, hold): (u64, HoldRef<'_>), captured_amount: i64) {
+        self.delete_hold(id, row, None);
         if captured_amount < hold.credit.amount {
             self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None, 0);
         }

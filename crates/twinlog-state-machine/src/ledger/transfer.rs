@@ -1,7 +1,7 @@
 //! Decides the transfer of an append: its debit, its credits and its holds (X2, X17, X18).
 
 use smallvec::SmallVec;
-use twinlog_consensus::Generation;
+use twinlog_consensus::{Generation, Term};
 use twinlog_core::put_signed_varint;
 use twinlog_proto::v1::{self as api, CreditState, transfer::Funding};
 
@@ -14,6 +14,7 @@ use crate::{CreditOrigin, CreditRef, LedgerState, RecordRef, Refusal, RowKey, Sy
 pub struct Transfer<'a> {
     group: u32,
     generation: u64,
+    term: u64,
     request: &'a api::Transfer,
     /// The group of each credit.
     destination_groups: SmallVec<[u32; 8]>,
@@ -45,13 +46,13 @@ impl<'a> Transfer<'a> {
     /// `request` must be valid for `metadata`.
     pub fn new(
         group: u32,
-        generation: Generation,
+        (generation, term): (Generation, Term),
         request: &'a api::Transfer,
         metadata: &api::ClusterMetadata,
     ) -> Self {
         let resolve_group = |credit: &api::Credit| credit.resolve_group(metadata).expect("a valid credit has a group");
         let destination_groups = request.credits.iter().map(resolve_group).collect();
-        Self { group, generation: generation.0, request, destination_groups }
+        Self { group, generation: generation.0, term: term.0, request, destination_groups }
     }
 
     /// Iterates over the index and the group of each credit for another group.
@@ -79,9 +80,9 @@ impl<'a> Transfer<'a> {
     }
 
     /// Returns the ID of the transfer's hold if that is still open although its timer should have ended it.
-    pub fn find_overdue_hold(&self, rows: &Rows, timestamp_ms: u64) -> Option<&[u8]> {
+    pub fn find_overdue_hold(&self, rows: &Rows, hold_time_ms: u64) -> Option<&[u8]> {
         let Some(Funding::HoldId(hold_id)) = &self.request.funding else { return None };
-        rows.find_hold(hold_id)?.1.has_expired(timestamp_ms).then_some(&hold_id[..])
+        rows.find_hold(hold_id)?.1.has_expired(hold_time_ms).then_some(&hold_id[..])
     }
 
     fn compute_debit(&self) -> i64 {
@@ -105,8 +106,8 @@ impl<'a> Transfer<'a> {
                 &payer.key[..]
             }
             Funding::HoldId(hold_id) => {
-                let timestamp_ms = transaction.header.timestamp_ms;
-                let row = rows.find_hold(hold_id).filter(|(_, hold)| !hold.has_expired(timestamp_ms));
+                let hold_time_ms = transaction.hold_time_ms;
+                let row = rows.find_hold(hold_id).filter(|(_, hold)| !hold.has_expired(hold_time_ms));
                 let row @ (_, hold) = row.ok_or(Refusal::HoldNotOpen)?;
                 if debit > hold.credit.amount {
                     return Err(Refusal::HoldExceeded);
@@ -128,6 +129,7 @@ impl<'a> Transfer<'a> {
                 transaction.add_system_record(SystemRecord::Outbox {
                     destination_group,
                     generation: self.generation,
+                    term: self.term,
                     credit,
                 });
                 transaction.counts.sent_credits += 1;

@@ -93,6 +93,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::ExpireProducers(_)) => ("expire_producers", None),
         Some(Command::TimeMark(_)) => ("time_mark", None),
         Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),
+        Some(Command::RecoveryMark(_)) => ("recovery_mark", None),
         Some(Command::Seal { .. }) => ("seal", None),
     };
     let (index, term, subterm, checksum) =

@@ -187,7 +187,9 @@ impl History {
     ) -> Result<Vec<Record>, Refusal> {
         let (records, group) = (self.evaluate_append(request, state)?, request.group());
         let find_earlier_record = &|key: &[u8]| self.find_live_record(key, state).cloned();
-        let mut expected = ExpectedRecords { group, first_offset: state.end_offset, find_earlier_record, records };
+        let leadership = self.entry_ids.last().map_or((0, 0), |id| (id.generation.0, id.epoch.term.0));
+        let mut expected =
+            ExpectedRecords { group, leadership, first_offset: state.end_offset, find_earlier_record, records };
         let open_holds = self.ledger.list_open_holds(&self.records, state.end_offset);
         expected.add_transfer(request, &open_holds, timestamp_ms).map_err(|code| match code {
             ErrorCode::Overdraft => Refusal::Overdraft(0),
@@ -223,7 +225,7 @@ impl History {
                         self.offsets_by_key.entry(record.key.clone()).or_default().push(offset);
                     }
                     let api_record = record.clone().into();
-                    self.ledger.add_record(&record, &api_record);
+                    self.ledger.add_record(&api_record);
                     self.records.push(api_record);
                 }
                 self.apply_header(index, &header, state)?;
@@ -235,7 +237,7 @@ impl History {
             Command::Renewal { header, outcome_index, .. } => {
                 self.idempotency_keys.renew_key(index, &header, outcome_index)?
             }
-            Command::TimeMark(_) | Command::SetCursor { .. } | Command::Seal { .. } => {}
+            Command::TimeMark(_) | Command::SetCursor { .. } | Command::RecoveryMark(_) | Command::Seal { .. } => {}
             // Their outcomes stay here, so none of their sequences may be logged again.
             Command::ForgetProducers(_) => self.has_forgotten_producers = true,
             Command::Trim { before_offset } => {

@@ -217,6 +217,7 @@ fn check_get(
     let states = history.list_states(reply.end_offset).filter(|state| state.start_offset >= min_start_offset);
     let hold_keys = request.hold_ids.iter().cloned().map(SystemKey::Hold);
     let system_keys = hold_keys.chain(request.source_groups.iter().copied().map(SystemKey::Received));
+    let system_keys = system_keys.chain(request.destination_groups.iter().copied().map(SystemKey::Settled));
     let system_records = system_keys.map(|key| history.ledger.find_record(&history.records, &key, reply.end_offset));
     let find_records = |state| {
         request

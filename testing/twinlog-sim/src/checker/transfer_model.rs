@@ -12,6 +12,7 @@ use twinlog_proto::v1::{
 pub(crate) enum SystemKey {
     Hold(Bytes),
     Received(u32),
+    Settled(u32),
 }
 
 impl SystemKey {
@@ -19,6 +20,7 @@ impl SystemKey {
         match record.get_system_row()? {
             Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold) => Some(Self::Hold(hold.id.clone())),
             Row::Received(position) => Some(Self::Received(position.group)),
+            Row::Settled(settlement) => Some(Self::Settled(settlement.position?.group)),
             Row::Outbox(_) => None,
         }
     }
@@ -32,13 +34,12 @@ pub(crate) struct LedgerIndex {
     pub debits: BTreeMap<u32, Vec<u64>>,
     /// The records that apply or reject a credit, by its source.
     pub outcomes: BTreeMap<u32, Vec<u64>>,
-    /// The destination and the last sequence that the record at an offset removes from the outbox.
-    pub settlements: BTreeMap<u64, (u32, u64)>,
+    /// The offset of the record that reverses an outcome, by that of the outcome.
+    pub reversals: BTreeMap<u64, u64>,
 }
 
 impl LedgerIndex {
-    pub fn add_record(&mut self, stored: &twinlog_state_machine::Record, record: &Record) {
-        use twinlog_state_machine::SystemRecord as Stored;
+    pub fn add_record(&mut self, record: &Record) {
         if let Some(key) = SystemKey::from_record(record) {
             self.offsets_by_key.entry(key).or_default().push(record.offset);
         }
@@ -46,13 +47,12 @@ impl LedgerIndex {
             self.debits.entry(credit.group()).or_default().push(record.offset);
         }
         if let Some(source_group) = record.source_group {
-            self.outcomes.entry(source_group).or_default().push(record.offset);
-        }
-        if stored.attributes.is_system
-            && let Ok(Stored::Settled { destination_group, position, is_reconciliation: false }) =
-                Stored::parse(&stored.key, &stored.value, false)
-        {
-            self.settlements.insert(record.offset, (destination_group, position.sequence));
+            let outcomes = self.outcomes.entry(source_group).or_default();
+            if !is_reversal(record) {
+                outcomes.push(record.offset);
+            } else if let Some(offset) = outcomes.iter().rfind(|offset| !self.reversals.contains_key(offset)) {
+                self.reversals.insert(*offset, record.offset);
+            }
         }
     }
 
@@ -60,13 +60,18 @@ impl LedgerIndex {
     pub fn find_record<'a>(&self, records: &'a [Record], key: &SystemKey, end_offset: u64) -> Option<&'a Record> {
         let offset = self.offsets_by_key.get(key)?.iter().rfind(|offset| **offset < end_offset)?;
         Some(&records[*offset as usize])
-            .filter(|record| matches!(record.get_system_row(), Some(Row::Hold(_) | Row::Received(_))))
+            .filter(|record| matches!(record.get_system_row(), Some(Row::Hold(_) | Row::Received(_) | Row::Settled(_))))
     }
 
     pub fn list_open_holds<'a>(&self, records: &'a [Record], end_offset: u64) -> Vec<&'a Hold> {
         let latest_records = self.offsets_by_key.keys().filter_map(|key| self.find_record(records, key, end_offset));
         latest_records.filter_map(get_open_hold).collect()
     }
+}
+
+pub(crate) fn is_reversal(record: &Record) -> bool {
+    record.source_group.is_some()
+        && (record.delta.is_some_and(|delta| delta < 0) || matches!(record.get_system_row(), Some(Row::ClosedHold(_))))
 }
 
 pub(crate) fn get_debited_credit(record: &Record) -> Option<&Credit> {
@@ -81,6 +86,8 @@ pub(crate) fn get_open_hold(record: &Record) -> Option<&Hold> {
 pub(crate) struct ExpectedRecords<'a> {
     pub group: u32,
     pub first_offset: u64,
+    /// The generation and the term of the entry.
+    pub leadership: (u64, u64),
     /// Returns the latest record of a key before the append.
     pub find_earlier_record: &'a dyn Fn(&[u8]) -> Option<Record>,
     pub records: Vec<Record>,
@@ -186,7 +193,12 @@ impl ExpectedRecords<'_> {
                 self.add_credit(credit, Some((self.group, sequence)), false);
             } else {
                 self.add_row(
-                    Some(Row::Outbox(OutboxCredit { sequence, credit: Some(credit.clone()) })),
+                    Some(Row::Outbox(OutboxCredit {
+                        sequence,
+                        credit: Some(credit.clone()),
+                        generation: self.leadership.0,
+                        term: self.leadership.1,
+                    })),
                     Record::default(),
                 );
             }

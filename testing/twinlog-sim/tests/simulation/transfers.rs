@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use twinlog_cluster::RepairScope;
 use twinlog_proto::v1::{
     AppendRequest, Credit, CreditState, ErrorCode, NewRecord, Payer, call::Request, call_reply::Result as CallResult,
 };
@@ -54,6 +55,12 @@ fn create_config(seed: u64, node_count: u32, group_count: u32, request_rate: f64
     SimulationConfig { transfer_share: 1.0, channel_message_loss: 0.0, request_rate, ..config }
 }
 
+/// Returns a group that has no replica on `node_ids`.
+fn find_group_outside(simulation: &Simulation, group_count: u32, node_ids: [u32; 2]) -> u32 {
+    let is_outside = |group: &u32| simulation.find_pair(*group).unwrap().iter().all(|id| !node_ids.contains(id));
+    (0..group_count).find(is_outside).expect("a group is on the other nodes")
+}
+
 /// Transfers 1 between two groups, and returns the state of the credit after up to 300 ms.
 fn execute_transfer(
     simulation: &mut Simulation,
@@ -103,19 +110,40 @@ fn unavailable_group_fills_only_its_own_channel_and_shows_in_the_status() -> Tes
 }
 
 #[test]
-fn leader_without_a_recent_proof_of_leadership_logs_no_credit() -> TestResult {
-    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
-    let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
-    let source =
-        (1..4).find(|group| simulation.find_pair(*group).unwrap().iter().all(|id| !pair.contains(id))).unwrap();
-    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
-    simulation.run_for(SECOND)?;
-    for to in [Target::Node(follower), Target::Witness] {
-        simulation.start_fault(Fault::Cut { from: Target::Node(leader), to });
+fn outdated_leader_logs_no_credit_without_its_predecessor() -> TestResult {
+    for has_source_failover in [false, true] {
+        let mut simulation = start_cluster(create_config(0, 6, 18, 0.0))?;
+        let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
+        let source = find_group_outside(&simulation, 18, pair);
+        let source_pair = simulation.find_pair(source).unwrap();
+        assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+        let pause = simulation.start_fault(Fault::Pause { node_id: leader });
+        let cut_links = |simulation: &mut Simulation, node_id, other| {
+            [(Target::Node(node_id), other), (other, Target::Node(node_id))]
+                .map(|(from, to)| simulation.start_fault(Fault::Cut { from, to }))
+        };
+        let cuts: Vec<_> = (0..6).map(|node_id| cut_links(&mut simulation, leader, Target::Node(node_id))).collect();
+        cut_links(&mut simulation, leader, Target::Witness);
+        simulation.run_for(2 * SECOND)?;
+        assert!(execute_transfer(&mut simulation, source, 0)?.is_ok());
+        simulation.run_for(3 * SECOND)?;
+        assert_eq!(simulation.count_credits_in_transit(), 0);
+        if has_source_failover {
+            simulation.start_fault(Fault::Kill { node_id: source_pair[0] });
+            simulation.run_for(3 * SECOND)?;
+        }
+
+        // Only the paused leader gets the third credit.
+        let sender = source_pair[usize::from(has_source_failover)];
+        simulation.start_fault(Fault::Kill { node_id: follower });
+        cuts[sender as usize].into_iter().for_each(|cut| simulation.end_fault(cut));
+        assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
+        simulation.run_for(2 * SECOND)?;
+        simulation.end_fault(pause);
+        simulation.run_for(SECOND)?;
+        simulation.finish()?;
     }
-    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
-    assert_eq!(simulation.sum_metric("applied_credits")?, 1);
-    simulation.finish()
+    Ok(())
 }
 
 #[test]
@@ -175,7 +203,7 @@ fn forced_recovery_from_the_fenced_replica_loses_no_money() -> TestResult {
 }
 
 #[test]
-fn loss_of_both_copies_stops_the_channels_of_a_group_until_they_are_reconciled() -> TestResult {
+fn loss_of_both_copies_stops_the_channels_of_a_group_until_they_are_repaired() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
     let lost_node_ids = simulation.find_pair(0).unwrap();
     let is_intact = |group: &u32| simulation.find_pair(*group).unwrap().iter().all(|id| !lost_node_ids.contains(id));
@@ -203,7 +231,8 @@ fn loss_of_both_copies_stops_the_channels_of_a_group_until_they_are_reconciled()
         Ok(simulation.list_transfer_statuses()?.iter().map(|status| status.stopped_channel_count).sum::<u64>() == 2)
     })?;
     simulation.finish()?;
-    assert_eq!(simulation.take_statistics().get_count("reconciliations"), 2);
+    let statistics = simulation.take_statistics();
+    assert_eq!(["planned_reversals", "planned_replays"].map(|name| statistics.get_count(name)), [1, 1]);
     for (source, destination) in channels {
         assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
     }
@@ -225,6 +254,46 @@ fn credits_flow_during_a_rack_cut_and_survive_the_loss_of_a_lone_leader() -> Tes
         simulation.end_fault(cut);
         simulation.finish()?;
         assert_eq!(simulation.take_statistics().get_count("groups_with_two_copy_loss"), 0, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Wipes the rack of `NODE_A` while node 1 has missed two seconds of the load, and recovers all groups.
+fn lose_rack_while_node_is_down(simulation: &mut Simulation, group_count: u32) -> TestResult {
+    let pairs: Vec<_> = (0..group_count).map(|group| simulation.find_pair(group).unwrap()).collect();
+    let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
+    simulation.run_for(2 * SECOND)?;
+    for node_id in [NODE_A, NODE_A + 2] {
+        simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
+    }
+    simulation.end_fault(kill);
+    simulation.run_for(3 * SECOND)?;
+    for (group, _) in (0..).zip(pairs).filter(|(_, pair)| pair.contains(&1)) {
+        assert!(simulation.recover_group(group, 1, None)?);
+    }
+    wait_until_paired(simulation)?;
+    simulation.run_for(3 * SECOND)
+}
+
+#[test]
+fn interrupted_and_repeated_repairs_under_load_conserve_money_through_two_losses_of_a_rack() -> TestResult {
+    for seed in 0..3 {
+        let mut simulation = start_cluster(create_config(seed, 4, 4, 200.0))?;
+        for max_call_count in [2, 5] {
+            lose_rack_while_node_is_down(&mut simulation, 4)?;
+            let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+            assert!(simulation.execute_channel_repair(&plan, max_call_count)?.is_err());
+            let later_plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+            simulation.execute_channel_repair(&later_plan, usize::MAX)?.unwrap();
+            let error = simulation.execute_channel_repair(&plan, usize::MAX)?.unwrap_err();
+            assert_eq!(error.code(), ErrorCode::ConditionFailed);
+            assert!(simulation.plan_channel_repair(RepairScope::AllGroups)?.unwrap().channels.is_empty());
+        }
+        simulation.finish()?;
+        let statistics = simulation.take_statistics();
+        let counts =
+            ["planned_reversals", "planned_replays", "incomplete_repairs"].map(|name| statistics.get_count(name));
+        assert!(counts[0].min(counts[1]) >= 20 && counts[2] == 0, "seed {seed}: {counts:?}");
     }
     Ok(())
 }

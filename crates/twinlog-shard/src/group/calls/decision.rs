@@ -53,7 +53,12 @@ impl Group {
         }
         let transfer = request.transfer.as_deref().map(|transfer| {
             self.start_ledger(context);
-            let transfer = Transfer::new(self.id.0, self.replica.get_generation(), transfer, &context.metadata);
+            let transfer = Transfer::new(
+                self.id.0,
+                (self.replica.get_generation(), self.replica.get_epoch().term),
+                transfer,
+                &context.metadata,
+            );
             transfer.visit_keys(&Rows::default(), |key| reads.row_keys.insert(key));
             transfer
         });

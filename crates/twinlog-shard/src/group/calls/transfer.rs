@@ -43,10 +43,12 @@ impl Group {
         evaluation: Evaluation,
     ) -> (Bytes, Result<api::AppendReply, api::Error>) {
         let header = self.prepare_command_header(context);
-        if let Some(hold_id) = transfer.find_overdue_hold(rows, header.timestamp_ms) {
+        let hold_time_ms = context.get_hold_time_ms(self.get_leader_state());
+        if let Some(hold_id) = transfer.find_overdue_hold(rows, hold_time_ms) {
             self.report_overdue_hold(hold_id);
         }
-        let transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
+        let mut transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
+        transaction.set_hold_time(hold_time_ms);
         let (command, result) = append.encode_transfer(&mut context.encoder, transaction, evaluation, transfer);
         let reply = result.map(|(reply, counts)| {
             context.add_transaction_counts(counts);
@@ -96,14 +98,36 @@ impl Group {
 
     /// X11.
     pub(super) fn start_reconciliation(&mut self, context: &mut ShardContext, call: Call<api::ReconcileRequest>) {
-        let header = self.create_header(context);
-        match self.reconcile_channel(context, &call.request) {
-            Ok(index) => {
-                let reply = Reply::Reconcile(api::ReconcileReply { header: Some(header) });
-                self.reply_after_commit(context, call.caller, index, reply, 1);
-            }
-            Err(error) => self.reject_after_confirmation(context, call.caller, error.with_header(header)),
+        let Call { caller, request } = call;
+        if let Err(error) = self.check_generation(context, Some(request.generation)) {
+            return self.reject_after_confirmation(context, caller, error);
         }
+        let Some(correction) = request.correction else {
+            let index = self.log_channel_check(context, request.checked_logical_time);
+            return self.finish_reconciliation(context, caller, index.map(|_| Ok(())));
+        };
+        match self.request_capacity(context, self.get_capacity(context, 1)) {
+            Ok(()) => self.queue_correction(context, Call { caller, request: correction }),
+            Err(error) => context.refuse_call(caller, error),
+        }
+    }
+
+    /// Answers a `Reconcile` that has logged the last entry, has failed, or for `None` could not log its entry.
+    pub(in crate::group) fn finish_reconciliation(
+        &mut self,
+        context: &mut ShardContext,
+        caller: Caller,
+        result: Option<Result<(), api::Error>>,
+    ) {
+        let header = self.create_header(context);
+        if let Some(Err(error)) = result {
+            return self.reject_after_confirmation(context, caller, error.with_header(header));
+        }
+        let state = self.leader_state.as_ref().map(|leader| &leader.state);
+        let (end_offset, logical_time) =
+            state.map_or((0, 0), |state| (state.get_next_offset(), state.get_logical_time()));
+        let reply = Reply::Reconcile(api::ReconcileReply { header: Some(header), end_offset, logical_time });
+        self.reply_after_commit(context, caller, result.map(|_| self.replica.get_log().get_last_index()), reply, 1);
     }
 
     fn reject_after_confirmation(&mut self, context: &mut ShardContext, caller: Caller, error: api::Error) {

@@ -2,6 +2,8 @@
 
 use std::task::Poll;
 
+use twinlog_state_machine::AppliedState;
+
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -17,13 +19,12 @@ impl Group {
             return ledger.expiry_lookup.cancel_lookup();
         }
         if !ledger.expiry_lookup.is_started() {
-            let timestamp_ms = context.clock.estimate_unix_ms(context.now).max(leader.state.get_last_timestamp_ms());
-            let due_ms = ledger.expiry.find_next_due_ms(leader.state.get_ledger());
-            ledger.is_expiry_due = due_ms.is_some_and(|due_ms| due_ms <= timestamp_ms);
+            let hold_time_ms = context.get_hold_time_ms(&leader.state);
+            ledger.is_expiry_due = ledger.expiry.is_due(leader.state.get_ledger(), hold_time_ms);
             if !ledger.is_expiry_due || ledger.timer_index > self.replica.get_commit_index() {
                 return;
             }
-            ledger.expiry.start_batch(leader.state.get_ledger(), timestamp_ms);
+            ledger.expiry.start_batch(leader.state.get_ledger(), hold_time_ms);
         }
         let expiry = &ledger.expiry;
         match ledger.expiry_lookup.poll_rows(context, self.id, leader, |rows, visit| expiry.visit_keys(rows, visit)) {
@@ -48,5 +49,15 @@ impl Group {
         if let Some(ledger) = &mut self.ledger {
             ledger.timer_index = self.replica.get_log().get_last_index();
         }
+    }
+}
+
+impl ShardContext {
+    /// Returns the time by which the holds of `state` expire. Unlike a timestamp, it follows a confirmed time back.
+    pub(in crate::group) fn get_hold_time_ms(&self, state: &AppliedState) -> u64 {
+        let unix_ms = self.clock.estimate_unix_ms(self.now);
+        let min_time_ms = state.get_ledger().get_min_hold_time_ms(state.get_last_timestamp_ms());
+        let is_step_back = self.clock.has_confirmed_origin() && unix_ms + self.clock.get_age_error_ms() < min_time_ms;
+        if is_step_back { unix_ms } else { unix_ms.max(min_time_ms) }
     }
 }

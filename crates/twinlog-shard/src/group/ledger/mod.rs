@@ -4,6 +4,7 @@
 
 mod holds;
 mod receiving;
+mod repair;
 mod row_lookup;
 mod sending;
 mod status;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound, prefetch_value};
+use twinlog_proto::v1::{ChannelCorrection, ErrorCode};
 use twinlog_state_machine::{
     CreditReceiver, CreditSender, HoldExpiry, LedgerState, Rows, Transaction, TransactionCounts,
 };
@@ -21,7 +23,7 @@ use twinlog_storage::ReadId;
 use self::receiving::{Inbox, PendingAcknowledgement};
 use self::row_lookup::RowLookup;
 use super::Group;
-use crate::calls::KeyLookupResult;
+use crate::calls::{Call, KeyLookupResult};
 use crate::channels::LedgerHandle;
 use crate::context::ShardContext;
 
@@ -33,6 +35,8 @@ const TIMERS_PER_SETTLEMENT: u8 = 4;
 pub(crate) struct LedgerLeader {
     handle: LedgerHandle,
     sender: CreditSender,
+    /// The start of this state, if an earlier leader may have settled credits.
+    inherited_at: Option<MonotonicTime>,
     inbox: Inbox,
     /// In ascending order of index.
     acknowledgements: VecDeque<PendingAcknowledgement>,
@@ -52,22 +56,28 @@ pub(crate) struct LedgerLeader {
     inbox_lookup: RowLookup,
     expiry_lookup: RowLookup,
     position_lookup: RowLookup,
+    /// The corrections of channels that wait for `correction_lookup`.
+    corrections: VecDeque<Call<Box<ChannelCorrection>>>,
+    correction_lookup: RowLookup,
 }
 
 impl Group {
     /// Creates the [`LedgerLeader`] of a leader that has none.
     pub(super) fn start_ledger(&mut self, context: &mut ShardContext) {
         let (None, Some(leader)) = (&self.ledger, &self.leader_state) else { return };
-        let (handle, is_recovered) = (context.channels.create_handle(self.id), self.replica.get_generation().0 > 1);
+        let handle = context.channels.create_handle(self.id);
+        let (generation, term) = (self.replica.get_generation().0, self.replica.get_epoch().term.0);
+        context.channels.router.initialize_attempt_numbers(|| context.random.random_range(1..1 << 34));
         // The groups that a node takes over together must not settle together.
         let delay = TIMER_PERIOD.mul_f64(context.random.random());
         context.channels.start_timer(context.now.monotonic + delay, handle);
         self.ledger = Some(Box::new(LedgerLeader {
             handle,
-            sender: CreditSender::new(&leader.state, is_recovered),
+            sender: CreditSender::new(&leader.state, generation),
+            inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
             inbox: Inbox::default(),
             acknowledgements: VecDeque::new(),
-            receiver: CreditReceiver::new(&leader.state, is_recovered),
+            receiver: CreditReceiver::new(&leader.state, generation, term),
             expiry: HoldExpiry::default(),
             is_expiry_due: false,
             timers_since_settlement: context.random.random_range(0..TIMERS_PER_SETTLEMENT),
@@ -78,12 +88,15 @@ impl Group {
             inbox_lookup: RowLookup::default(),
             expiry_lookup: RowLookup::default(),
             position_lookup: RowLookup::default(),
+            corrections: VecDeque::new(),
+            correction_lookup: RowLookup::default(),
         }));
         self.track_outbox(context);
     }
 
     /// Continues the transfers and holds that a new leader has inherited.
     pub(super) fn resume_ledger(&mut self, context: &mut ShardContext) {
+        self.prepare_recovery_mark(context);
         if self.leader_state.as_ref().is_some_and(|leader| leader.state.has_ledger()) {
             self.start_ledger(context);
         }
@@ -94,6 +107,10 @@ impl Group {
         context.channels.outbox_bytes -= ledger.charged_bytes;
         context.calls.credit_waits.end_group_waits(self.id);
         ledger.reject_all_deliveries(context, self.find_leader_hint(context));
+        for call in ledger.corrections {
+            context
+                .refuse_call(call.caller, self.create_leader_error(context, ErrorCode::NotLeader, "no longer leads"));
+        }
     }
 
     /// Starts to load what [`Self::advance_ledger`] needs into the CPU's cache.
@@ -108,6 +125,9 @@ impl Group {
     /// Does the work that new deliveries, commits and copies allow.
     #[inline]
     pub(super) fn advance_ledger(&mut self, context: &mut ShardContext) {
+        if !context.channels.unlogged_marks.is_empty() {
+            self.log_recovery_mark(context);
+        }
         if self.ledger.is_some() {
             self.apply_deliveries(context);
             self.expire_holds(context);
@@ -149,6 +169,9 @@ impl Group {
         } else if ledger.position_lookup.awaits_read(read_id) {
             ledger.position_lookup.set_result(result);
             self.load_settled_positions(context);
+        } else if ledger.correction_lookup.awaits_read(read_id) {
+            ledger.correction_lookup.set_result(result);
+            self.apply_corrections(context);
         }
         self.mark_ready(context);
     }
@@ -164,6 +187,7 @@ impl Group {
         let header = self.prepare_command_header(context);
         let state = &self.leader_state.as_ref()?.state;
         let mut transaction = Transaction::new(self.id.0, state, rows, header);
+        transaction.set_hold_time(context.get_hold_time_ms(state));
         let result = fill_transaction(self.ledger.as_mut()?, state.get_ledger(), &mut transaction);
         let counts = transaction.get_counts();
         let Some(command) = transaction.into_command(&mut context.encoder) else { return Some(result) };

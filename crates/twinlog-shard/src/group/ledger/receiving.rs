@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 use std::task::Poll;
-use std::time::Duration;
 
-use twinlog_consensus::{LogIndex, MonotonicTime, NodeId, ReadRound, ReadStatus, Replica};
+use twinlog_consensus::{LogIndex, NodeId, ReadRound, ReadStatus};
 use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery};
 
 use super::LedgerLeader;
@@ -24,46 +23,20 @@ type ReplyAddress = (NodeId, AttemptTag);
 /// The deliveries of the current loop iteration, and those behind a disk read.
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// Each with its arrival time.
-    deliveries: VecDeque<(ReplyAddress, MonotonicTime, Delivery)>,
+    deliveries: VecDeque<(ReplyAddress, Delivery)>,
     byte_count: usize,
     /// How many of the deliveries share the next entry.
     batch_length: usize,
-    /// The latest time at which this leader is known to have been current.
-    confirmed_at: Option<MonotonicTime>,
-    /// The read round that the first delivery waits for, and its start time.
-    pending_round: Option<(ReadRound, MonotonicTime)>,
 }
 
 impl Inbox {
-    /// Selects the next batch among the deliveries that arrived at most `max_proof_age` after a proof of leadership.
-    /// Returns false while a read round is pending. An outdated leader would log a credit without its predecessors,
-    /// and a forced recovery that keeps its log would hide their loss (X11).
-    fn select_batch(&mut self, replica: &mut Replica, now: MonotonicTime, max_proof_age: Duration) -> bool {
-        loop {
-            let end_time = self.confirmed_at.map(|time| time + max_proof_age);
-            let deliveries = self.deliveries.iter().take_while(|(_, arrived_at, _)| Some(*arrived_at) <= end_time);
-            self.batch_length = CreditReceiver::count_batch(deliveries.map(|(.., delivery)| delivery));
-            if self.batch_length > 0 {
-                return true;
-            }
-            let (round, started_at) =
-                *self.pending_round.get_or_insert_with(|| (replica.start_read().expect("the replica leads"), now));
-            if replica.get_read_status(round) != ReadStatus::Confirmed {
-                return false;
-            }
-            (self.confirmed_at, self.pending_round) = (self.confirmed_at.max(Some(started_at)), None);
-        }
-    }
-
     fn iterate_batch(&self) -> impl Iterator<Item = &Delivery> {
-        self.deliveries.range(..self.batch_length).map(|(.., delivery)| delivery)
+        self.deliveries.range(..self.batch_length).map(|(_, delivery)| delivery)
     }
 
     fn remove_deliveries(&mut self, count: usize) -> impl Iterator<Item = ReplyAddress> {
-        self.byte_count -=
-            self.deliveries.range(..count).map(|(.., delivery)| delivery.get_byte_count()).sum::<usize>();
-        self.deliveries.drain(..count).map(|(address, ..)| address)
+        self.byte_count -= self.deliveries.range(..count).map(|(_, delivery)| delivery.get_byte_count()).sum::<usize>();
+        self.deliveries.drain(..count).map(|(address, _)| address)
     }
 }
 
@@ -71,8 +44,6 @@ pub(super) struct PendingAcknowledgement {
     address: ReplyAddress,
     /// The last entry that the decision saw.
     required_index: LogIndex,
-    /// Set if the decision has logged that entry.
-    logged_at: Option<MonotonicTime>,
     /// Set if the commit of that entry does not prove the acknowledgement.
     read_round: Option<ReadRound>,
     acknowledgement: Acknowledgement,
@@ -115,7 +86,7 @@ impl Group {
             return context.reject_delivery(address, self.find_leader_hint(context));
         };
         ledger.inbox.byte_count += delivery.get_byte_count();
-        ledger.inbox.deliveries.push_back((address, context.now.monotonic, delivery));
+        ledger.inbox.deliveries.push_back((address, delivery));
         self.mark_ready(context);
     }
 
@@ -129,7 +100,7 @@ impl Group {
         while self.ledger.as_deref().is_some_and(is_ready) && self.apply_delivery_batch(context).is_ready() {}
     }
 
-    /// Logs or rejects the first deliveries of the inbox, or starts a read round or a disk read for them.
+    /// Logs or rejects the first deliveries of the inbox, or starts a disk read for them.
     fn apply_delivery_batch(&mut self, context: &mut ShardContext) -> Poll<()> {
         let can_log = self.can_serve_calls(context)
             && self.check_record_progress(context)
@@ -143,9 +114,9 @@ impl Group {
             return Poll::Ready(());
         }
         let LedgerLeader { inbox, inbox_lookup, receiver, .. } = ledger;
-        let (now, previous_index) = (context.now.monotonic, self.replica.get_log().get_last_index());
-        if !inbox_lookup.is_started() && !inbox.select_batch(&mut self.replica, now, context.config.fence_timeout / 2) {
-            return Poll::Pending;
+        let previous_index = self.replica.get_log().get_last_index();
+        if !inbox_lookup.is_started() {
+            inbox.batch_length = CreditReceiver::count_batch(inbox.deliveries.iter().map(|(_, delivery)| delivery));
         }
         let rows = match inbox_lookup.poll_rows(context, self.id, leader, |rows, visit| {
             inbox.iterate_batch().for_each(|delivery| receiver.visit_keys(delivery, rows, &mut *visit));
@@ -164,12 +135,14 @@ impl Group {
             return Poll::Ready(());
         };
         let required_index = self.replica.get_log().get_last_index();
-        for (address, acknowledgement) in ledger.inbox.remove_deliveries(acknowledgements.len()).zip(acknowledgements) {
+        for (address, mut acknowledgement) in
+            ledger.inbox.remove_deliveries(acknowledgements.len()).zip(acknowledgements)
+        {
             let read_round = (!acknowledgement.is_match).then(|| self.replica.start_read().expect("the replica leads"));
+            acknowledgement.is_leader_confirmed = required_index > previous_index || read_round.is_some();
             ledger.acknowledgements.push_back(PendingAcknowledgement {
                 address,
                 required_index,
-                logged_at: (required_index > previous_index).then_some(now),
                 read_round,
                 acknowledgement,
             });
@@ -189,7 +162,6 @@ impl Group {
             }
             let Some(ledger) = &mut self.ledger else { return };
             let Some(pending) = ledger.acknowledgements.pop_front() else { return };
-            ledger.inbox.confirmed_at = ledger.inbox.confirmed_at.max(pending.logged_at);
             let PendingAcknowledgement { address: (node_id, tag), mut acknowledgement, .. } = pending;
             acknowledgement.has_two_copies = has_two_copies;
             context.channels.router.send_reply(node_id, tag, &DeliveryReply::Acknowledgement(acknowledgement));

@@ -9,23 +9,28 @@ use twinlog_state_machine::{Acknowledgement, AcknowledgementEffect, DeliveryKind
 
 use super::LedgerLeader;
 use crate::calls::EntryLocation;
-use crate::channels::DeliveryTask;
+use crate::channels::{ChannelRouter, DeliveryTask};
 use crate::context::ShardContext;
 use crate::group::Group;
 
 /// The most memory of one group's outbox. With the producers, its encoding must fit into a frame.
 const MAX_GROUP_OUTBOX_BYTES: usize = 24 << 20;
-/// The outboxes of a node's leaders may take this fraction of storage's memory budget.
+/// The outboxes of a node's leaders may take this fraction of storage's memory budget, and so may those of its followers.
 const NODE_OUTBOX_DIVISOR: u64 = 16;
 /// Above half of either limit, only the channels whose pending credits are younger take further ones.
 const BACKLOG_AGE: Duration = Duration::from_secs(2);
 
+impl ShardContext {
+    pub fn get_max_outbox_bytes(&self) -> usize {
+        (self.storage.get_memory_budget_bytes() / NODE_OUTBOX_DIVISOR) as usize
+    }
+}
+
 impl LedgerLeader {
     /// Returns whether the group's outbox, or those of the node, take the `divisor`-th part of their limit.
     pub(super) fn exceeds_memory_share(&self, context: &ShardContext, divisor: usize) -> bool {
-        let max_node_bytes = (context.storage.get_memory_budget_bytes() / NODE_OUTBOX_DIVISOR) as usize;
         self.charged_bytes >= MAX_GROUP_OUTBOX_BYTES / divisor
-            || context.channels.outbox_bytes >= max_node_bytes / divisor
+            || context.channels.outbox_bytes >= context.get_max_outbox_bytes() / divisor
     }
 
     /// Queues the deliveries that the channel to `destination_group` needs and does not have in progress.
@@ -58,7 +63,10 @@ impl Group {
     ) -> Result<(), api::Error> {
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return Ok(()) };
         let state = leader.state.get_ledger();
-        let exceeds_share = |divisor| ledger.exceeds_memory_share(context, divisor);
+        let peer =
+            self.replica.get_peer().filter(|_| !self.is_solo()).and_then(|peer| context.peers.nodes.get(&peer.node_id));
+        let peer_percent = peer.map_or(0, |peer| peer.detector.get_report().extension.follower_outbox_percent as usize);
+        let exceeds_share = |divisor| ledger.exceeds_memory_share(context, divisor) || peer_percent >= 100 / divisor;
         if ledger.sender.get_pending_count() + MAX_CREDITS <= context.config.max_credits_per_channel
             && !exceeds_share(2)
         {
@@ -114,13 +122,15 @@ impl Group {
     pub fn encode_delivery(
         &mut self,
         metadata: &api::ClusterMetadata,
+        router: &ChannelRouter,
         task: DeliveryTask,
         output: &mut Vec<u8>,
     ) -> Option<usize> {
         let ledger = self.ledger.as_mut().filter(|ledger| ledger.handle == task.source)?;
         let (state, group) = (self.leader_state.as_ref()?.state.get_ledger(), task.destination_group.0);
-        let is_recovered = metadata.generations.get(&group).is_some_and(|generation| *generation > 1);
-        ledger.sender.encode_delivery(state, (group, task.kind), is_recovered, output)
+        let max_term = router.find_max_term(task.destination_group, ledger.inherited_at);
+        let max_term = max_term.filter(|_| metadata.get_generation(group) == 1);
+        ledger.sender.encode_delivery(state, (group, task.kind), max_term, output)
     }
 
     /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.
@@ -182,30 +192,6 @@ impl Group {
             });
             self.record_timer_entry();
         }
-    }
-
-    /// Logs that a stopped channel continues from the position of its destination, and returns the index of that entry.
-    pub(in crate::group) fn reconcile_channel(
-        &mut self,
-        context: &mut ShardContext,
-        request: &api::ReconcileRequest,
-    ) -> Result<Option<LogIndex>, api::Error> {
-        let group = request.destination_group;
-        let channel_name = format!("the channel from group {} to group {group}", self.id);
-        let Some(channel) = self.iterate_stopped_channels().find(|channel| channel.destination_group == group) else {
-            return Err(api::Error::not_applied(ErrorCode::ConditionFailed, format!("{channel_name} is not stopped")));
-        };
-        if channel.received_sequence != request.received_sequence {
-            let (actual, expected) = (channel.received_sequence, request.received_sequence);
-            let message = format!("{channel_name} has received_sequence {actual}, expected {expected}");
-            return Err(api::Error::not_applied(ErrorCode::ConditionFailed, message));
-        }
-        tracing::warn!(?channel, "an operator resumes a stopped channel");
-        self.settle_credits(context);
-        let result = self.log_transaction(context, &Rows::default(), |ledger, _, transaction| {
-            ledger.sender.reconcile_channel(transaction, group);
-        });
-        Ok(result.map(|()| self.replica.get_log().get_last_index()))
     }
 
     /// Replaces the pending states of `reply` by those that acknowledgements have shown.

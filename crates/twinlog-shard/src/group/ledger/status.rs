@@ -1,5 +1,7 @@
 //! Reports the pending and rejected credits, the holds and the stopped channels of a leader.
 
+use std::collections::BTreeMap;
+
 use twinlog_consensus::ReadStatus;
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS};
 use twinlog_proto::v1 as api;
@@ -29,6 +31,8 @@ impl Group {
 
     /// Adds the group to `status` if this replica leads it.
     pub fn add_transfer_status(&self, context: &ShardContext, status: &mut api::TransferStatus) {
+        let is_unchecked = self.find_recovery_mark(context).is_some_and(|mark| !mark.checked);
+        status.unchecked_group_count += u64::from(is_unchecked && context.allows_transfers());
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return };
         let (state, unix_ms) = (leader.state.get_ledger(), context.clock.estimate_unix_ms(context.now));
         let raise_age = |age_ms: &mut u64, timestamp_ms: Option<u64>| {
@@ -39,6 +43,7 @@ impl Group {
             raise_age(&mut status.oldest_pending_credit_age_ms, oldest_credit.map(|credit| credit.timestamp_ms));
         }
         raise_age(&mut status.oldest_rejected_credit_age_ms, state.get_oldest_rejection_ms());
+        status.ledger_group_count += u64::from(leader.state.has_ledger());
         status.pending_credit_count += ledger.sender.get_pending_count() as u64;
         status.rejected_credit_count += state.count_rejected_credits();
         status.open_hold_count += state.get_open_hold_count();
@@ -58,12 +63,24 @@ impl Group {
             end_offset: state.get_next_offset(),
             logical_time: logical_time.max(acknowledged_time),
             stopped_channels: self.iterate_stopped_channels().collect(),
+            recovery: self.find_recovery_mark(context),
+            generation_sum: context
+                .metadata
+                .generations
+                .values()
+                .fold(0, |sum, generation| sum.saturating_add(*generation)),
+            has_transfers: state.has_ledger(),
             ..Default::default()
         };
         let mut size = ReplySize::default();
-        for credit in
-            state.get_ledger().iterate_credits_from(from_sequence).filter(|credit| self.is_credit_pending(credit))
-        {
+        let mut settlements = BTreeMap::new();
+        for credit in state.get_ledger().iterate_credits_from(from_sequence) {
+            if !self.is_credit_pending(credit) {
+                let new_settlement = api::Settlement { position: None, first_sequence: credit.sequence };
+                settlements.entry(credit.destination_group).or_insert(new_settlement).position =
+                    Some(credit.get_position().to_api_position(credit.destination_group));
+                continue;
+            }
             if reply.records.len() == DEFAULT_READ_RECORDS || !size.is_within(DEFAULT_READ_BYTES) {
                 reply.next_sequence = credit.sequence;
                 break;
@@ -72,6 +89,7 @@ impl Group {
             size.add_record(&record);
             reply.records.push(record.into());
         }
+        reply.settlements = settlements.into_values().collect();
         reply
     }
 }

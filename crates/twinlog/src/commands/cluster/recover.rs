@@ -3,23 +3,26 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{bail, ensure};
-use serde_json::json;
+use anyhow::{Context, bail, ensure};
+use serde_json::{Value, json};
 use twinlog_cluster::{
     AdminClient, ClusterError, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
     execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
     select_unavailable_groups, wait_for_tail_checks,
 };
 use twinlog_proto::format::ClusterVersion;
+use twinlog_proto::v1::ClusterMetadata;
 
 use super::inspect_selected_cluster;
 use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::commands::data::repair::{RepairOptions, repair_channels};
 use crate::output::{print_json, print_line};
 
 /// Make unavailable groups continue from one replica. With --accept-data-loss, this can lose acknowledged writes
 ///
 /// A group whose lost survivor has left a complete tail replica loses nothing, and keeps its generation. Any other group
 /// needs --accept-data-loss, and gets a new generation. Its other replica is retired, and that data stays on its disk.
+/// Once all groups are available, the command runs `twinlog credits repair`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The groups to recover
@@ -45,6 +48,9 @@ pub struct Arguments {
     /// Confirm the possible loss that --dry-run prints
     #[arg(long)]
     accept_data_loss: bool,
+    /// Leave the channels of transfers as they are, in order to read `twinlog credits repair --dry-run` first
+    #[arg(long)]
+    skip_repair: bool,
     /// How long to wait for the witness store, and then for the new leaders. The node abandons the recovery after this
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -115,13 +121,6 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
     }
-    if !is_finished && metadata.allows_format_version(ClusterVersion::V5) {
-        eprintln!(
-            "warning: if a lost record had a second copy or was in a tail, other groups can have the credit of a lost \
-             debit, or the debit of a lost credit. If you use transfers, follow \"Stopped channels\" in docs/transfers.md \
-             after the recovery"
-        );
-    }
     if !arguments.dry_run && !is_finished {
         let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), timeout).await?;
         if !output.json {
@@ -129,16 +128,81 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         }
         plans = executed_plans;
     }
+    if !output.json {
+        print_line(match (arguments.dry_run, is_finished) {
+            (true, true) => "dry run: nothing was changed; to recover, remove --dry-run".to_owned(),
+            (true, false) => {
+                "dry run: nothing was changed; to recover, replace --dry-run with --accept-data-loss".to_owned()
+            }
+            (false, _) => format!("recovered {} groups from node {keep_node_id}", takeovers.len() + plans.len()),
+        })?;
+    }
+    let (mut channels, mut repair_result) = (Vec::new(), Ok(()));
+    if !arguments.dry_run && metadata.allows_format_version(ClusterVersion::V5) {
+        let repair = ChannelRepairStep {
+            admin: &admin,
+            cluster: &arguments.cluster,
+            timeout,
+            is_skipped: arguments.skip_repair,
+        };
+        repair_result = repair.run_repair(&metadata, output.json.then_some(&mut channels)).await;
+    }
     if output.json {
-        print_json(
-            &json!({ "dry_run": arguments.dry_run, "takeovers": takeovers, "groups": plans, "skipped_groups": skipped_groups }),
-        )
-    } else if arguments.dry_run && is_finished {
-        print_line("dry run: nothing was changed; to recover, remove --dry-run")
-    } else if arguments.dry_run {
-        print_line("dry run: nothing was changed; to recover, replace --dry-run with --accept-data-loss")
-    } else {
-        print_line(format_args!("recovered {} groups from node {keep_node_id}", takeovers.len() + plans.len()))
+        print_json(&json!({
+            "dry_run": arguments.dry_run,
+            "takeovers": takeovers,
+            "groups": plans,
+            "skipped_groups": skipped_groups,
+            "channels": channels,
+        }))?;
+    }
+    repair_result
+        .context("the groups are recovered, but the trial balance can be wrong until `twinlog credits repair` succeeds")
+}
+
+/// The last step of the command.
+struct ChannelRepairStep<'a> {
+    admin: &'a AdminClient,
+    cluster: &'a ClusterArguments,
+    timeout: Duration,
+    is_skipped: bool,
+}
+
+impl ChannelRepairStep<'_> {
+    /// Repairs the channels of the recovered groups if all groups are available, and otherwise says that this is due.
+    async fn run_repair(
+        &self,
+        metadata: &ClusterMetadata,
+        json_channels: Option<&mut Vec<Value>>,
+    ) -> anyhow::Result<()> {
+        let reports = self.admin.collect_reports(metadata).await;
+        let statuses = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
+        let has_transfers = statuses.clone().any(|status| status.ledger_group_count > 0);
+        let unavailable_count = metadata.groups.len() - index_leaders(metadata, &reports).len();
+        if statuses.clone().all(|status| status.unchecked_group_count == 0) {
+            return Ok(());
+        }
+        if self.is_skipped || unavailable_count > 0 {
+            if has_transfers {
+                eprintln!(
+                    "warning: the trial balance can be wrong until the channels are repaired. {unavailable_count} groups are \
+                     unavailable: the recovery of the last one runs `twinlog credits repair`, and otherwise you must"
+                );
+            }
+            return Ok(());
+        }
+        let repair = async |json_channels| {
+            repair_channels(&self.cluster.connect_client(self.timeout).await?, RepairOptions::default(), json_channels)
+                .await
+        };
+        if has_transfers {
+            return repair(json_channels).await;
+        }
+        // This only marks the groups as checked, which spares the alert at the cluster's first transfer.
+        if let Err(error) = repair(Some(&mut Vec::new())).await {
+            tracing::debug!(%error, "cannot mark the recovered groups as checked");
+        }
+        Ok(())
     }
 }
 

@@ -134,12 +134,18 @@ fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: u
         format_count(transfers.rejected_credit_count, "rejected", transfers.oldest_rejected_credit_age_ms),
         transfers.open_hold_count
     ))?;
+    if transfers.unchecked_group_count > 0 {
+        print_line(format_args!(
+            "UNCHECKED: {} groups had a forced recovery, so the trial balance can be wrong\n  action: run `twinlog credits repair`",
+            transfers.unchecked_group_count
+        ))?;
+    }
     let rows = transfers.stopped_channels.iter().map(|channel| {
-        let (source_group, destination_group) = (channel.source_group, channel.destination_group); let (settled_sequence, received_sequence) = (channel.settled_sequence, channel.received_sequence);
+        let (source_group, destination_group) = (channel.source_group, channel.destination_group);
+        let (settled_sequence, received_sequence) = (channel.settled_sequence, channel.received_sequence);
         format!(
             "group {source_group} has settled sequence {settled_sequence}, and group {destination_group} has received \
-             {received_sequence}\n  action: correct the accounts (docs/transfers.md), and then run `twinlog credits reconcile --group {source_group} \
-             --to-group {destination_group} --received {received_sequence}`"
+             {received_sequence}\n  action: run `twinlog credits repair`"
         )
     });
     print_table("STOPPED CHANNELS", rows, row_limit)

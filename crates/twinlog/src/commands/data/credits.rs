@@ -5,17 +5,16 @@ use std::ffi::OsString;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use twinlog_client::limits::REJECTED_CREDIT_PREFIX;
-use twinlog_client::{Credit, ReconcileRequest, Record};
+use twinlog_client::{Credit, Record};
 
 use super::hold::print_holds;
-use super::record_format::create_json_reply;
+use super::repair::{self, RepairOptions};
 use super::transfer::print_reply;
 use super::transfer_format::{convert_row_to_json, describe_row};
 use super::{CommonArguments, convert_to_bytes, print_group_lines};
 use crate::arguments::UsageError;
-use crate::output::{print_json, print_line};
 
-/// List pending and rejected credits, refund a rejected one, or resume a stopped channel
+/// List pending and rejected credits, refund a rejected one, or repair the channels after a loss
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -53,19 +52,13 @@ enum Command {
         #[command(flatten)]
         common: CommonArguments,
     },
-    /// Resume a stopped channel from its destination's position. `twinlog cluster status` prints the arguments
+    /// Find the channels whose ends disagree after a forced recovery, and correct them. Safe to repeat, also under load
     ///
-    /// It applies every pending credit, so first correct the accounts as in "Stopped channels" of docs/transfers.md.
-    Reconcile {
-        /// The source of the channel
-        #[arg(long, value_name = "G")]
-        group: u32,
-        /// Its destination
-        #[arg(long, value_name = "G")]
-        to_group: u32,
-        /// The last credit that the destination has applied or rejected
-        #[arg(long, value_name = "SEQUENCE")]
-        received: u64,
+    /// It reverses each credit whose debit is lost, replays each lost credit, and prints them all.
+    /// `twinlog cluster recover` does this by itself once all groups are available.
+    Repair {
+        #[command(flatten)]
+        options: RepairOptions,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -91,18 +84,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 print_reply(&client, vec![Credit::new(convert_to_bytes(&to), hold.amount)], &reply, common.output.json)
             })
         }
-        Command::Reconcile { group, to_group, received, common } => common.run_with_client(async |client| {
-            let request =
-                ReconcileRequest { group, destination_group: to_group, received_sequence: received, no_forward: false };
-            let header = client.reconcile_channel(request).await?.header.unwrap_or_default();
-            if common.output.json {
-                print_json(&create_json_reply(&header, json!({ "destination_group": to_group })))
-            } else {
-                print_line(format_args!(
-                    "the channel from group {group} to group {to_group} continues after sequence {received}"
-                ))
-            }
-        }),
+        Command::Repair { options, common } => {
+            common.run_with_client(async |client| repair::run(&client, options, common.output.json).await)
+        }
     }
 }
 

@@ -14,6 +14,7 @@ mod page_spool;
 mod range_reader;
 pub mod read;
 mod record_format;
+pub mod repair;
 pub mod scan;
 mod scan_reader;
 pub mod tail;

@@ -157,7 +157,7 @@ impl<W: Write> Printer<'_, W> {
         }
         if trial_balance.compute_total() != 0 {
             print_warning(format_args!(
-                "the total is not 0. It counts every key whose value is an integer, and only transfers keep it: select their accounts with --prefix"
+                "the total is not 0. It counts every key whose value is an integer, and only transfers keep it: select their accounts with --prefix. After a forced recovery, run `twinlog credits repair`"
             ));
         }
         self.print_trial_balance(snapshot.logical_time, trial_balance).map_err(convert_incomplete_output_error)

@@ -41,13 +41,13 @@ pub fn convert_row_to_json(row: Option<&SystemRow>) -> Value {
         Some(SystemRow::Hold(hold)) => json!({ "hold": convert_hold_to_json(hold) }),
         Some(SystemRow::ClosedHold(hold)) => json!({ "closed_hold": convert_hold_to_json(hold) }),
         Some(SystemRow::ExpiredHold(hold)) => json!({ "expired_hold": convert_hold_to_json(hold) }),
-        Some(SystemRow::Outbox(OutboxCredit { sequence, credit })) => {
+        Some(SystemRow::Outbox(OutboxCredit { sequence, credit, .. })) => {
             json!({ "outbox": credit.as_ref().map(|credit| convert_credit_to_json(credit, *sequence)) })
         }
         Some(SystemRow::Received(position)) => {
             json!({ "received": { "group": position.group, "sequence": position.sequence } })
         }
-        None => json!({}),
+        Some(SystemRow::Settled(_)) | None => json!({}),
     }
 }
 
@@ -69,10 +69,10 @@ pub fn describe_row(row: Option<&SystemRow>) -> String {
         Some(SystemRow::Hold(hold)) => format!("hold {}", describe_hold(hold)),
         Some(SystemRow::ClosedHold(hold)) => format!("closed hold {}", describe_hold(hold)),
         Some(SystemRow::ExpiredHold(hold)) => format!("expired hold {}", describe_hold(hold)),
-        Some(SystemRow::Outbox(OutboxCredit { sequence, credit })) => {
+        Some(SystemRow::Outbox(OutboxCredit { sequence, credit, .. })) => {
             format!("outbox {sequence}: {}", credit.as_ref().map(describe_credit).unwrap_or_default())
         }
         Some(SystemRow::Received(position)) => format!("received {} from group {}", position.sequence, position.group),
-        None => "system".into(),
+        Some(SystemRow::Settled(_)) | None => "system".into(),
     }
 }

@@ -182,7 +182,7 @@ async fn commands_move_money_and_refuse_bad_input_without_a_change() {
 }
 
 #[tokio::test]
-async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_reconciled() {
+async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired() {
     let shell = Shell::new(TestCluster::start(4, 8).await);
     let (cluster, client) = (&shell.cluster, shell.cluster.connect_client().await);
     let metadata = client.get_metadata();
@@ -196,21 +196,28 @@ async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_reconcil
         cluster.inject(&format!("wipe --target node:{node_id}")).await;
     }
     cluster.heal_faults().await.unwrap();
+    let is_lost = |group: &usize| {
+        metadata.groups[*group].list_node_ids().all(|id| placement.list_node_ids().any(|other| other == id))
+    };
+    let lost_groups =
+        (0..metadata.groups.len()).filter(is_lost).map(|group| group.to_string()).collect::<Vec<_>>().join(",");
     let recovery = format!(
-        "cluster recover --group {group} --keep-node {} --accept-data-loss --timeout 2m",
+        "cluster recover --group {lost_groups} --keep-node {} --accept-data-loss --skip-repair --timeout 2m",
         placement.primary_node_id
     );
     let has_recovered = async || shell.run_with_input(&recovery, b"").status.success();
     wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
 
+    cluster.wait_for_status("an unchecked group", |status| status.transfers.unchecked_group_count > 0).await;
     let request = create_deposit("later", [credit]);
     client.append(AppendRequest { credit_wait_ms: 0, ..request.clone() }).await.unwrap();
     cluster.wait_for_status("a stopped channel", |status| status.transfers.stopped_channel_count == 1).await;
     assert_eq!(get_balance(&client, group, "shop").await, None);
-    let status = shell.get_text("cluster status");
-    let command = status.split('`').find_map(|text| text.strip_prefix("twinlog credits ")).unwrap();
-    shell.assert_fails(&format!("credits {command}9"), "CONDITION_FAILED");
-    shell.get_text(&format!("credits {command}"));
+    assert!(shell.get_text("cluster status").contains("twinlog credits repair"));
+    shell.assert_fails("credits repair --dry-run", "nothing was changed");
+    assert!(shell.get_text("credits repair").contains(&format!("replay   5 to shop in group {group}")));
+    assert!(shell.get_text("credits repair --all").starts_with("0 of 56 compared channels disagreed"));
+    cluster.wait_for_status("no unchecked group", |status| status.transfers.unchecked_group_count == 0).await;
     assert_eq!(Vec::from_iter(client.append(request).await.unwrap().credit_states()), [CreditState::Applied]);
-    assert_eq!(get_balance(&client, group, "shop").await, Some(5));
+    assert_eq!(get_balance(&client, group, "shop").await, Some(10));
 }

@@ -1,8 +1,8 @@
 //! Compares the two ends of each channel, and checks the entries that no client has requested.
 
-use twinlog_proto::v1::{Credit, Header, Record, StoppedChannel, system_record::Row};
+use twinlog_proto::v1::{Credit, Header, Hold, Record, system_record::Row};
 
-use crate::checker::transfer_model::{ExpectedRecords, get_debited_credit, get_open_hold};
+use crate::checker::transfer_model::{ExpectedRecords, SystemKey, get_debited_credit, get_open_hold, is_reversal};
 use crate::checker::{Checker, GroupModel, History};
 use crate::{
     Violation,
@@ -28,6 +28,36 @@ impl History {
 
     pub(crate) fn list_outcomes(&self, source: u32) -> Vec<&Record> {
         self.ledger.outcomes.get(&source).into_iter().flatten().map(|offset| &self.records[*offset as usize]).collect()
+    }
+
+    /// Returns the outcomes that are logged and not reversed below `end_offset`.
+    pub(crate) fn list_effective_outcomes(&self, source: u32, end_offset: u64) -> Vec<&Record> {
+        let is_reversed = |offset| self.ledger.reversals.get(&offset).is_some_and(|offset| *offset < end_offset);
+        let mut outcomes = self.list_outcomes(source);
+        outcomes.retain(|outcome| outcome.offset < end_offset && !is_reversed(outcome.offset));
+        outcomes
+    }
+
+    /// Requires that `record` takes back exactly the last outcome from `source`.
+    fn check_reversal(&self, source: u32, record: &Record) -> Result<(), Violation> {
+        let outcome = self.list_effective_outcomes(source, record.offset).pop();
+        let outcome = outcome.filter(|outcome| outcome.sequence == record.sequence);
+        let outcome =
+            outcome.ok_or_else(|| violation!(Conservation, "the reversal is not that of the last outcome"))?;
+        let hold = get_open_hold(outcome);
+        let find_hold =
+            |hold: &Hold| self.ledger.find_record(&self.records, &SystemKey::Hold(hold.id.clone()), record.offset);
+        if hold.and_then(find_hold) == Some(outcome)
+            && let Some(Row::ClosedHold(closed_hold)) = record.get_system_row()
+        {
+            require!(hold == Some(closed_hold), Conservation, "the reversal closes another hold than {hold:?}");
+            return Ok(());
+        }
+        let (key, amount) = hold.map_or((&outcome.key, outcome.delta()), |hold| (&hold.key, hold.amount as i64));
+        let balance = self.find_latest_record(&record.key, record.offset).and_then(Record::parse_balance).unwrap_or(0);
+        let is_exact = record.key.starts_with(key) && record.parse_balance() == Some(balance - amount);
+        require!(is_exact, Conservation, "the reversal does not subtract {amount} from {balance} in {key:?}");
+        Ok(())
     }
 }
 
@@ -83,15 +113,25 @@ impl Checker {
             record.offset.checked_sub(1).map_or(0, |offset| history.records[offset as usize].logical_time);
         require!(record.logical_time >= previous_time.max(record.timestamp), Snapshot, "the logical time is too low");
         if let Some(source) = record.source_group.filter(|source| *source != group) {
+            if is_reversal(record) {
+                require!(
+                    self.groups[source as usize].histories.len() > 1,
+                    Conservation,
+                    "the source has lost no debit"
+                );
+                return history.check_reversal(source, record);
+            }
             let credit = self.check_outcome((source, group), history, record)?;
             self.check_credit_record(group, history, record, |expected, is_key_lost| {
                 expected.add_credit(credit, Some((source, record.sequence)), is_key_lost);
             })?;
         }
-        if let Some(&(destination, sequence)) = history.ledger.settlements.get(&record.offset)
-            && !self.ledger.reconciled_channels.contains(&(group, destination))
-        {
-            self.find_final_outcome(group, &history.records[sequence as usize], record.logical_time)?;
+        if let Some(Row::Settled(settlement)) = record.get_system_row() {
+            self.find_final_outcome(
+                group,
+                &history.records[settlement.position.unwrap_or_default().sequence as usize],
+                record.logical_time,
+            )?;
         }
         if let Some(Row::ExpiredHold(hold)) = record.get_system_row() {
             let is_open = history.ledger.list_open_holds(&history.records, record.offset).contains(&hold);
@@ -119,8 +159,13 @@ impl Checker {
         add_record: impl FnOnce(&mut ExpectedRecords<'_>, bool),
     ) -> Result<(), Violation> {
         let find_earlier_record = &|key: &[u8]| history.find_latest_record(key, record.offset).cloned();
-        let mut expected =
-            ExpectedRecords { group, first_offset: record.offset, find_earlier_record, records: Vec::new() };
+        let mut expected = ExpectedRecords {
+            group,
+            first_offset: record.offset,
+            leadership: (0, 0),
+            find_earlier_record,
+            records: Vec::new(),
+        };
         add_record(&mut expected, self.ledger.may_have_lost_keys && record.system.is_some());
         let Record { timestamp, logical_time, last_in_append, .. } = *record;
         let mut expected = Record { timestamp, logical_time, last_in_append, ..expected.records.remove(0) };
@@ -143,12 +188,9 @@ impl Checker {
     /// Checks that `record` is the outcome of the next credit of its channel, and returns that credit.
     fn check_outcome(&self, channel: (u32, u32), history: &History, record: &Record) -> Result<&Credit, Violation> {
         let (source, destination) = (&self.groups[channel.0 as usize], channel.1);
-        let mut earlier_outcomes = history.list_outcomes(channel.0);
-        earlier_outcomes.retain(|other| other.offset < record.offset);
+        let earlier_outcomes = history.list_effective_outcomes(channel.0, record.offset);
         let is_application = |other: &&Record| {
-            other.system.is_none()
-                && (other.sequence, get_credit_id(other)) == (record.sequence, get_credit_id(record))
-                && !self.ledger.reversed_outcomes.contains(&(channel, other.offset, other.sequence))
+            other.system.is_none() && (other.sequence, get_credit_id(other)) == (record.sequence, get_credit_id(record))
         };
         require!(
             record.system.is_some() || !earlier_outcomes.iter().any(is_application),
@@ -164,7 +206,7 @@ impl Checker {
             let Some(index) = debits.iter().position(is_debit) else { continue };
             let previous_debit = debits[..index].last().map(|debit| (debit.offset, get_credit_id(debit)));
             let is_next = previous_debit == previous_outcome.map(|outcome| (outcome.sequence, get_credit_id(outcome)));
-            result = if !is_next && !self.ledger.reconciled_channels.contains(&channel) {
+            result = if !is_next && !self.ledger.incomplete_channels.contains(&channel) {
                 Err(violation!(Conservation, "the credit follows {previous_outcome:?}, expected {previous_debit:?}"))
             } else if !source.has_two_record_copies(source_history, debits[index]) {
                 Err(violation!(Conservation, "the debit has one copy"))
@@ -213,27 +255,24 @@ impl Checker {
         self.ledger.groups_with_loss.len()
     }
 
-    /// Before a reconciliation, the operator subtracts the credits between the positions, unless `received` is lost.
-    pub fn record_reconciliation(&mut self, stopped: StoppedChannel) {
-        let channel = (stopped.source_group, stopped.destination_group);
-        self.ledger.reconciled_channels.insert(channel);
-        let mut outcomes = self.groups[channel.1 as usize].get_newest_history().1.list_outcomes(channel.0);
-        let (settled, received) = (stopped.settled_sequence, stopped.received_sequence);
-        outcomes.retain(|outcome| settled < outcome.sequence && outcome.sequence <= received && received < u64::MAX);
-        self.ledger
-            .reversed_outcomes
-            .extend(outcomes.iter().map(|outcome| (channel, outcome.offset, outcome.sequence)));
+    /// Excuses a channel whose repair is incomplete. One of its logs must have lost records by a trim or by corruption.
+    pub fn record_incomplete_repair(&mut self, channel: (u32, u32)) -> Result<(), Violation> {
+        let is_trimmed =
+            [channel.0, channel.1].iter().any(|group| self.get_history(*group as usize).1.start_offset > 0);
+        require!(is_trimmed || self.ledger.may_have_lost_keys, Conservation, "the repair of {channel:?} is incomplete");
+        self.ledger.incomplete_channels.insert(channel);
+        Ok(())
     }
 
-    /// Requires that every debited credit has exactly one outcome, unless its channel has lost entries with two copies.
+    /// Requires that every debited credit has exactly one outcome, unless the repair of its channel was incomplete.
     pub fn check_drained_channels(&self) -> Result<(), Violation> {
-        let groups = || (0..self.groups.len() as u32).filter(|group| !self.ledger.groups_with_loss.contains(group));
+        let groups = || 0..self.groups.len() as u32;
         for (source, destination) in groups().flat_map(|source| groups().map(move |other| (source, other))) {
-            if source == destination || self.ledger.reconciled_channels.contains(&(source, destination)) {
+            if source == destination || self.ledger.incomplete_channels.contains(&(source, destination)) {
                 continue;
             }
             let debits = self.get_history(source as usize).1.list_debits(destination);
-            let outcomes = self.get_history(destination as usize).1.list_outcomes(source);
+            let outcomes = self.get_history(destination as usize).1.list_effective_outcomes(source, u64::MAX);
             require!(
                 debits.iter().copied().map(get_credit_id).eq(outcomes.iter().copied().map(get_credit_id)),
                 Conservation,

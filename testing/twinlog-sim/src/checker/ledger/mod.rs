@@ -18,10 +18,8 @@ pub(super) struct LedgerChecks {
     checked_ends: Vec<(Generation, u64)>,
     /// The groups in which a forced recovery has lost an entry that had two copies.
     groups_with_loss: BTreeSet<u32>,
-    /// The source and the destination of each channel that the operator has tried to reconcile.
-    reconciled_channels: BTreeSet<(u32, u32)>,
-    /// The channel, the offset and the sequence of each outcome that the operator has subtracted.
-    reversed_outcomes: BTreeSet<((u32, u32), u64, u64)>,
+    /// The source and the destination of each channel that was repaired although records were trimmed or lost.
+    incomplete_channels: BTreeSet<(u32, u32)>,
     seals: Vec<Seal>,
     /// Set once corruption may have made a key unreadable.
     may_have_lost_keys: bool,

@@ -138,9 +138,11 @@ impl Checker {
         let end_offset = if reply.next_sequence == 0 { reply.end_offset } else { reply.next_sequence };
         let mut listed_records = reply.records.iter().peekable();
         for debit in history.records.get(request.from_sequence as usize..end_offset as usize).unwrap_or_default() {
-            let Some(credit) = get_debited_credit(debit) else { continue };
+            if get_debited_credit(debit).is_none() {
+                continue;
+            }
             let is_listed = listed_records.next_if_eq(&&Record { last_in_append: false, ..debit.clone() }).is_some();
-            if !is_listed && !self.ledger.reconciled_channels.contains(&(request.group, credit.group())) {
+            if !is_listed {
                 self.find_final_outcome(request.group, debit, reply.logical_time)?;
             }
         }
@@ -160,14 +162,16 @@ impl Checker {
             let is_excused = self.ledger.groups_with_loss.contains(group);
             require!(is_unchanged || is_excused, Snapshot, "group {group} has changed at or below {logical_time}");
         }
-        if !self.ledger.groups_with_loss.is_empty() || !self.ledger.reconciled_channels.is_empty() {
+        if !self.ledger.incomplete_channels.is_empty() {
             return Ok(0);
         }
-        for logical_time in self.ledger.seals.iter().map(|seal| seal.logical_time).chain([u64::MAX]) {
+        // A repair changes no earlier snapshot.
+        let seals = if self.ledger.groups_with_loss.is_empty() { &self.ledger.seals[..] } else { &[] };
+        for logical_time in seals.iter().map(|seal| seal.logical_time).chain([u64::MAX]) {
             let total = self.compute_trial_balance(logical_time);
             require!(total == 0, Snapshot, "the trial balance at the logical time {logical_time} is {total}");
         }
-        Ok(self.ledger.seals.len() + 1)
+        Ok(seals.len() + 1)
     }
 
     /// Returns the sum of the balances, the holds and the credits in transit (X15).

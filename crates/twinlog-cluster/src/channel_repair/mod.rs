@@ -1,0 +1,133 @@
+//! Finds the channels whose ends disagree after a loss of entries with two copies, and corrects their destinations.
+//!
+//! The source's log decides: the destination reverses each credit whose debit is lost, and replays each credit that it has
+//! lost. A plan depends only on the two logs, and each correction is conditional on the channel's `received` record. So any
+//! number of repairs may run, fail or repeat. `docs/internals/transfers.md` has the rules.
+
+mod comparison;
+mod difference;
+mod log_windows;
+mod reader;
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use twinlog_proto::limits::MAX_CORRECTION_CREDITS;
+use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as CallResult};
+
+pub use self::difference::ChannelRepair;
+use self::reader::{CONCURRENT_CALL_COUNT, GroupReader};
+
+/// Sends a request to the leader of a group, with retries.
+pub trait GroupCaller: AsyncFn(u32, Request) -> CallResult {}
+
+impl<F: AsyncFn(u32, Request) -> CallResult> GroupCaller for F {}
+
+/// The source and the destination.
+type ChannelId = (u32, u32);
+
+/// Which channels to compare, besides the stopped ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairScope {
+    /// Those of the groups that have not been checked since their last forced recovery.
+    UncheckedGroups,
+    AllGroups,
+}
+
+/// What a repair has to change.
+#[derive(Debug, Default)]
+pub struct RepairPlan {
+    pub compared_channel_count: u64,
+    /// In ascending order of source and destination.
+    pub channels: Vec<ChannelRepair>,
+    /// Their channels are not compared.
+    pub unavailable_groups: Vec<u32>,
+    /// Each with its generation.
+    unchecked_groups: Vec<(u32, u64)>,
+    /// No compared row is later.
+    logical_time: u64,
+}
+
+/// Returns whether a new plan can succeed after `error`, because a channel, a log or a node has changed meanwhile.
+pub fn is_repair_conflict(error: &api::Error) -> bool {
+    matches!(error.code(), ErrorCode::ConditionFailed | ErrorCode::GenerationMismatch)
+}
+
+/// Compares the channels of `scope`, and changes nothing.
+pub async fn plan_repair(
+    caller: &impl GroupCaller,
+    group_count: u32,
+    scope: RepairScope,
+) -> Result<RepairPlan, api::Error> {
+    let reader = GroupReader::new(caller, group_count).await?;
+    let comparison = comparison::compare_channels(&reader, scope).await?;
+    let windows = log_windows::read_windows(&reader, comparison.suspects).await?;
+    let groups = reader.get_groups();
+    let unchecked_groups = groups.iter().filter(|(_, view)| view.is_unchecked());
+    Ok(RepairPlan {
+        compared_channel_count: comparison.channel_count,
+        channels: windows
+            .into_iter()
+            .filter_map(|(id, window)| ChannelRepair::from_window(id, groups[&id.1].generation, window))
+            .collect(),
+        unavailable_groups: (0..group_count).filter(|group| !groups.contains_key(group)).collect(),
+        unchecked_groups: unchecked_groups.map(|(group, view)| (*group, view.generation)).collect(),
+        logical_time: comparison.logical_time,
+    })
+}
+
+/// Corrects the channels of `plan`, the incomplete ones only with `accepts_incomplete`. Then marks each recovered group
+/// whose channels all agree as checked.
+pub async fn execute_repair(
+    caller: &impl GroupCaller,
+    plan: &RepairPlan,
+    accepts_incomplete: bool,
+) -> Result<(), api::Error> {
+    let (channels, skipped_channels): (Vec<_>, Vec<_>) =
+        plan.channels.iter().partition(|channel| channel.is_complete || accepts_incomplete);
+    let corrections = stream::iter(channels).map(|channel| correct_channel(caller, channel));
+    let logical_times: Vec<_> = corrections.buffer_unordered(CONCURRENT_CALL_COUNT).try_collect().await?;
+    if !plan.unavailable_groups.is_empty() {
+        return Ok(());
+    }
+    let checked_logical_time = logical_times.into_iter().fold(plan.logical_time, u64::max);
+    let skipped_groups: BTreeSet<_> =
+        skipped_channels.iter().flat_map(|channel| [channel.source_group, channel.destination_group]).collect();
+    let mark_group = async |&(group, generation)| {
+        let request = api::ReconcileRequest { group, generation, checked_logical_time, ..Default::default() };
+        api::ReconcileReply::try_from(caller(group, request.into()).await).map(drop)
+    };
+    let groups = plan.unchecked_groups.iter().filter(|(group, _)| !skipped_groups.contains(group));
+    stream::iter(groups).map(mark_group).buffer_unordered(CONCURRENT_CALL_COUNT).try_collect().await
+}
+
+/// Logs the reversals of `channel` and then its replays, and returns the logical time of the last entry.
+async fn correct_channel(caller: &impl GroupCaller, channel: &ChannelRepair) -> Result<u64, api::Error> {
+    let (group, generation) = (channel.destination_group, channel.generation);
+    let (mut reversals, mut replays) = (channel.reversals.iter(), channel.replays.iter());
+    let mut received_offset = channel.received_offset;
+    loop {
+        let mut correction = api::ChannelCorrection {
+            received_offset,
+            reversals: reversals
+                .by_ref()
+                .take(MAX_CORRECTION_CREDITS)
+                .map(|outcome| outcome.reversal.clone())
+                .collect(),
+            logical_time: channel.logical_time,
+            in_doubt: channel.is_in_doubt,
+            ..Default::default()
+        };
+        let debits = replays.by_ref().take(MAX_CORRECTION_CREDITS - correction.reversals.len());
+        correction.replays = debits.map(|debit| debit.outbox.clone()).collect();
+        let is_last = reversals.len() + replays.len() == 0;
+        correction.position = Some(if is_last { channel.position } else { channel.interim_position });
+        let request =
+            api::ReconcileRequest { group, generation, correction: Some(correction.into()), ..Default::default() };
+        let reply = api::ReconcileReply::try_from(caller(group, request.into()).await)?;
+        if is_last {
+            return Ok(reply.logical_time);
+        }
+        received_offset = reply.end_offset.checked_sub(1);
+    }
+}

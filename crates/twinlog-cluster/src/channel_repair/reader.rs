@@ -1,0 +1,290 @@
+//! Reads the outboxes, the rows of channels and the logs of the groups, each in one generation.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use futures::{StreamExt, stream};
+use twinlog_proto::limits::{MAX_GET_KEYS, MAX_READ_RECORDS};
+use twinlog_proto::v1::{self as api, ErrorCode, system_record::Row};
+
+use super::GroupCaller;
+
+/// The number of small calls at a time.
+pub(super) const CONCURRENT_CALL_COUNT: usize = 256;
+/// The size of the first page of a log. Further pages double it.
+const FIRST_PAGE_RECORDS: u64 = 64;
+
+/// A debited credit.
+#[derive(Clone, Debug)]
+pub struct Debit {
+    pub outbox: api::OutboxCredit,
+    pub timestamp_ms: u64,
+    pub(super) logical_time: u64,
+}
+
+impl Debit {
+    pub(super) fn from_record(record: &api::Record) -> Option<Self> {
+        let Row::Outbox(outbox) = record.get_system_row()? else { return None };
+        let outbox = api::OutboxCredit { credit: outbox.credit.as_ref().map(copy_credit), ..*outbox };
+        Some(Self { outbox, timestamp_ms: record.timestamp, logical_time: record.logical_time })
+    }
+
+    pub(super) fn get_destination_group(&self) -> u32 {
+        self.outbox.credit.as_ref().map_or(0, api::Credit::group)
+    }
+
+    pub(super) fn get_position(&self) -> Position {
+        Position { sequence: self.outbox.sequence, generation: self.outbox.generation, term: self.outbox.term }
+    }
+}
+
+/// Returns a credit that does not keep the buffer of its reply in memory.
+pub(super) fn copy_credit(credit: &api::Credit) -> api::Credit {
+    let copy_header =
+        |header: &api::Header| api::Header { key: header.key.clone(), value: header.value.to_vec().into() };
+    api::Credit {
+        key: credit.key.to_vec().into(),
+        headers: credit.headers.iter().map(copy_header).collect(),
+        ..*credit
+    }
+}
+
+/// Names one credit of a channel, and with it all earlier ones. The default precedes the first credit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Position {
+    pub sequence: u64,
+    pub generation: u64,
+    pub term: u64,
+}
+
+impl From<api::ChannelPosition> for Position {
+    fn from(api::ChannelPosition { sequence, generation, term, .. }: api::ChannelPosition) -> Self {
+        Self { sequence, generation, term }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RowKind {
+    Settled,
+    Received,
+}
+
+/// The latest `settled` or `received` record of a channel.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ChannelRow {
+    /// `None` if corruption has destroyed it.
+    pub position: Option<Position>,
+    pub offset: Option<u64>,
+    pub logical_time: u64,
+}
+
+impl ChannelRow {
+    fn from_record(record: Option<&api::Record>) -> Self {
+        let position = match record.and_then(api::Record::get_system_row) {
+            Some(Row::Received(position)) => *position,
+            Some(Row::Settled(settlement)) => settlement.position.unwrap_or_default(),
+            _ => api::ChannelPosition::default(),
+        };
+        Self {
+            position: Some(position.into()),
+            offset: record.map(|record| record.offset),
+            logical_time: record.map_or(0, |record| record.logical_time),
+        }
+    }
+}
+
+/// What all pages of `ListCredits` show of a group.
+#[derive(Default)]
+pub(super) struct GroupView {
+    pub generation: u64,
+    pub recovery: Option<api::RecoveryMark>,
+    pub has_transfers: bool,
+    pub logical_time: u64,
+    /// By sequence.
+    pub pending_debits: BTreeMap<u64, Debit>,
+    /// The first sequence and the last position of the credits that are acknowledged and not settled, by destination.
+    pub acknowledged_credits: BTreeMap<u32, (u64, Position)>,
+    pub stopped_destinations: Vec<u32>,
+    generation_sum: u64,
+}
+
+impl GroupView {
+    pub fn is_unchecked(&self) -> bool {
+        self.recovery.is_some_and(|mark| !mark.checked)
+    }
+
+    /// Returns the last credit for `destination_group` that is not pending. `settled` must be read after this view.
+    pub fn find_acknowledged_position(&self, destination_group: u32, settled: ChannelRow) -> Option<Position> {
+        settled.position.max(self.acknowledged_credits.get(&destination_group).map(|(_, position)| *position))
+    }
+}
+
+pub(super) struct GroupReader<'a, C> {
+    caller: &'a C,
+    /// The available groups.
+    groups: BTreeMap<u32, GroupView>,
+}
+
+impl<'a, C: GroupCaller> GroupReader<'a, C> {
+    /// Reads the view of each group. Fails while a leader still accepts channel messages of an earlier generation.
+    pub async fn new(caller: &'a C, group_count: u32) -> Result<Self, api::Error> {
+        let mut reader = Self { caller, groups: BTreeMap::new() };
+        let views = stream::iter(0..group_count).map(async |group| (group, reader.read_view(group).await));
+        for (group, view) in views.buffer_unordered(4 * CONCURRENT_CALL_COUNT).collect::<Vec<_>>().await {
+            match view {
+                Err(error) if is_unavailable(&error) => {}
+                view => _ = reader.groups.insert(group, view?),
+            }
+        }
+        let generations = reader.groups.values().filter_map(|view| Some(view.recovery?.generation));
+        let generation_sum = generations.fold(0, u64::saturating_add);
+        if reader.groups.values().any(|view| view.has_transfers)
+            && let Some((group, _)) = reader.groups.iter().find(|(_, view)| view.generation_sum < generation_sum)
+        {
+            let message =
+                format!("the cluster metadata of the leader of group {group} lacks the latest forced recovery");
+            return Err(api::Error::not_applied(ErrorCode::GenerationMismatch, message));
+        }
+        Ok(reader)
+    }
+
+    pub fn get_groups(&self) -> &BTreeMap<u32, GroupView> {
+        &self.groups
+    }
+
+    async fn call_group<R>(&self, group: u32, request: impl Into<api::call::Request>) -> Result<R, api::Error>
+    where
+        R: TryFrom<api::call_reply::Result, Error = api::Error>,
+    {
+        let result = (self.caller)(group, request.into()).await;
+        let generation = result.get_header().map_or(0, |header| header.generation);
+        let reply = R::try_from(result)?;
+        match self.groups.get(&group).map(|view| view.generation) {
+            Some(expected) if expected != generation => {
+                let message = format!("group {group} is in generation {generation}, expected {expected}");
+                Err(api::Error::not_applied(ErrorCode::GenerationMismatch, message))
+            }
+            _ => Ok(reply),
+        }
+    }
+
+    pub async fn read_view(&self, group: u32) -> Result<GroupView, api::Error> {
+        let (mut view, mut from_sequence) = (None, 0);
+        loop {
+            let request = api::ListCreditsRequest { group, from_sequence, no_forward: false };
+            let page: api::ListCreditsReply = self.call_group(group, request).await?;
+            let GroupView { pending_debits, acknowledged_credits, logical_time, .. } =
+                view.get_or_insert_with(|| GroupView {
+                    generation: page.header.unwrap_or_default().generation,
+                    recovery: page.recovery,
+                    has_transfers: page.has_transfers,
+                    stopped_destinations: page
+                        .stopped_channels
+                        .iter()
+                        .map(|channel| channel.destination_group)
+                        .collect(),
+                    generation_sum: page.generation_sum,
+                    ..GroupView::default()
+                });
+            *logical_time = page.logical_time.max(*logical_time);
+            let debits = page.records.iter().filter_map(Debit::from_record);
+            pending_debits.extend(debits.map(|debit| (debit.outbox.sequence, debit)));
+            for api::Settlement { position, first_sequence } in page.settlements {
+                let position = position.unwrap_or_default();
+                acknowledged_credits.entry(position.group).or_insert((first_sequence, Position::default())).1 =
+                    position.into();
+            }
+            if page.next_sequence == 0 {
+                return Ok(view.unwrap_or_default());
+            }
+            from_sequence = page.next_sequence;
+        }
+    }
+
+    /// Returns the row that `group` has for each of `other_groups`.
+    pub async fn read_rows(
+        &self,
+        group: u32,
+        kind: RowKind,
+        other_groups: &[u32],
+    ) -> Result<Vec<ChannelRow>, api::Error> {
+        let (mut rows, mut batches) = (Vec::new(), other_groups.chunks(MAX_GET_KEYS).rev().collect::<Vec<_>>());
+        while let Some(batch) = batches.pop() {
+            let mut request = api::GetRequest { group: Some(group), ..Default::default() };
+            match kind {
+                RowKind::Settled => request.destination_groups = batch.into(),
+                RowKind::Received => request.source_groups = batch.into(),
+            }
+            match self.call_group::<api::GetReply>(group, request).await {
+                Err(error) if is_lost(&error) && batch.len() == 1 => rows.push(ChannelRow::default()),
+                Err(error) if is_lost(&error) => batches.extend(batch.chunks(1).rev()),
+                reply => {
+                    rows.extend(reply?.results.iter().map(|result| ChannelRow::from_record(result.record.as_ref())))
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Visits the records of `group` from the last one backward, until `visit` breaks. Returns false if it has met a
+    /// trimmed or lost record before that.
+    pub async fn visit_log_backward(
+        &self,
+        group: u32,
+        mut visit: impl FnMut(&api::Record) -> ControlFlow<()>,
+    ) -> Result<bool, api::Error> {
+        let request = api::ListCreditsRequest { group, from_sequence: u64::MAX, no_forward: false };
+        let mut end_offset = self.call_group::<api::ListCreditsReply>(group, request).await?.end_offset;
+        let (mut record_count, mut max_record_count) = (FIRST_PAGE_RECORDS, MAX_READ_RECORDS as u64);
+        while end_offset > 0 {
+            record_count = record_count.min(end_offset).min(max_record_count);
+            if record_count == 0 {
+                return Ok(false);
+            }
+            match self.read_records(group, end_offset - record_count, record_count).await {
+                Err(error) if is_lost(&error) || error.code() == ErrorCode::OffsetOutOfRange => {
+                    max_record_count = record_count / 2;
+                }
+                records => {
+                    if records?.iter().rev().try_for_each(&mut visit).is_break() {
+                        break;
+                    }
+                    end_offset -= record_count;
+                    record_count *= 2;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    async fn read_records(
+        &self,
+        group: u32,
+        start_offset: u64,
+        record_count: u64,
+    ) -> Result<Vec<api::Record>, api::Error> {
+        let mut records = Vec::new();
+        while let read_count = records.len() as u64
+            && read_count < record_count
+        {
+            let (from_offset, max_records) = (start_offset + read_count, (record_count - read_count) as u32);
+            let generation = self.groups[&group].generation;
+            let request = api::ReadRequest { group, from_offset, max_records, generation, ..Default::default() };
+            let page: api::ReadReply = self.call_group(group, request).await?;
+            if page.records.is_empty() {
+                let message = format!("group {group} has no record at offset {from_offset}, which is below its end");
+                return Err(api::Error::not_applied(ErrorCode::OffsetOutOfRange, message));
+            }
+            records.extend(page.records);
+        }
+        Ok(records)
+    }
+}
+
+fn is_lost(error: &api::Error) -> bool {
+    error.code() == ErrorCode::DataDamaged && !error.repair_pending
+}
+
+fn is_unavailable(error: &api::Error) -> bool {
+    matches!(error.code(), ErrorCode::Unavailable | ErrorCode::NotLeader | ErrorCode::DeadlineExceeded)
+}

@@ -1,0 +1,107 @@
+//! Marks a group after a forced recovery, and logs the corrections of its channels (X11).
+
+use std::task::Poll;
+
+use twinlog_consensus::LogIndex;
+use twinlog_proto::v1::{self as api, RecoveryMark};
+use twinlog_state_machine::{Correction, create_recovery_mark};
+
+use crate::calls::{Call, convert_storage_error};
+use crate::context::ShardContext;
+use crate::group::Group;
+
+impl Group {
+    /// Notes what a new generation may have lost. Only its first leader can tell, before its first commit: until then the
+    /// applied entries are those that the earlier generation had committed.
+    pub(super) fn prepare_recovery_mark(&self, context: &mut ShardContext) {
+        let (generation, log) = (self.replica.get_generation().0, context.get_log(self.id));
+        let applied_epoch = self.replica.get_log().get_epoch(log.get_applied_index());
+        let run = self.replica.get_log().get_runs().iter().rfind(|run| Some(run.epoch) == applied_epoch);
+        let applied_generation = run.map_or(1, |run| run.start.generation.0);
+        if applied_generation >= generation || !context.allows_transfers() {
+            return;
+        }
+        let previous = log.get_state().get_recovery_mark().filter(|mark| mark.generation == applied_generation);
+        // A generation in between can have lost any entry of this log.
+        let has_skipped_generation =
+            (applied_generation + 1..generation).contains(&context.metadata.get_generation(self.id.0));
+        let is_bounded = run.is_some() && !has_skipped_generation && (applied_generation == 1 || previous.is_some());
+        let loss_logical_time = if is_bounded { log.get_state().get_logical_time() } else { 0 };
+        let mark = create_recovery_mark(previous, generation, loss_logical_time);
+        if context.channels.unlogged_marks.get(&self.id).is_none_or(|mark| mark.generation != generation) {
+            context.channels.unlogged_marks.insert(self.id, mark);
+        }
+    }
+
+    pub(super) fn log_recovery_mark(&mut self, context: &mut ShardContext) {
+        if context.channels.unlogged_marks.contains_key(&self.id)
+            && self.can_serve_calls(context)
+            && let Some(mark) = self.find_recovery_mark(context)
+        {
+            let command = context.encoder.encode_recovery_mark(&mark);
+            if self.append_command(context, command).is_some() {
+                context.channels.unlogged_marks.remove(&self.id);
+            }
+        }
+    }
+
+    /// Returns the mark of a leader's generation, unless that is the first one.
+    pub(super) fn find_recovery_mark(&self, context: &ShardContext) -> Option<RecoveryMark> {
+        let generation = Some(self.replica.get_generation().0).filter(|generation| *generation > 1)?;
+        let logged_mark = self.leader_state.as_ref()?.state.get_recovery_mark();
+        let mut marks = logged_mark.into_iter().chain(context.channels.unlogged_marks.get(&self.id).copied());
+        Some(
+            marks
+                .find(|mark| mark.generation == generation)
+                .unwrap_or_else(|| create_recovery_mark(None, generation, 0)),
+        )
+    }
+
+    /// Logs that all channels of a recovered group agree, and returns the last index.
+    pub(in crate::group) fn log_channel_check(
+        &mut self,
+        context: &mut ShardContext,
+        logical_time: u64,
+    ) -> Option<LogIndex> {
+        let mark = self.find_recovery_mark(context)?;
+        let checked_logical_time = mark.checked_logical_time.max(logical_time);
+        let command =
+            context.encoder.encode_recovery_mark(&RecoveryMark { checked: true, checked_logical_time, ..mark });
+        self.append_command(context, command)
+    }
+
+    pub(in crate::group) fn queue_correction(
+        &mut self,
+        context: &mut ShardContext,
+        call: Call<Box<api::ChannelCorrection>>,
+    ) {
+        self.start_ledger(context);
+        self.ledger.as_mut().expect("a leader serves the call").corrections.push_back(call);
+        self.apply_corrections(context);
+    }
+
+    pub(super) fn apply_corrections(&mut self, context: &mut ShardContext) {
+        while let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state)
+            && let Some(call) = ledger.corrections.pop_front()
+        {
+            let correction = Correction::new(&call.request);
+            match ledger.correction_lookup.poll_rows(context, self.id, leader, |_, visit| correction.visit_keys(visit))
+            {
+                Poll::Pending => return ledger.corrections.push_front(call),
+                Poll::Ready(Err(error)) => context.refuse_call(call.caller, convert_storage_error(error)),
+                Poll::Ready(Ok(rows)) => {
+                    let result = self.log_transaction(context, &rows, |ledger, _, transaction| {
+                        ledger.receiver.apply_correction(transaction, &correction)
+                    });
+                    self.finish_reconciliation(context, call.caller, result);
+                }
+            }
+        }
+    }
+}
+
+impl ShardContext {
+    pub(super) fn allows_transfers(&self) -> bool {
+        self.get_format_version() >= twinlog_core::ClusterVersion::V5
+    }
+}

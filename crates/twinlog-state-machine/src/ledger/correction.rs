@@ -1,0 +1,115 @@
+//! Makes the destination of a channel agree with its source after a loss of entries with two copies (X11).
+
+use twinlog_proto::limits::MAX_KEY_BYTES;
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+use super::receiver::log_credit;
+use super::transaction::Transaction;
+use crate::{ChannelPosition, CreditOrigin, CreditRef, RecordRef, RowKey, SystemRecord};
+
+/// Ends the key that takes a reversal instead of the credit's own key.
+const SUSPENSE_SUFFIX: &[u8] = b"/suspense";
+
+/// A validated correction.
+pub struct Correction<'a> {
+    request: &'a api::ChannelCorrection,
+    pub(super) source_group: u32,
+    pub(super) position: ChannelPosition,
+}
+
+impl<'a> Correction<'a> {
+    pub fn new(request: &'a api::ChannelCorrection) -> Self {
+        let api::ChannelPosition { group, sequence, generation, term } = request.position.unwrap_or_default();
+        Self { request, source_group: group, position: ChannelPosition { sequence, generation, term } }
+    }
+
+    /// Visits the keys that the correction needs.
+    pub fn visit_keys(&self, mut visit: impl FnMut(RowKey)) {
+        visit(RowKey::for_received_position(self.source_group));
+        for reversal in &self.request.reversals {
+            let key = &get_credit(reversal.credit.as_ref()).key;
+            visit(if reversal.hold_id.is_empty() {
+                RowKey::for_balance(key)
+            } else {
+                RowKey::for_hold(&reversal.hold_id)
+            });
+            visit(RowKey::for_balance(&create_suspense_key(key)));
+        }
+        for replay in &self.request.replays {
+            visit(RowKey::for_balance(&get_credit(replay.credit.as_ref()).key));
+            visit(RowKey::for_rejected_hold(self.create_origin(replay.sequence)));
+        }
+    }
+
+    fn create_origin(&self, sequence: u64) -> CreditOrigin {
+        CreditOrigin { source_group: self.source_group, sequence }
+    }
+
+    /// Adds the reversals and the replays to `transaction`, and returns the new bound of the credits that are in doubt.
+    pub(super) fn log_credits(&self, transaction: &mut Transaction<'_>) -> Result<Option<u64>, api::Error> {
+        let row = transaction.rows.find_record(&RowKey::for_received_position(self.source_group));
+        let (offset, expected_offset) = (row.map(|(offset, _)| offset), self.request.received_offset);
+        if offset != expected_offset {
+            let source_group = self.source_group;
+            let message = format!(
+                "the channel from group {source_group} has received_offset {offset:?}, expected {expected_offset:?}"
+            );
+            return Err(api::Error::not_applied(ErrorCode::ConditionFailed, message));
+        }
+        let in_doubt_until = match row {
+            _ if self.request.in_doubt => Some(transaction.header.get_logical_time()),
+            Some((_, SystemRecord::Received { in_doubt_until, .. })) => in_doubt_until,
+            _ => None,
+        };
+        transaction.raise_logical_time(self.request.logical_time);
+        self.request.reversals.iter().try_for_each(|reversal| self.reverse_credit(transaction, reversal))?;
+        for &api::OutboxCredit { sequence, generation, term, ref credit } in &self.request.replays {
+            let (position, mut body) = (ChannelPosition { sequence, generation, term }, Vec::new());
+            let credit = convert_credit(credit.as_ref(), &mut body);
+            log_credit(transaction, self.create_origin(sequence), (position, credit), false);
+        }
+        Ok(in_doubt_until)
+    }
+
+    /// Takes the amount from the credit's hold or account. If the hold is closed, or the account is closed or cannot take
+    /// the change, it comes from the suspense key.
+    fn reverse_credit(
+        &self,
+        transaction: &mut Transaction<'_>,
+        reversal: &api::CreditReversal,
+    ) -> Result<(), api::Error> {
+        let (rows, origin, mut body) = (transaction.rows, Some(self.create_origin(reversal.sequence)), Vec::new());
+        let credit = convert_credit(reversal.credit.as_ref(), &mut body);
+        if let Some(row) = rows.find_hold(&reversal.hold_id).filter(|(offset, _)| *offset == reversal.offset) {
+            transaction.delete_hold(&reversal.hold_id, row, origin);
+            return Ok(());
+        }
+        let is_in_account = reversal.hold_id.is_empty() && transaction.has_key(credit.key);
+        let mut subtract_amount = |key: &[u8]| {
+            let record = RecordRef { key, headers: credit.headers, origin, ..RecordRef::default() };
+            transaction.change_balance(record, api::BalanceChange { delta: -credit.amount, minimum: None }).map(drop)
+        };
+        if is_in_account && subtract_amount(credit.key).is_ok() {
+            return Ok(());
+        }
+        subtract_amount(&create_suspense_key(credit.key)).map_err(|refusal| {
+            let offset = reversal.offset;
+            let message = format!("the suspense key of the credit at offset {offset} cannot take its reversal");
+            api::Error { message, ..refusal.to_error() }
+        })
+    }
+}
+
+fn get_credit(credit: Option<&api::Credit>) -> &api::Credit {
+    credit.expect("a valid correction has each credit")
+}
+
+fn convert_credit<'a>(credit: Option<&api::Credit>, body: &'a mut Vec<u8>) -> CreditRef<'a> {
+    CreditRef::encode_request(get_credit(credit), body);
+    CreditRef::parse(body).expect("a valid credit has a key")
+}
+
+/// The key keeps its prefix, so that the trial balance of a currency has it.
+fn create_suspense_key(key: &[u8]) -> Vec<u8> {
+    [&key[..key.len().min(MAX_KEY_BYTES - SUSPENSE_SUFFIX.len())], SUSPENSE_SUFFIX].concat()
+}

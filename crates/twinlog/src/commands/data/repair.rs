@@ -1,0 +1,147 @@
+//! `twinlog credits repair`, which also ends `twinlog cluster recover`.
+
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+use twinlog_client::{Client, Credit};
+use twinlog_cluster::{ChannelRepair, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair};
+
+use super::transfer_format::{convert_credit_to_json, describe_credit};
+use crate::output::{escape_text, print_json, print_line};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long conflicts are retried. It includes the time in which every node learns of a new generation.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct RepairOptions {
+    /// Print the plan, and change nothing. Fails if a channel needs a repair
+    #[arg(long)]
+    dry_run: bool,
+    /// Compare every channel, not only those of the groups with an unchecked forced recovery, and the stopped ones
+    #[arg(long)]
+    all: bool,
+    /// Also resume the channels of which a trim or corruption has removed records. The trial balance can then stay wrong
+    #[arg(long)]
+    accept_incomplete: bool,
+}
+
+pub async fn run(client: &Client, options: RepairOptions, is_json: bool) -> anyhow::Result<()> {
+    let mut channels = Vec::new();
+    let result = repair_channels(client, options, is_json.then_some(&mut channels)).await;
+    if is_json {
+        print_json(&json!({ "dry_run": options.dry_run, "channels": channels }))?;
+    }
+    result
+}
+
+/// Repairs the channels that disagree, and fails unless all agree afterwards. Prints each plan, or else adds its channels
+/// to `json_channels`.
+pub async fn repair_channels(
+    client: &Client,
+    options: RepairOptions,
+    mut json_channels: Option<&mut Vec<Value>>,
+) -> anyhow::Result<()> {
+    let caller = async |_, request| client.execute(request, client.get_config().timeout).await;
+    let scope = if options.all { RepairScope::AllGroups } else { RepairScope::UncheckedGroups };
+    let mut first_conflict_time = None;
+    let plan = loop {
+        let mut result = plan_repair(&caller, client.get_metadata().groups.len() as u32, scope).await;
+        if let Ok(plan) = &result {
+            match &mut json_channels {
+                Some(channels) => channels.extend(plan.channels.iter().map(convert_channel_to_json)),
+                None => plan.channels.iter().try_for_each(print_channel)?,
+            }
+            if !options.dry_run {
+                result = execute_repair(&caller, plan, options.accept_incomplete).await.and(result);
+            }
+        }
+        match result {
+            Err(error)
+                if is_repair_conflict(&error)
+                    && first_conflict_time.get_or_insert_with(Instant::now).elapsed() < CONFLICT_TIMEOUT =>
+            {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            result => break result.context("cannot finish the repair of the channels, which is safe to repeat")?,
+        }
+    };
+    if json_channels.is_none() {
+        print_summary(&plan, options)?;
+    }
+    check_agreement(&plan, options)
+}
+
+fn check_agreement(plan: &RepairPlan, options: RepairOptions) -> anyhow::Result<()> {
+    let groups = &plan.unavailable_groups;
+    ensure!(
+        groups.is_empty(),
+        "the channels of {} unavailable groups, such as {}, were not compared",
+        groups.len(),
+        groups[0]
+    );
+    let incomplete_count = plan.channels.iter().filter(|channel| !channel.is_complete).count();
+    ensure!(
+        incomplete_count == 0 || options.accept_incomplete,
+        "{incomplete_count} incomplete channels were left unchanged; `twinlog credits repair --accept-incomplete` resumes them"
+    );
+    ensure!(!options.dry_run || plan.channels.is_empty(), "dry run: nothing was changed; to repair, remove --dry-run");
+    Ok(())
+}
+
+fn print_summary(plan: &RepairPlan, options: RepairOptions) -> anyhow::Result<()> {
+    let channels = plan.channels.iter().filter(|channel| channel.is_complete || options.accept_incomplete);
+    print_line(format_args!(
+        "{} of {} compared channels disagreed: {} credits {verb} reversed, and {} {verb} replayed",
+        plan.channels.len(),
+        plan.compared_channel_count,
+        channels.clone().map(|channel| channel.reversals.len()).sum::<usize>(),
+        channels.map(|channel| channel.replays.len()).sum::<usize>(),
+        verb = if options.dry_run { "would be" } else { "were" },
+    ))
+}
+
+/// Iterates over the action, the sequence, the timestamp and the credit of each correction.
+fn iterate_corrections(channel: &ChannelRepair) -> impl Iterator<Item = (&'static str, u64, u64, &Credit)> {
+    let reversals = channel.reversals.iter().filter_map(|outcome| {
+        Some(("reverse", outcome.reversal.sequence, outcome.timestamp_ms, outcome.reversal.credit.as_ref()?))
+    });
+    let replays = channel.replays.iter();
+    reversals.chain(
+        replays.filter_map(|debit| {
+            Some(("replay", debit.outbox.sequence, debit.timestamp_ms, debit.outbox.credit.as_ref()?))
+        }),
+    )
+}
+
+fn print_channel(channel: &ChannelRepair) -> anyhow::Result<()> {
+    print_line(format_args!("channel from group {} to group {}", channel.source_group, channel.destination_group))?;
+    for (action, sequence, timestamp_ms, credit) in iterate_corrections(channel) {
+        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms));
+        let headers = credit
+            .headers
+            .iter()
+            .map(|header| format!(", {}={}", escape_text(header.key.as_bytes()), escape_text(&header.value)));
+        let headers = headers.collect::<Vec<_>>().concat();
+        print_line(format_args!("  {action:<8} {}: sequence {sequence}, {time}{headers}", describe_credit(credit)))?;
+    }
+    if !channel.is_complete {
+        print_line("  warning  incomplete: a trim or corruption has removed records, so further credits may differ")?;
+    }
+    if channel.is_in_doubt {
+        print_line("  warning  its pending credits may have been applied, so they become holds that are in doubt")?;
+    }
+    Ok(())
+}
+
+fn convert_channel_to_json(channel: &ChannelRepair) -> Value {
+    let convert_correction = |(action, sequence, timestamp_ms, credit)| json!({ "action": action, "timestamp": timestamp_ms, "credit": convert_credit_to_json(credit, sequence) });
+    json!({
+        "source_group": channel.source_group,
+        "destination_group": channel.destination_group,
+        "complete": channel.is_complete,
+        "in_doubt": channel.is_in_doubt,
+        "corrections": iterate_corrections(channel).map(convert_correction).collect::<Vec<_>>(),
+    })
+}
