@@ -6,16 +6,28 @@ use twinlog_proto::v1::call_reply::Result as CallResult;
 use twinlog_shard::{ConnectionKind, Input};
 use twinlog_storage::Job;
 
-use crate::{
-    FaultId, checker::OperationId, library_client::LibraryEvent, link::ConnectionId, relay::RelayEvent,
-    store::StoreRequest,
-};
+use crate::{FaultId, checker::OperationId, link::ConnectionId, relay::RelayEvent, store::StoreRequest};
 
 /// Identifies one run of a node's process. Events for an earlier run are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ProcessKey {
     pub node_id: u32,
     pub start_count: u32,
+}
+
+/// An index into the streams of the library clients.
+pub(crate) type StreamId = usize;
+
+/// An event of the driver around a dispatcher.
+pub(crate) enum LibraryEvent {
+    FireTimers { client: usize },
+    RefreshMetadata { client: usize },
+    Connect(StreamId),
+    CheckKeepalive(StreamId),
+    DeliverPong(StreamId),
+    DeliverBatch(StreamId),
+    DeliverReply(StreamId),
+    CheckCompletion(OperationId),
 }
 
 pub(crate) enum Event {

@@ -19,7 +19,7 @@ use crate::{
     Simulation, Target, Violation,
     checker::OperationId,
     config::choose,
-    event::{Event, ProcessKey},
+    event::{Event, LibraryEvent, ProcessKey, StreamId},
     violation::{require, violation},
 };
 
@@ -31,21 +31,6 @@ const PING_LATENCY: Duration = Duration::from_millis(10);
 const METADATA_LATENCY: Duration = Duration::from_millis(250);
 /// The dispatcher's clock has a resolution of 1 ms, and it rounds deadlines up.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(2);
-
-/// An index into [`LibraryClients::streams`].
-type StreamId = usize;
-
-/// An event of the driver around a dispatcher.
-pub(crate) enum LibraryEvent {
-    FireTimers { client: usize },
-    RefreshMetadata { client: usize },
-    Connect(StreamId),
-    CheckKeepalive(StreamId),
-    DeliverPong(StreamId),
-    DeliverBatch(StreamId),
-    DeliverReply(StreamId),
-    CheckCompletion(OperationId),
-}
 
 pub(crate) struct LibraryClients {
     clients: Vec<LibraryClient>,
