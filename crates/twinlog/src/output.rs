@@ -70,6 +70,18 @@ pub fn escape_text(bytes: &[u8]) -> Cow<'_, str> {
     }
 }
 
+pub fn print_table(header: &str, rows: impl ExactSizeIterator<Item = String>, row_limit: usize) -> anyhow::Result<()> {
+    let row_count = rows.len();
+    if row_count > 0 {
+        print_line(format_args!("\n{header}"))?;
+    }
+    rows.take(row_limit).try_for_each(print_line)?;
+    if row_count > row_limit {
+        print_line(format_args!("... and {} more; --all prints them", row_count - row_limit))?;
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

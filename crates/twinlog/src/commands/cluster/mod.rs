@@ -8,7 +8,7 @@ mod rebuild_store;
 mod recover;
 mod restart_waves;
 mod retention;
-pub mod status;
+mod status;
 mod top;
 
 use std::path::{Path, PathBuf};

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, CursorLag, GroupCounts, NodeSummary, select_nodes};
+use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, select_nodes};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
-use crate::output::{print_json, print_line};
+use crate::commands::data::cursor::print_cursor_table;
+use crate::output::{print_json, print_line, print_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The most rows of each table without `--all`.
@@ -100,20 +101,6 @@ async fn fetch_status(
     let obstacles =
         obstacles.map(|(groups, effect)| format!("{} groups {effect} ({})", groups.len(), format_group_list(groups)));
     Ok((status, obstacles.collect()))
-}
-
-/// Prints one row for each of `cursors`, and nothing if there is none.
-pub fn print_cursor_table(cursors: &[CursorLag], row_limit: usize) -> anyhow::Result<()> {
-    let rows =
-        cursors.iter().map(|CursorLag { name, is_holding, group_count, trimmed_group_count, lag_records, lag_ms }| {
-            let kind = if *is_holding { "holding" } else { "plain" };
-            let row = format!("{name:<24} {kind:<7} {group_count:>6} {lag_records:>12} {:>12}", lag_ms / 1000);
-            match trimmed_group_count {
-                0 => row,
-                _ => format!("{row}  a trim has passed it in {trimmed_group_count} groups"),
-            }
-        });
-    print_table("CURSOR                   KIND    GROUPS  LAG RECORDS  LAG SECONDS", rows, row_limit)
 }
 
 /// Prints nothing for a cluster without pending credits and holds.
@@ -258,18 +245,6 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         format!("{}\n  reason: {reason}\n  action: {action}", format_group_list(groups))
     });
     print_table("UNAVAILABLE GROUPS", unavailable_rows, row_limit)
-}
-
-fn print_table(header: &str, rows: impl ExactSizeIterator<Item = String>, row_limit: usize) -> anyhow::Result<()> {
-    let row_count = rows.len();
-    if row_count > 0 {
-        print_line(format_args!("\n{header}"))?;
-    }
-    rows.take(row_limit).try_for_each(print_line)?;
-    if row_count > row_limit {
-        print_line(format_args!("... and {} more; --all prints them", row_count - row_limit))?;
-    }
-    Ok(())
 }
 
 fn format_node(node: &NodeSummary) -> String {

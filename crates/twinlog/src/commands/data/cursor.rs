@@ -6,11 +6,10 @@ use serde_json::json;
 use twinlog_client::{
     Client, CommitCursorRequest, DeleteCursorRequest, Error, ErrorCode, ListCursorsReply, ListCursorsRequest,
 };
-use twinlog_cluster::CursorLags;
+use twinlog_cluster::{CursorLag, CursorLags};
 
 use super::{CommonArguments, select_groups};
-use crate::commands::cluster::status::print_cursor_table;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_table};
 
 const MAX_CONCURRENT_CALLS: usize = 512;
 
@@ -137,6 +136,20 @@ async fn print_lags(client: &Client, groups: &GroupArguments) -> anyhow::Result<
     } else {
         print_cursor_table(&lags, usize::MAX)
     }
+}
+
+/// Prints one row for each of `cursors`, and nothing if there is none.
+pub fn print_cursor_table(cursors: &[CursorLag], row_limit: usize) -> anyhow::Result<()> {
+    let rows =
+        cursors.iter().map(|CursorLag { name, is_holding, group_count, trimmed_group_count, lag_records, lag_ms }| {
+            let kind = if *is_holding { "holding" } else { "plain" };
+            let row = format!("{name:<24} {kind:<7} {group_count:>6} {lag_records:>12} {:>12}", lag_ms / 1000);
+            match trimmed_group_count {
+                0 => row,
+                _ => format!("{row}  a trim has passed it in {trimmed_group_count} groups"),
+            }
+        });
+    print_table("CURSOR                   KIND    GROUPS  LAG RECORDS  LAG SECONDS", rows, row_limit)
 }
 
 /// The state of a cursor in one group.
