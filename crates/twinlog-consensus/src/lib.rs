@@ -41,7 +41,8 @@ pub use status::{
 };
 pub use tail::{
     Holder, HolderContext, HolderOutput, RecordPurpose, SealedTail, StoredTail, TailAcknowledgement, TailAppend,
-    TailId, TailInfo, TailKey, TailRead, TailReply, TailReplyBody, TailRequest, TailRequestBody, TailState, TailWrite,
+    TailId, TailInfo, TailKey, TailLocation, TailRead, TailReply, TailReplyBody, TailRequest, TailRequestBody,
+    TailSpace, TailState, TailWrite,
 };
 pub use twinlog_core::identifiers::*;
 pub use twinlog_core::{MonotonicTime, prefetch_address, prefetch_front, prefetch_value};

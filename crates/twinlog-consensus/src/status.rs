@@ -98,6 +98,8 @@ pub struct HolderProgress {
     pub is_rejected: bool,
     /// The holder withholds an acknowledgement until the witness has answered it (T9).
     pub is_delayed: bool,
+    /// The holder keeps the entries after `base_index` until the peer or a later tail has them (T8).
+    pub is_retained: bool,
 }
 
 /// What a candidate knows of the tail that its register names.

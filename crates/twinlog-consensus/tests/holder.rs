@@ -28,6 +28,7 @@ fn create_append(previous: LogPosition) -> TailAppend {
         previous,
         previous_checksum: 0,
         commit,
+        peer_index: LogIndex(0),
         read_round: 0,
         is_released: false,
         entries,
@@ -55,6 +56,7 @@ impl TestHolder {
             checksum: 0,
             read_round: 0,
             is_released: false,
+            is_retained: false,
             is_delayed: false,
         };
         let mut holder = Self { holder, has_space: true, is_readable: true, is_leader_healthy: false, acknowledgement };
@@ -111,7 +113,7 @@ fn call_with_context<T>(
     let mut outputs = Vec::new();
     let result = call(&mut HolderContext {
         has_space,
-        has_backfill_space: &|| has_space,
+        get_tail_space: &|| if has_space { TailSpace::Available } else { TailSpace::Exhausted },
         is_leader_healthy: &|_| is_leader_healthy,
         outputs: &mut outputs,
     });
@@ -122,8 +124,9 @@ fn call_with_context<T>(
 fn trim_drops_only_committed_entries_and_ends_backfill() {
     let mut holder = TestHolder::start();
     assert!(holder.try_append(0, 9));
-    call_with_context(true, false, |context| holder.holder.trim_tail(context, KEY));
+    call_with_context(true, true, |context| holder.holder.trim_tail(context, KEY));
     let backfill = TailRequestBody::Backfill {
+        peer_index: LogIndex(8),
         previous: create_position(8),
         entries: [9].map(create_entry).into_iter().collect(),
     };

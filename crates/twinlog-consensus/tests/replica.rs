@@ -155,7 +155,7 @@ fn forced_recovery_writes_the_register_only_within_its_timeout() {
     for (elapsed_s, is_write_expected) in [(30, true), (31, false)] {
         let mut driver = Driver::recover(&[1]);
         let outputs = driver.run(|replica, context| {
-            replica.force_recovery(context, Generation(1), Generation(2), Duration::from_secs(30)).unwrap()
+            replica.force_recovery(context, Generation(1), Generation(2), Duration::from_secs(30), &[]).unwrap()
         });
         driver.now = driver.now + Duration::from_secs(elapsed_s);
         let outputs = driver.answer_call(&outputs, create_value_reply(Register::new_initial(STORE_ID, create_pair())));
@@ -175,8 +175,9 @@ fn leader_stops_for_a_later_recorded_generation_until_a_recovery_keeps_it() {
         driver.run(|replica, context| replica.check_recorded_generation(context, Generation(generation)));
         assert_eq!(driver.replica.get_status().role, expected_role);
     }
-    driver
-        .run(|replica, context| replica.force_recovery(context, Generation(2), Generation(3), Duration::MAX).unwrap());
+    driver.run(|replica, context| {
+        replica.force_recovery(context, Generation(2), Generation(3), Duration::MAX, &[]).unwrap()
+    });
     assert_eq!(driver.replica.get_status().blocked_reason, Some(BlockedReason::RecoveryInProgress));
     driver.run(|replica, context| replica.abandon_forced_recovery(context));
     assert_eq!(driver.replica.get_status().blocked_reason, Some(BlockedReason::Outdated { generation: Generation(2) }));
@@ -345,7 +346,7 @@ fn halted_replica_takes_no_further_part() {
     assert_eq!(driver.run(|replica, context| replica.campaign(context, PeerHealth::Failed)), []);
     driver.run(|replica, context| {
         assert_eq!(
-            replica.force_recovery(context, Generation(1), Generation(2), Duration::MAX),
+            replica.force_recovery(context, Generation(1), Generation(2), Duration::MAX, &[]),
             Err(RequestError::Halted)
         )
     });

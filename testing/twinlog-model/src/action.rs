@@ -1,6 +1,6 @@
 //! The steps of a [`World`](crate::World), and the budgets that bound them.
 
-use twinlog_consensus::{DiskCheckResult, PeerHealth, Verification};
+use twinlog_consensus::{DiskCheckResult, PeerHealth, TailSpace, Verification};
 
 /// An index into the world's nodes. Nodes 0 and 1 form the initial pair.
 pub type NodeIndex = usize;
@@ -128,8 +128,12 @@ pub enum HolderAction {
     ResetLink(NodeIndex),
     /// Seals every tail, as a full disk or a late request does.
     Seal,
-    /// Advances the base of every tail, as a full budget does (T8).
+    /// Tries to advance the base of every tail, as a nearly full budget does (T8).
     Trim,
+    /// Sets how much of their budget the tails take.
+    SetSpace(TailSpace),
+    /// Makes the replica on this node request the deletion of obsolete tails (T8).
+    RequestDeletion(NodeIndex),
     /// Makes the leader on this node send the committed entries that its peer lacks (T6).
     Prefill(NodeIndex),
     /// Deletes the tails that the register makes obsolete (T8).
@@ -287,8 +291,10 @@ impl Action {
             Self::Backfill(_) | Self::Holder(_, HolderAction::Prefill(_)) => Budget::Backfill,
             Self::SetHolder { .. } => Budget::HolderChange,
             Self::ReportHolderFailure(_) => Budget::HolderFailure,
-            Self::Holder(_, HolderAction::Seal) => Budget::Seal,
-            Self::Holder(_, HolderAction::ReadRegister | HolderAction::Trim) => Budget::TailDeletion,
+            Self::Holder(_, HolderAction::Seal | HolderAction::SetSpace(_)) => Budget::Seal,
+            Self::Holder(_, HolderAction::ReadRegister | HolderAction::Trim | HolderAction::RequestDeletion(_)) => {
+                Budget::TailDeletion
+            }
             Self::RemoveReplica(_) => Budget::RemoveReplica,
             Self::BackUpStore => Budget::StoreBackup,
             Self::RestoreStore => Budget::StoreRestore,

@@ -249,6 +249,12 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
         new("tail-rejoin", Repair, CAUGHT_UP, &[(Pair, 1), (Append, 1), (OldDisk, 1)]).with_liveness(),
         new("tail-holder-change", Repair, CAUGHT_UP, &[(HolderChange, 1), (Pair, 1), (Append, 1), (OldDisk, 1)])
             .with_liveness(),
+        new(
+            "tail-retention",
+            Repair,
+            SOLO_WITH_COMMAND,
+            &[(HolderChange, 1), (Seal, 1), (Append, 1), (TailDeletion, 1)],
+        ),
         new("tail-learner", Repair, SOLO_WITH_LEARNER, &[(Pair, 1), (OldDisk, 1)]).with_liveness(),
         new("tail-takeover", Takeover, CAUGHT_UP, &[(Campaign, 1), (Append, 1), (Read, 1)]),
         new("tail-rebuild", Repair, CAUGHT_UP, &[(NewStore, 1), (HolderChange, 1), (LogReport, 2)]).with_liveness(),
@@ -298,6 +304,19 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         .with_delayed_flush()
         .with_liveness(),
         new("tail-backfill", Takeover, SOLO, &[(HolderChange, 1), (Backfill, 1), (Campaign, 1)]),
+        new(
+            "tail-retention-rejoin",
+            Repair,
+            SOLO_WITH_COMMAND,
+            &[(HolderChange, 1), (Pair, 1), (Fence, 1), (TailDeletion, 1)],
+        ),
+        new(
+            "tail-retention-restart",
+            Repair,
+            SOLO_WITH_COMMAND,
+            &[(Crash, 1), (Campaign, 1), (Seal, 1), (TailDeletion, 1)],
+        ),
+        new("tail-retention-move", Repair, SOLO_WITH_LEARNER, &[(Append, 1), (Pair, 1), (TailDeletion, 1)]),
         new("tail-snapshot", Takeover, SOLO, &[(Append, 1), (Compact, 1), (Snapshot, 1), (Campaign, 1)]),
         new(
             "tail-corruption",

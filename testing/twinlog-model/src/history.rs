@@ -22,6 +22,8 @@ pub(crate) struct History {
     pub move_leaders: BTreeMap<(Generation, Epoch), ReplicaId>,
     /// The index up to which each tail has been durable.
     pub tail_ends: BTreeMap<TailId, LogIndex>,
+    /// The highest index that a leader has counted as protected by a tail. It is 0 once storage has been lost.
+    pub protected_index: LogIndex,
     /// The tail epochs whose fence was in flight when their leader went back to a disk from before the epoch.
     pub forgotten_fences: BTreeSet<TailId>,
     /// The entries that replicas held durably before they lost them. Acknowledgements of these may be in flight.
@@ -40,6 +42,7 @@ impl History {
             fences: BTreeSet::new(),
             move_leaders: BTreeMap::new(),
             tail_ends: BTreeMap::new(),
+            protected_index: LogIndex(0),
             forgotten_fences: BTreeSet::new(),
             lost_entries: BTreeMap::new(),
             has_lost_storage: false,
@@ -48,6 +51,10 @@ impl History {
 
     pub fn get_commit_index(&self) -> LogIndex {
         LogIndex(self.committed.len() as u64)
+    }
+
+    pub fn iterate_committed_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.committed.iter().map(|(entry, _)| entry)
     }
 
     pub fn record_lost_disk(&mut self, replica_id: ReplicaId, disk: &Disk) {

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use twinlog_consensus::{
-    BootId, CommitMode, Entry, GroupId, Holder, HolderContext, HolderOutput, LogIndex, NodeId, ProcessId,
-    RecordPurpose, Register, Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey, TailRead, TailRequest,
-    TailUse, TailWrite, Verification, WriteId,
+    BootId, CommitMode, Entry, Generation, GroupId, Holder, HolderContext, HolderOutput, LogIndex, NodeId, ProcessId,
+    RecordPurpose, Register, Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey, TailLocation, TailRead,
+    TailRequest, TailSpace, TailUse, TailWrite, Verification, WriteId,
 };
 
 use crate::{Action, Disk, Envelope, HolderAction, NodeIndex, Payload, RestartKind, World, node::Unhashed};
@@ -36,6 +36,7 @@ pub struct HolderNode {
     /// The highest tail of which the node may have lost an acknowledged write.
     lost_tail_id: Option<TailId>,
     is_known_old: bool,
+    space: TailSpace,
     record_calls: Vec<(TailKey, RecordPurpose)>,
     /// Set if the backup of the memory has written the node's record (R17). No periodic write shows a copy.
     is_superseded: bool,
@@ -44,13 +45,16 @@ pub struct HolderNode {
     pub(crate) was_swapped: bool,
 }
 
-/// Runs `call` in a context whose leaders all seem to have failed.
-fn call_with_context<T>(call: impl FnOnce(&mut HolderContext) -> T) -> (T, Vec<HolderOutput>) {
+fn call_with_context<T>(
+    space: TailSpace,
+    healthy_leaders: &[ProcessId],
+    call: impl FnOnce(&mut HolderContext) -> T,
+) -> (T, Vec<HolderOutput>) {
     let mut outputs = Vec::new();
     let result = call(&mut HolderContext {
         has_space: true,
-        has_backfill_space: &|| true,
-        is_leader_healthy: &|_| false,
+        get_tail_space: &|| space,
+        is_leader_healthy: &|leader| healthy_leaders.contains(&leader),
         outputs: &mut outputs,
     });
     (result, outputs)
@@ -62,13 +66,14 @@ impl HolderNode {
         let recover = |context: &mut HolderContext| Holder::recover(context, boot_id, [], Verification::Verified);
         Self {
             process_id: ProcessId { replica_id, boot_id },
-            holder: call_with_context(recover).0,
+            holder: call_with_context(TailSpace::Available, &[], recover).0,
             disk: TailDisk::new(),
             pending_writes: Vec::new(),
             last_write_id: Unhashed::default(),
             backup: TailDisk::new(),
             lost_tail_id: None,
             is_known_old: false,
+            space: TailSpace::Available,
             record_calls: Vec::new(),
             is_superseded: false,
             memory_backup: None,
@@ -106,6 +111,10 @@ fn apply_write(disk: &mut TailDisk, write: TailWrite) -> Result<TailKey, String>
         }
     }
     Ok(key)
+}
+
+fn list_keys(holder: &Holder) -> Vec<TailKey> {
+    holder.iterate_tails().map(|tail| tail.key).collect()
 }
 
 fn get_prefill_base(replica: &Replica) -> LogIndex {
@@ -158,6 +167,9 @@ impl World {
             if node.memory_backup.is_some() && self.tail_use == TailUse::Repair && !is_replica_rolled_back {
                 add_action(HolderAction::SwapMemory);
             }
+            if node.space != TailSpace::Exhausted {
+                add_action(HolderAction::SetSpace(TailSpace::Exhausted));
+            }
             let Some(first_tail) = node.holder.iterate_tails().next() else { continue };
             [HolderAction::Seal, HolderAction::Trim, HolderAction::BackUpDisk, HolderAction::InvalidateDisk]
                 .into_iter()
@@ -167,6 +179,8 @@ impl World {
             }
             if Some(first_tail.key.tail_id) < self.get_register().map(TailId::from_register) {
                 add_action(HolderAction::ReadRegister);
+                let leaders = (0..self.nodes.len()).filter(|node| self.nodes[*node].get_leading_replica().is_some());
+                leaders.map(HolderAction::RequestDeletion).for_each(&mut add_action);
             }
             // R10's limit: two disks that are old at once cannot be detected.
             if !is_replica_rolled_back {
@@ -228,6 +242,39 @@ impl World {
         self.get_history_mut().forgotten_fences.extend(tail_ids);
     }
 
+    /// Returns what `cluster recover` finds in the status of the holders.
+    pub(crate) fn list_retained_tails(&self) -> Vec<TailLocation> {
+        let locations = self.holders.iter().flat_map(|node| {
+            let tails = node.holder.iterate_tails().filter(|tail| tail.stored.state.is_retained);
+            tails.map(|tail| TailLocation { tail_id: tail.key.tail_id, holder: node.process_id.replica_id })
+        });
+        locations.collect()
+    }
+
+    /// Checks that each entry that a leader has ever counted as protected by a tail survives the loss of any replica (T8).
+    pub(crate) fn check_protected_entries(&mut self) -> Result<(), String> {
+        if self.holders.is_empty() {
+            return Ok(());
+        }
+        let tail_indexes = self.nodes.iter().filter_map(|node| Some(node.replica.as_ref()?.get_tail_index()));
+        let index = tail_indexes.fold(self.history.protected_index, Ord::max);
+        let is_intact = !self.history.has_lost_storage && self.history.generation == Generation(1);
+        let is_recovering = self.get_register().is_some_and(|register| register.generation > Generation(1));
+        let protected_index = if is_intact && !is_recovering { index } else { LogIndex(0) };
+        if protected_index != self.history.protected_index {
+            self.get_history_mut().protected_index = protected_index;
+        }
+        let has_one_copy = |entry: &&Entry| {
+            let mut tails = self.holders.iter().flat_map(|node| node.disk.values());
+            self.nodes.iter().filter(|node| node.disk.get_entry(entry.index) == Some(entry)).count() < 2
+                && !tails.any(|tail| tail.stored.state.is_retained && tail.entries.get(&entry.index) == Some(entry))
+        };
+        match self.history.iterate_committed_entries().take(protected_index.0 as usize).find(has_one_copy) {
+            Some(entry) => Err(format!("protection: index {} was protected, and is on one disk", entry.index)),
+            None => Ok(()),
+        }
+    }
+
     /// Returns whether `register` names a tail that no earlier rollback has affected.
     pub(crate) fn is_tail_reliable(&self, register: &Register) -> bool {
         let is_reliable = |index| self.get_holder(index).lost_tail_id < Some(TailId::from_register(register));
@@ -252,11 +299,18 @@ impl World {
             HolderAction::Flush => self.flush_holder(index)?,
             HolderAction::Prefill(node) => self.send_prefill(node, index)?,
             HolderAction::ResetLink(node) => self.reset_holder_link(node, index)?,
-            HolderAction::Seal | HolderAction::Trim => self.call_holder(index, |holder, context| {
-                let call = if action == HolderAction::Seal { Holder::seal_tail } else { Holder::trim_tail };
-                let keys: Vec<_> = holder.iterate_tails().map(|tail| tail.key).collect();
-                keys.into_iter().for_each(|key| call(holder, context, key));
+            HolderAction::Seal => self.call_holder(index, |holder, context| {
+                list_keys(holder).into_iter().for_each(|key| holder.seal_tail(context, key));
             }),
+            HolderAction::Trim => self.call_holder_with_detector(index, true, |holder, context| {
+                list_keys(holder).into_iter().for_each(|key| _ = holder.trim_tail(context, key));
+            }),
+            HolderAction::SetSpace(space) => self.get_holder_mut(index).space = space,
+            HolderAction::RequestDeletion(node) => {
+                if let Some(request) = self.nodes[node].replica.as_ref().and_then(Replica::build_tail_deletion) {
+                    self.send_payload(node, index, Payload::TailRequest(request));
+                }
+            }
             HolderAction::ReadRegister => {
                 let register = self.get_register().cloned().ok_or("the store has no register")?;
                 self.call_holder(index, |holder, context| holder.handle_register(context, GROUP_ID, &register));
@@ -358,7 +412,20 @@ impl World {
     }
 
     fn call_holder(&mut self, index: NodeIndex, call: impl FnOnce(&mut Holder, &mut HolderContext)) {
-        let ((), outputs) = call_with_context(|context| call(&mut self.get_holder_mut(index).holder, context));
+        self.call_holder_with_detector(index, self.holders_hear_leaders, call);
+    }
+
+    /// Every leader seems to have failed, unless `hears_leaders` and its process runs.
+    fn call_holder_with_detector(
+        &mut self,
+        index: NodeIndex,
+        hears_leaders: bool,
+        call: impl FnOnce(&mut Holder, &mut HolderContext),
+    ) {
+        let leaders: Vec<_> = self.nodes.iter().filter(|_| hears_leaders).map(|node| node.config.process_id).collect();
+        let space = self.get_holder(index).space;
+        let ((), outputs) =
+            call_with_context(space, &leaders, |context| call(&mut self.get_holder_mut(index).holder, context));
         self.perform_holder_outputs(index, outputs);
     }
 

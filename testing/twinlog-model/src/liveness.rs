@@ -119,6 +119,11 @@ impl World {
                 if self.nodes[node].replica.as_ref().is_some_and(|replica| replica.get_awaited_holder().is_some()) {
                     self.apply_and_settle(Action::ReportHolderFailure(node))?;
                 }
+                // A forced recovery times out if a holder of its list has been wiped since.
+                let awaited_holder = self.nodes[node].replica.as_ref().and_then(|replica| replica.get_awaited_holder());
+                if awaited_holder.is_some_and(|holder| self.find_holder(holder).is_none()) {
+                    self.apply_and_settle(Action::AbandonRecovery(node))?;
+                }
                 if let Some(action) = self.choose_shard_action(node) {
                     self.apply_and_settle(action)?;
                 }

@@ -22,6 +22,8 @@ pub struct World {
     pub max_batch_size: u64,
     /// Whether a failed compare-and-swap returns the current value, as etcd does and an object store does not.
     pub returns_value_on_conflict: bool,
+    /// Whether a holder ignores a peer's seal while the leader's process runs (T3). Safety must not depend on that.
+    pub holders_hear_leaders: bool,
     pub(crate) nodes: Vec<Arc<Node>>,
     pub(crate) holders: Vec<Arc<HolderNode>>,
     pub(crate) tail_use: TailUse,
@@ -44,6 +46,7 @@ impl World {
             now: MonotonicTime(u64::MAX),
             max_batch_size: 1,
             returns_value_on_conflict: true,
+            holders_hear_leaders: false,
             nodes,
             holders: Vec::new(),
             tail_use: TailUse::default(),
@@ -101,6 +104,11 @@ impl World {
 
     /// Takes one step, and returns the property that it violates, if any. A refused request has no effect.
     pub fn apply_action(&mut self, action: Action) -> Result<(), String> {
+        self.execute_action(action)?;
+        self.check_protected_entries()
+    }
+
+    fn execute_action(&mut self, action: Action) -> Result<(), String> {
         match action {
             Action::Flush(node) => self.flush(node),
             Action::ConfirmRecord(node) => {
@@ -209,8 +217,9 @@ impl World {
                 let generation = generation.max(self.history.lost_generation);
                 // After a rebuild of the store, generations are not consecutive.
                 let minimum_generation = Generation(generation.0 + self.stores.len() as u64);
+                let tails = self.list_retained_tails();
                 self.call_replica(node, |replica, context| {
-                    replica.force_recovery(context, generation, minimum_generation, std::time::Duration::MAX)
+                    replica.force_recovery(context, generation, minimum_generation, std::time::Duration::MAX, &tails)
                 })
             }
             Action::FindLostGeneration(node) => {

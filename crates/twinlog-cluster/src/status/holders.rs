@@ -14,10 +14,16 @@ pub(super) fn list_tail_holders(reports: &NodeReports) -> BTreeSet<(u32, u32)> {
 }
 
 impl ClusterStatus {
-    /// Returns the groups that commit with a tail on `node_id`, or that have no leader and may need one of its tails.
+    /// Returns the groups that commit with a tail on `node_id`, that rely on an earlier one there, or that have no
+    /// leader and may need one of its tails.
     pub fn find_groups_using_holder(&self, reports: &NodeReports, node_id: u32) -> Vec<u32> {
         let tail_holders = list_tail_holders(reports);
-        let committing = self.single_copy_groups.iter().filter(|group| group.holder_node_id == Some(node_id));
+        let retained_tails = reports.get(&node_id).into_iter().flatten().flat_map(|status| &status.retained_tails);
+        let retained_groups: BTreeSet<u32> = retained_tails.map(|tail| tail.group).collect();
+        let committing = self.single_copy_groups.iter().filter(|group| {
+            group.holder_node_id == Some(node_id)
+                || (!group.is_tail_protected && retained_groups.contains(&group.group))
+        });
         let waiting = self.unavailable_groups.iter().filter(|group| tail_holders.contains(&(group.group, node_id)));
         committing.map(|group| group.group).chain(waiting.map(|group| group.group)).collect()
     }

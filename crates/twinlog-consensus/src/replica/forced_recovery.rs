@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{PeerHealth, Replica};
 use crate::{
     Ballot, Context, Generation, HardState, LogIndex, MessageBody, Pair, Register, ReplicationSet, RequestError,
-    StopReason, Verification,
+    StopReason, TailLocation, Verification,
 };
 
 impl Replica {
@@ -23,12 +23,15 @@ impl Replica {
     /// the status shows a later generation than `previous_generation`, and is then a no-op.
     ///
     /// The recovery is abandoned after `timeout`, because the group may have resumed without it by then.
+    ///
+    /// It first appends `retained_tails`, and waits for each of their holders (T4). A repeated call can only remove some.
     pub fn force_recovery(
         &mut self,
         context: &mut Context,
         previous_generation: Generation,
         minimum_generation: Generation,
         timeout: Duration,
+        retained_tails: &[TailLocation],
     ) -> Result<(), RequestError> {
         if self.defect.is_some() {
             return Err(RequestError::Halted);
@@ -47,6 +50,13 @@ impl Replica {
                 replica.suspend(context);
                 replica.recovery_generation = Some(minimum_generation);
                 replica.witness.is_observation_current = false;
+                let is_usable = |tail: &TailLocation| tail.tail_id.generation == replica.hard_state.generation;
+                replica.recovery_tails = retained_tails.iter().copied().filter(is_usable).collect();
+                replica.recovery_tails.sort_unstable_by(|first, second| second.cmp(first));
+            });
+        } else if !self.recovery_tails.is_empty() {
+            self.process_input(context, |replica, _| {
+                replica.recovery_tails.retain(|tail| retained_tails.contains(tail))
             });
         }
         Ok(())
@@ -84,6 +94,7 @@ impl Replica {
         if self.recovery_generation.take().is_none() {
             return;
         }
+        self.recovery_tails.clear();
         // A suspended replica has not applied R4 and R10.1 to the registers that it read.
         self.witness.forget_store();
         self.witness.has_read_register = false;

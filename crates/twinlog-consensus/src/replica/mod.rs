@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     Ballot, Context, Defect, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output,
-    ProcessId, ReplicaId, StopReason, StoreId, TailId, Term, Verification,
+    ProcessId, ReplicaId, StopReason, StoreId, TailId, TailLocation, Term, Verification,
 };
 pub use election::PeerHealth;
 pub use restart::RecoveredState;
@@ -74,6 +74,8 @@ pub struct Replica {
     recovery_generation: Option<Generation>,
     /// The time after which that recovery is abandoned.
     recovery_deadline: MonotonicTime,
+    /// The retained tails that this recovery has yet to append, in descending order.
+    recovery_tails: Vec<TailLocation>,
     /// The generation that the replica, as a leader, has found in the cluster metadata. The metadata makes it durable.
     recorded_generation: Generation,
     /// Why the replica has halted. It is not durable: a restart derives the state from the disk again.
@@ -100,6 +102,7 @@ impl Replica {
             takeover_tail_id: None,
             recovery_generation: None,
             recovery_deadline: MonotonicTime(u64::MAX),
+            recovery_tails: Vec::new(),
             recorded_generation: Generation(0),
             defect: None,
         }

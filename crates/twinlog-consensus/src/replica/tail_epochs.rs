@@ -26,6 +26,7 @@ pub(super) struct TailWriter {
     release: Release,
     is_rejected: bool,
     is_delayed: bool,
+    is_retained: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +50,7 @@ impl TailWriter {
             release: Release::NotRequested,
             is_rejected: false,
             is_delayed: false,
+            is_retained: false,
         }
     }
 
@@ -82,13 +84,36 @@ impl Replica {
             is_append_due: is_append_due && !tail.is_rejected,
             is_rejected: tail.is_rejected,
             is_delayed: tail.is_delayed,
+            is_retained: tail.is_retained,
         })
+    }
+
+    /// Returns the commit index if a retained tail continues the peer's log up to there, and otherwise 0 (T6).
+    pub fn get_tail_index(&self) -> LogIndex {
+        let is_protected = self.get_tail_writer().is_some_and(|tail| {
+            tail.is_retained
+                && tail.base_index <= self.get_replicated_index()
+                && !tail.is_rejected
+                && self.get_commit_mode() == Some(CommitMode::Solo)
+                && self.get_peer().is_some()
+        });
+        if is_protected { self.commit_index } else { LogIndex(0) }
+    }
+
+    /// Builds the request that makes a holder delete the tails which the replica knows to be obsolete (T8).
+    pub fn build_tail_deletion(&self) -> Option<TailRequest> {
+        let (_, rank) = self.hard_state.newest_register.filter(|(store_id, _)| *store_id == self.config.store_id)?;
+        let protected_index = self.get_two_copy_index().max(self.get_tail_index());
+        let includes_retained =
+            self.leadership.as_ref().is_some_and(|leadership| protected_index >= leadership.epoch_start_index);
+        let tail_id = TailId { generation: rank.generation, epoch: rank.last_epoch };
+        Some(TailRequest { tail_id, body: TailRequestBody::DeleteEarlierTails { includes_retained } })
     }
 
     /// Builds the next append for the holder, which the caller must send. `entries` start at `next_index`, and need not
     /// be durable. They may be empty, to carry only the read round or the release.
     pub fn build_tail_append(&mut self, entries: Entries) -> Result<TailRequest, RequestError> {
-        let tail_id = self.get_own_tail_id();
+        let (tail_id, replicated_index) = (self.get_own_tail_id(), self.get_replicated_index());
         let leadership = self.leadership.as_mut().ok_or(RequestError::NotLeader)?;
         let tail = leadership.tail.as_mut().ok_or(RequestError::NoHolder)?;
         let not_sendable = RequestError::EntriesNotSendable { next_index: tail.next_index };
@@ -113,6 +138,7 @@ impl Replica {
             previous,
             previous_checksum,
             commit,
+            peer_index: replicated_index.min(tail.base_index),
             read_round: tail.sent_read_round,
             is_released: tail.release == Release::Sent,
             entries,
@@ -134,7 +160,8 @@ impl Replica {
             .get_position(previous_index)
             .filter(ends_at_base)
             .ok_or(RequestError::EntriesNotSendable { next_index: previous_index.get_next() })?;
-        Ok(TailRequest { tail_id: self.get_own_tail_id(), body: TailRequestBody::Backfill { previous, entries } })
+        let body = TailRequestBody::Backfill { peer_index: self.get_replicated_index(), previous, entries };
+        Ok(TailRequest { tail_id: self.get_own_tail_id(), body })
     }
 
     /// Builds the request that stores `entries` on the holder of the next epoch (T6). They must be committed.
@@ -209,6 +236,11 @@ impl Replica {
             TailReplyBody::Sealed(sealed) => {
                 replica.handle_sealed_tail(context, sender.replica_id, reply.tail_id, *sealed);
             }
+            TailReplyBody::SealRequested if replica.is_leader() => {}
+            TailReplyBody::SealRequested => {
+                let request = Box::new(TailRequest::new_seal(reply.tail_id));
+                context.outputs.push(Output::SendToHolder { holder: sender.replica_id, request });
+            }
             _ if !is_own_tail => context.report_stale_message(),
             TailReplyBody::Acknowledge(acknowledgement) => {
                 replica.handle_tail_acknowledgement(context, acknowledgement)
@@ -232,8 +264,15 @@ impl Replica {
     }
 
     fn handle_tail_acknowledgement(&mut self, context: &mut Context, acknowledgement: TailAcknowledgement) {
-        let TailAcknowledgement { base_index, durable_index, checksum, read_round, is_released, is_delayed } =
-            acknowledgement;
+        let TailAcknowledgement {
+            base_index,
+            durable_index,
+            checksum,
+            read_round,
+            is_released,
+            is_retained,
+            is_delayed,
+        } = acknowledgement;
         let Some(leadership) = &mut self.leadership else { return };
         let Some(tail) = leadership.tail.as_mut().filter(|tail| tail.durable_index <= durable_index) else {
             return context.report_stale_message();
@@ -245,7 +284,7 @@ impl Replica {
         tail.checksums.drain(..(durable_index.0 - tail.durable_index.0) as usize);
         (tail.base_index, tail.durable_index) = (base_index, durable_index);
         tail.next_index = tail.next_index.max(durable_index.get_next());
-        tail.is_delayed = is_delayed;
+        (tail.is_retained, tail.is_delayed) = (is_retained, is_delayed);
         let is_round_new = read_round > tail.confirmed_read_round && leadership.reads.has_started_round(read_round);
         if is_round_new {
             tail.confirmed_read_round = read_round;

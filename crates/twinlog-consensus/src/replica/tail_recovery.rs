@@ -3,7 +3,8 @@
 use super::Replica;
 use crate::{
     Context, Entries, Entry, LogIndex, LogPosition, Output, Register, ReplicaId, ReplicationSet, RequestError,
-    SealedTail, TailCheck, TailCheckResult, TailId, TailRequest, TailRequestBody, TailState, Verification,
+    SealedTail, TailCheck, TailCheckResult, TailId, TailLocation, TailRequest, TailRequestBody, TailState,
+    Verification,
 };
 
 /// What a replica does with a tail without an operator. With either, a rolled-back survivor restores its log from an
@@ -91,8 +92,12 @@ impl Replica {
 
     /// Reports that the awaited holder has failed. Only a forced recovery goes on without its tail: a candidate may be a
     /// copy of the survivor, which the holder does not answer while it is connected to the original.
+    /// The holder of a listed retained tail is known to run, so that tail is skipped only after an I/O error.
     pub fn handle_holder_failure(&mut self, context: &mut Context) {
-        if self.get_awaited_holder().is_some() && self.recovery_generation.is_some() {
+        let is_unreadable =
+            self.get_tail_check().is_some_and(|check| check.result == Some(TailCheckResult::Unreadable));
+        let may_skip = self.recovery_generation.is_some() && (self.recovery_tails.is_empty() || is_unreadable);
+        if self.get_awaited_holder().is_some() && may_skip {
             self.process_input(context, |replica, context| {
                 replica.enter_recovery_phase(context, RecoveryPhase::Skipped)
             });
@@ -255,6 +260,15 @@ impl Replica {
     }
 
     fn find_recovery_scope(&self) -> Option<RecoveryScope> {
+        if let Some(&TailLocation { tail_id, holder }) = self.recovery_tails.last() {
+            let (log_end, purpose) = (self.log.get_last_position(), RecoveryPurpose::Repair);
+            return (!self.disk.is_installing_snapshot()).then_some(RecoveryScope {
+                tail_id,
+                holder,
+                log_end,
+                purpose,
+            });
+        }
         let register = self.get_tail_register()?;
         let tail_id = TailId::from_register(register);
         let is_forced = self.recovery_generation.is_some();
@@ -293,6 +307,7 @@ impl Replica {
             RecoveryPhase::Fetching { has_read_failed: true, .. } => {}
             RecoveryPhase::Fetching { .. } => self.request_seal(context),
             _ => {
+                self.recovery_tails.pop();
                 self.resume_refused_witness_vote();
                 context.outputs.push(Output::StatusChanged);
             }

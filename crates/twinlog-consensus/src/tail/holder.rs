@@ -1,25 +1,28 @@
 //! The tails that one node holds for the solo leaders of other nodes (T1, T3, T7 to T9).
 
 mod adoption;
+mod retention;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 
+pub use self::retention::TailSpace;
 use super::message::{
     SealedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
     extend_checksum,
 };
 use super::record_gate::{RecordGate, RecordPurpose};
 use super::stored::{StoredTail, TailId, TailKey, TailState, TailWrite};
-use crate::{BootId, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Register, Verification, WriteId};
+use crate::{BootId, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Verification, WriteId};
 
 /// The environment of one call on a [`Holder`].
 pub struct HolderContext<'a> {
     /// False if the disk is full. An append with entries then seals its tail.
     pub has_space: bool,
-    /// Returns false if the tails are near their budget. A backfill is then ignored, so that it causes no trim.
-    pub has_backfill_space: &'a dyn Fn() -> bool,
-    /// Returns whether the node hears this leader process. Only that replica can then seal its tails.
+    /// Returns how much of their budget the tails take.
+    pub get_tail_space: &'a dyn Fn() -> TailSpace,
+    /// Returns whether the node hears this leader process. Only that replica can then seal its tails, and only then
+    /// can they be trimmed.
     pub is_leader_healthy: &'a dyn Fn(ProcessId) -> bool,
     /// The holder appends to this. The caller must perform the outputs in order.
     pub outputs: &'a mut Vec<HolderOutput>,
@@ -98,6 +101,8 @@ struct Tail {
     takeover_record: TakeoverRecord,
     /// The leader whose prefill has created the tail, which no register names.
     prefill_sender: Option<ProcessId>,
+    /// This process has had an I/O error for the entries, so no later tail adopts them.
+    is_unreadable: bool,
 }
 
 /// The state of a tail that accepts appends.
@@ -214,14 +219,10 @@ impl Holder {
         self.lower_verification(context, key, Verification::RolledBack);
     }
 
-    /// Advances the base of the tail of `key` to its commit position, which frees its space (T8). This is safe at any time.
-    pub fn trim_tail(&mut self, context: &mut HolderContext, key: TailKey) {
-        if let Some(Tail { stored, .. }) = self.tails.get(&key)
-            && stored.base < stored.commit
-        {
-            let (base, state) = (stored.commit, stored.state);
-            self.update_tail(context, key, base, state, Entries::new());
-        }
+    /// Reports an I/O error for entries of the tail of `key`. A running leader then starts and backfills another tail.
+    pub fn handle_unreadable_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+        self.tails.entry(key).and_modify(|tail| tail.is_unreadable = true);
+        self.seal_tail(context, key);
     }
 
     /// Answers `read` with `entries`, which are empty after an I/O error. `None` means that the first is corrupt.
@@ -258,9 +259,11 @@ impl Holder {
             TailRequestBody::Prefill { previous, entries } => {
                 self.handle_prefill(context, sender, key, previous, entries)
             }
-            TailRequestBody::DeleteEarlierTails => self.delete_tails_before(context, key),
-            TailRequestBody::Backfill { previous, entries } => {
-                self.handle_backfill(context, sender, key, previous, entries)
+            TailRequestBody::DeleteEarlierTails { includes_retained } => {
+                self.delete_tails_before(context, key, includes_retained)
+            }
+            TailRequestBody::Backfill { peer_index, previous, entries } => {
+                self.handle_backfill(context, sender, key, peer_index, previous, entries)
             }
         }
     }
@@ -292,21 +295,6 @@ impl Holder {
         } else if let Some(session) = session {
             session.gate.take_if(|gate| gate.complete_call());
             session.send_acknowledgement(context, key, stored.state.has_commands);
-        }
-    }
-
-    /// Deletes the tails of `group_id` that no register can name any more (T8). `register` is any value that the
-    /// node's current store has returned.
-    pub fn handle_register(&mut self, context: &mut HolderContext, group_id: GroupId, register: &Register) {
-        self.delete_tails_before(context, TailKey { group_id, tail_id: TailId::from_register(register) });
-    }
-
-    fn delete_tails_before(&mut self, context: &mut HolderContext, end: TailKey) {
-        let start = TailKey { tail_id: TailId::default(), ..end };
-        while let Some((&key, _)) = self.tails.range(start..end).next() {
-            self.seal_tail(context, key);
-            self.tails.remove(&key);
-            self.writes.start_write(context, TailWrite::Delete(key), None);
         }
     }
 
@@ -353,8 +341,16 @@ impl Holder {
     }
 
     fn handle_append(&mut self, context: &mut HolderContext, leader: ProcessId, key: TailKey, append: TailAppend) {
-        let TailAppend { holder_boot_id, previous, previous_checksum, commit, read_round, is_released, mut entries } =
-            append;
+        let TailAppend {
+            holder_boot_id,
+            previous,
+            previous_checksum,
+            commit,
+            peer_index,
+            read_round,
+            is_released,
+            mut entries,
+        } = append;
         let is_new = !self.tails.contains_key(&key)
             && holder_boot_id == self.boot_id
             && self.sealed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
@@ -366,7 +362,7 @@ impl Holder {
             return self.reject_append(context, leader, key);
         };
         let is_acceptable = session.leader == leader
-            && (context.has_space || entries.is_empty())
+            && (entries.is_empty() || context.can_extend_tail(stored))
             && commit.index <= previous.index
             && Entry::check_sequence(previous, &entries).is_ok();
         let stored_count = stored.get_last_position().index.0.checked_sub(previous.index.0);
@@ -390,7 +386,8 @@ impl Holder {
         // The first commit of the epoch proves its fence. Any other waits for the next write.
         let is_first_commit = stored.commit.epoch < key.tail_id.epoch && commit.epoch == key.tail_id.epoch;
         stored.commit = stored.commit.max(commit);
-        if entries.is_empty() && state == stored.state && !is_first_commit {
+        let starts_retention = context.can_start_retention(stored.state, stored.base, peer_index);
+        if entries.is_empty() && state == stored.state && !is_first_commit && !starts_retention {
             return session.send_acknowledgement(context, key, stored.state.has_commands);
         }
         session.checksum = entries.iter().fold(session.checksum, extend_checksum);
@@ -399,7 +396,11 @@ impl Holder {
         if is_new {
             base = self.adopt_earlier_tail(context, key, state, &mut entries).unwrap_or(base);
         }
-        self.update_tail(context, key, base, state, entries);
+        let is_retained = state.is_retained || context.can_start_retention(state, base, peer_index);
+        self.update_tail(context, key, base, TailState { is_retained, ..state }, entries);
+        if is_first_commit || starts_retention {
+            self.delete_covered_tails(context, key);
+        }
         // This starts the write of the record, whose stamp then shares the flush of the command.
         if is_gated && let Some(Tail { session: Some(session), .. }) = self.tails.get_mut(&key) {
             session.send_acknowledgement(context, key, state.has_commands);
@@ -412,6 +413,7 @@ impl Holder {
         context: &mut HolderContext,
         leader: ProcessId,
         key: TailKey,
+        peer_index: LogIndex,
         base: LogPosition,
         entries: Entries,
     ) {
@@ -420,9 +422,11 @@ impl Holder {
             return;
         }
         let ends_at_base = !entries.is_empty() && Entry::check_sequence(base, &entries) == Ok(stored.base);
-        if (context.has_backfill_space)() && !stored.is_trimmed && ends_at_base {
-            let state = stored.state;
+        if context.has_backfill_space() && !stored.is_trimmed && ends_at_base {
+            let mut state = stored.state;
+            state.is_retained |= context.can_start_retention(state, base, peer_index);
             self.update_tail(context, key, base, state, entries);
+            self.delete_covered_tails(context, key);
         } else {
             session.send_acknowledgement(context, key, stored.state.has_commands);
         }
@@ -449,6 +453,7 @@ impl Holder {
                 checksum: session.checksum,
                 read_round: session.acknowledgement.read_round,
                 is_released: state.is_released,
+                is_retained: state.is_retained,
                 is_delayed: false,
             };
             (key, acknowledgement)
@@ -467,8 +472,11 @@ impl Holder {
     /// The reply waits for no flush: what a crash could remove from it was never acknowledged, and now never will be.
     fn handle_seal(&mut self, context: &mut HolderContext, sender: ProcessId, key: TailKey, request: SealRequest) {
         let leader = self.get_tail(key).and_then(|tail| tail.leader);
-        if leader.is_some_and(|leader| leader.replica_id != sender.replica_id && (context.is_leader_healthy)(leader)) {
-            return;
+        if let Some(leader) = leader
+            && leader.replica_id != sender.replica_id
+            && (context.is_leader_healthy)(leader)
+        {
+            return context.send_reply(leader, key, TailReplyBody::SealRequested);
         }
         self.seal_tail(context, key);
         if request.is_takeover
@@ -508,6 +516,7 @@ impl Tail {
             checksum,
             read_round: 0,
             is_released: false,
+            is_retained: false,
             is_delayed: false,
         };
         let gate = (!first_entries.iter().any(Entry::is_command)).then(|| Box::new(RecordGate::new(acknowledgement)));
@@ -522,6 +531,7 @@ impl Tail {
             final_acknowledgement: None,
             takeover_record: TakeoverRecord::NotRequested,
             prefill_sender: None,
+            is_unreadable: false,
         }
     }
 

@@ -13,6 +13,13 @@ pub struct TailRequest {
     pub body: TailRequestBody,
 }
 
+impl TailRequest {
+    /// Returns the request that seals a tail and asks for none of its entries.
+    pub fn new_seal(tail_id: TailId) -> Self {
+        Self { tail_id, body: TailRequestBody::Seal { after_index: LogIndex(u64::MAX), is_takeover: false } }
+    }
+}
+
 /// What a replica asks of a holder.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TailRequestBody {
@@ -24,9 +31,14 @@ pub enum TailRequestBody {
         is_takeover: bool,
     },
     /// The register has reached the ID of this request, so it can name no earlier tail any more (T8).
-    DeleteEarlierTails,
+    DeleteEarlierTails {
+        /// The peer's log and the current tail have every committed entry of those tails.
+        includes_retained: bool,
+    },
     /// Lowers the base to `previous` (T6). `entries` are committed, and end at the current base.
     Backfill {
+        /// As in [`TailAppend`].
+        peer_index: LogIndex,
         previous: LogPosition,
         #[serde(deserialize_with = "deserialize_entries")]
         entries: Entries,
@@ -49,6 +61,8 @@ pub struct TailAppend {
     pub previous_checksum: u64,
     /// The leader's commit position, which is at most `previous`.
     pub commit: LogPosition,
+    /// The leader's peer has the log at least up to this index. A tail whose base is not after it can be retained (T8).
+    pub peer_index: LogIndex,
     pub read_round: u64,
     /// The leader is about to start a paired epoch (T7).
     pub is_released: bool,
@@ -70,6 +84,8 @@ pub enum TailReplyBody {
     /// The tail accepts no further append, so its leader needs a new epoch (T6).
     Rejected,
     Sealed(Box<SealedTail>),
+    /// Another replica asks for the tail. A recipient that no longer leads answers with [`TailRequest::new_seal`] (T3).
+    SealRequested,
 }
 
 /// The durable state of an open tail.
@@ -82,6 +98,7 @@ pub struct TailAcknowledgement {
     /// The read round of the last append that the holder has accepted.
     pub read_round: u64,
     pub is_released: bool,
+    pub is_retained: bool,
     /// The holder has more to acknowledge once the witness has answered it (T9).
     pub is_delayed: bool,
 }

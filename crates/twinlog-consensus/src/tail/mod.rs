@@ -7,11 +7,11 @@ mod message;
 mod record_gate;
 mod stored;
 
-pub use holder::{Holder, HolderContext, HolderOutput, TailInfo, TailRead};
+pub use holder::{Holder, HolderContext, HolderOutput, TailInfo, TailRead, TailSpace};
 pub use message::{
     SealedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
 };
 pub use record_gate::RecordPurpose;
-pub use stored::{StoredTail, TailId, TailKey, TailState, TailWrite};
+pub use stored::{StoredTail, TailId, TailKey, TailLocation, TailState, TailWrite};
 
 pub(crate) use message::extend_checksum;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entries, Entry, Epoch, Generation, GroupId, LogIndex, LogPosition, Register, Verification};
+use crate::{Entries, Entry, Epoch, Generation, GroupId, LogIndex, LogPosition, Register, ReplicaId, Verification};
 
 /// Identifies a tail within its group. A register only ever moves to a higher ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,6 +25,13 @@ pub struct TailKey {
     pub tail_id: TailId,
 }
 
+/// Locates a tail of one group in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TailLocation {
+    pub tail_id: TailId,
+    pub holder: ReplicaId,
+}
+
 /// The durable flags of a tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TailState {
@@ -34,12 +41,14 @@ pub struct TailState {
     pub is_released: bool,
     /// An append has had a command. Neither a trim nor a backfill changes this.
     pub has_commands: bool,
+    /// The leader may count the entries as protected, so they stay until the peer or a later tail has them (T8).
+    pub is_retained: bool,
 }
 
 impl TailState {
     /// Returns the state of a tail that has had no append.
     pub const fn new(verification: Verification) -> Self {
-        Self { verification, is_released: false, has_commands: false }
+        Self { verification, is_released: false, has_commands: false, is_retained: false }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Decides which committed entries have two copies, and which a tail protects. Every reply and status derives that from here.
 
-use twinlog_consensus::{CommitMode, LogIndex, ProcessId, Replica};
+use twinlog_consensus::LogIndex;
 use twinlog_storage::GroupLog;
 
 /// The entry whose copies a reply reports. The default stands for no entry.
@@ -34,20 +34,8 @@ pub(crate) struct ReplicationState {
 }
 
 impl ReplicationState {
-    /// Returns the `tail_index` of `replica`. `is_holder_usable` tells whether a holder process still serves its tails.
-    pub fn compute_tail_index(replica: &Replica, is_holder_usable: impl FnOnce(ProcessId) -> bool) -> LogIndex {
-        let continues_peer_log = replica.get_holder_progress().is_some_and(|progress| {
-            progress.base_index <= replica.get_replicated_index()
-                && !progress.is_rejected
-                && replica.get_commit_mode() == Some(CommitMode::Solo)
-                && replica.get_peer().is_some()
-                && is_holder_usable(progress.holder)
-        });
-        if continues_peer_log { replica.get_commit_index() } else { LogIndex(0) }
-    }
-
     /// Returns the index up to which committed entries have two copies or are protected by a tail. It decreases when the
-    /// holder changes or advances its base, and from the start of a paired epoch until R7's write.
+    /// holder changes, and from the start of a paired epoch until R7's write. The former tail still has those entries (T8).
     pub fn get_protected_index(self) -> LogIndex {
         self.two_copy_index.max(self.tail_index)
     }

@@ -16,9 +16,9 @@ impl Group {
         let is_wal_corrupt = first_corrupt_offset.is_some()
             && (context.storage.is_wal_corrupt()
                 || get_peer().is_some_and(|peer| peer.detector.get_report().extension.is_wal_corrupt));
-        // This node's `tail_disk_percent` stands for that of the holder.
-        let keeps_entries = |holder| context.storage.retains_tails() && context.holder_candidates.is_usable(holder);
-        let tail_index = ReplicationState::compute_tail_index(&self.replica, keeps_entries);
+        let is_holder_usable =
+            self.replica.get_holder().is_some_and(|holder| context.holder_candidates.is_usable(holder));
+        let tail_index = if is_holder_usable { self.replica.get_tail_index() } else { LogIndex(0) };
         ReplicationState {
             two_copy_index: self.replica.get_two_copy_index(),
             tail_index,

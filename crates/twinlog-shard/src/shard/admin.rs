@@ -9,6 +9,7 @@ use twinlog_proto::v1 as api;
 use twinlog_storage::WriteSequence;
 
 use super::Shard;
+use super::tails::decode_retained_tail;
 use crate::context::ShardContext;
 use crate::group::status::get_superseding_generation;
 use crate::interface::{AdminReply, AdminRequest, Output};
@@ -75,7 +76,6 @@ impl Shard {
             return Err(api::Error::invalid_argument(message));
         }
         tracing::warn!(group = group_id.0, "retiring replica at an operator's request");
-        group.seal_own_tail(context);
         group.step_replica(context, |replica, step_context| replica.retire(step_context));
         Ok(group_id)
     }
@@ -131,10 +131,11 @@ impl Shard {
                 group.replica.get_log().get_last_index()
             )));
         }
+        let retained_tails: Vec<_> = request.retained_tails.iter().map(decode_retained_tail).collect();
         tracing::warn!(group = group_id.0, request.minimum_generation, "starting a forced recovery");
         group
             .step_replica(context, |replica, step_context| {
-                replica.force_recovery(step_context, previous_generation, generation, timeout)
+                replica.force_recovery(step_context, previous_generation, generation, timeout, &retained_tails)
             })
             .map_err(|error| api::Error::invalid_argument(format!("group {group_id}: {error}")))?;
         Ok(group_id)

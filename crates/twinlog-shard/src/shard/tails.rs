@@ -1,9 +1,10 @@
 //! Passes the messages of tail replicas to the node's holder and to its replicas.
 
 use twinlog_consensus::{
-    GroupId, Holder, HolderContext, ProcessId, RegisterReply, RegisterRequest, TailReply, TailReplyBody, TailRequest,
-    TailRequestBody,
+    Epoch, Generation, GroupId, Holder, HolderContext, NodeId, ProcessId, RegisterReply, RegisterRequest, ReplicaId,
+    StorageId, Subterm, TailId, TailKey, TailLocation, TailReply, TailReplyBody, TailRequest, TailRequestBody, Term,
 };
+use twinlog_proto::v1 as api;
 use twinlog_storage::{TailEvent, WriteSequence};
 use twinlog_witness_scheduler::Priority;
 
@@ -12,7 +13,30 @@ use crate::peers::frame::Item;
 use crate::tail::{HolderDriver, HolderIo, LocalMessage};
 use crate::witness::RegisterCaller;
 
+pub(super) fn decode_retained_tail(tail: &api::RetainedTail) -> TailLocation {
+    let api::Epoch { term, subterm } = tail.epoch.unwrap_or_default();
+    let epoch = Epoch { term: Term(term), subterm: Subterm(subterm) };
+    TailLocation {
+        tail_id: TailId { generation: Generation(tail.generation), epoch },
+        holder: ReplicaId { node_id: NodeId(tail.holder_node_id), storage_id: StorageId(tail.holder_storage_id) },
+    }
+}
+
 impl Shard {
+    /// Returns the tails that a forced recovery must append, also if no register names them (T8).
+    pub(super) fn list_retained_tails(&self) -> Vec<api::RetainedTail> {
+        let ReplicaId { node_id, storage_id } = self.context.process_id.replica_id;
+        let encode_key = |TailKey { group_id, tail_id: TailId { generation, epoch } }| api::RetainedTail {
+            group: group_id.0,
+            generation: generation.0,
+            epoch: Some(api::Epoch { term: epoch.term.0, subterm: epoch.subterm.0 }),
+            holder_node_id: node_id.0,
+            holder_storage_id: storage_id.0,
+        };
+        let tails = self.get_holder().iterate_tails().filter(|tail| tail.stored.state.is_retained);
+        tails.map(|tail| encode_key(tail.key)).collect()
+    }
+
     /// Returns the tails that the node holds, for checkers.
     pub fn get_holder(&self) -> &Holder {
         self.context.holder.get_holder()
@@ -48,6 +72,9 @@ impl Shard {
         self.context.holder_candidates.record_reply(sender.replica_id.node_id, group_id, &reply);
         if let Some(group) = self.groups.get_mut(group_id) {
             group.step_replica(&mut self.context, |replica, context| replica.handle_tail_reply(context, sender, reply));
+        } else if reply.body == TailReplyBody::SealRequested {
+            let request = TailRequest::new_seal(reply.tail_id);
+            self.context.peers.send_to_replica(sender.replica_id, &Item::TailRequest { group_id, request });
         }
     }
 

@@ -184,8 +184,10 @@ impl HolderCandidates {
     pub fn record_reply(&mut self, node_id: NodeId, group_id: GroupId, reply: &TailReply) {
         let Some(candidate) = self.find_candidate(node_id) else { return };
         candidate.timed_append.take_if(|append| {
-            let is_earlier =
-                matches!(&reply.body, TailReplyBody::Acknowledge(body) if body.durable_index < append.last_index && !body.is_delayed);
+            let is_earlier = match &reply.body {
+                TailReplyBody::Acknowledge(body) => body.durable_index < append.last_index && !body.is_delayed,
+                body => *body == TailReplyBody::SealRequested,
+            };
             append.key == TailKey { group_id, tail_id: reply.tail_id } && !is_earlier
         });
     }

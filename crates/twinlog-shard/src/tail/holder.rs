@@ -51,12 +51,9 @@ impl OutputExecutor {
         let HolderIo { storage, peers } = io;
         let result = call(&mut HolderContext {
             has_space: !storage.get_pressure().is_disk_full,
-            has_backfill_space: &|| {
-                let usage = storage.get_tail_usage();
-                usage.stored_bytes < usage.budget_bytes / 8 * 7
-            },
+            get_tail_space: &|| storage.get_tail_space(),
             is_leader_healthy: &|leader| {
-                peers.get_healthy_replica(leader.replica_id.node_id) == Some(leader.replica_id)
+                peers.find_healthy_peer(leader.replica_id).is_some_and(|peer| peer.last_process == Some(leader))
             },
             outputs: &mut self.outputs,
         });
@@ -139,34 +136,18 @@ impl HolderDriver {
                 }
             }
             TailEvent::TrimDue(batches) => return self.trim_oldest_tails(io, batches),
-            // A running leader writes another tail. Otherwise this one is needed, and the error may end.
-            TailEvent::Unreadable(key) if !self.has_running_leader(io.peers, key) => {}
-            // The trim prevents an adoption. The tail still supports a leader that restarts before its next fence.
-            TailEvent::Unreadable(key) => self.step_holder(io, |holder, context| {
-                holder.seal_tail(context, key);
-                holder.trim_tail(context, key);
-            }),
+            TailEvent::Unreadable(key) => {
+                self.step_holder(io, |holder, context| holder.handle_unreadable_tail(context, key))
+            }
             TailEvent::Corrupt(key) => self.step_holder(io, |holder, context| holder.invalidate_tail(context, key)),
         }
         0
     }
 
-    /// Skips each tail without a running leader, because it may have the only copy of acknowledged writes (T8).
     fn trim_oldest_tails(&mut self, io: HolderIo, batches: Vec<Vec<TailKey>>) -> usize {
-        for mut keys in batches {
-            keys.retain(|key| self.has_running_leader(io.peers, *key));
-            if !keys.is_empty() {
-                self.step_holder(io, |holder, context| keys.iter().for_each(|key| holder.trim_tail(context, *key)));
-                return keys.len();
-            }
-        }
-        0
-    }
-
-    fn has_running_leader(&self, peers: &PeerTable, key: TailKey) -> bool {
-        let leader = self.holder.get_tail(key).and_then(|tail| tail.leader);
-        leader.is_some_and(|leader| {
-            peers.find_healthy_peer(leader.replica_id).is_some_and(|peer| peer.last_process == Some(leader))
+        self.executor.execute_call(io, |context| {
+            let trim_batch = |keys: &Vec<_>| keys.iter().filter(|key| self.holder.trim_tail(context, **key)).count();
+            batches.iter().map(trim_batch).find(|trim_count| *trim_count > 0).unwrap_or(0)
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinlog_consensus::{Entries, LogIndex, MonotonicTime, TailKey};
+use twinlog_consensus::{Entries, LogIndex, MonotonicTime, TailKey, TailSpace};
 
 use super::context::Context;
 use super::scheduler::IoClass;
@@ -19,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the links of a chain stay in memory after a read.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the manifest. A day has fewer checkpoints, unless they are large enough to reach the budget first.
-const MAX_FILE_COUNT: usize = 50_000;
+const MAX_FILE_COUNT: u64 = 50_000;
 
 /// `base_index` is that of the tail when the job started.
 pub(super) enum TailCompletion {
@@ -43,6 +43,21 @@ pub(super) fn compute_budget_bytes(context: &Context, lacks_space: bool) -> u64 
     let unused_bytes =
         context.replicas.tails.get_stored_bytes().saturating_add_signed(context.space.get_usable_bytes());
     if lacks_space { 0 } else { share_bytes.min(unused_bytes.saturating_sub(config.min_free_disk_bytes)) }
+}
+
+pub(super) fn classify_space(context: &Context, lacks_space: bool) -> TailSpace {
+    let (tails, budget_bytes) = (&context.replicas.tails, compute_budget_bytes(context, lacks_space));
+    let has_reached = |eighths: u64| {
+        tails.get_stored_bytes() >= budget_bytes / 8 * eighths
+            || tails.get_manifest().files.len() as u64 >= MAX_FILE_COUNT / 8 * eighths
+    };
+    if !has_reached(7) {
+        TailSpace::Available
+    } else if has_reached(8) {
+        TailSpace::Exhausted
+    } else {
+        TailSpace::Low
+    }
 }
 
 impl TailManager {
@@ -128,7 +143,7 @@ fn classify_error(context: &mut Context, key: TailKey, base_index: LogIndex, err
     if error.kind == ReadErrorKind::Corrupt { TailReadError::Corrupt } else { TailReadError::Unreadable }
 }
 
-/// Frees what deletions and trims have left unused. Beyond the budget, it asks for a trim of the oldest tails.
+/// Frees what deletions and trims have left unused. If the space is low, it asks for a trim of the oldest tails.
 fn free_space(context: &mut Context, lacks_space: bool) {
     if context.replicas.tails.release_unused_files() {
         context.requests.request_manifest();
@@ -137,7 +152,7 @@ fn free_space(context: &mut Context, lacks_space: bool) {
         context.jobs.drop_in_background(garbage);
     }
     let (tails, budget_bytes) = (&context.replicas.tails, compute_budget_bytes(context, lacks_space));
-    if tails.get_stored_bytes() <= budget_bytes && tails.get_manifest().files.len() <= MAX_FILE_COUNT {
+    if classify_space(context, lacks_space) == TailSpace::Available {
         return;
     }
     let mut batches = BTreeMap::<_, Vec<_>>::new();

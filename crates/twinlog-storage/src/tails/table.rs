@@ -244,9 +244,12 @@ impl TailTable {
         self.released_files.remove(&file_id);
     }
 
-    /// Returns the tails that have committed entries, each with its first file, or `u64::MAX` if it has none.
+    /// Returns the unretained tails with committed entries, each with its first file, or `u64::MAX` if it has none.
     pub fn list_trimmable_tails(&self) -> Vec<(TailKey, u64)> {
-        let tails = self.tails.iter().filter(|(_, tail)| tail.stored.base < tail.stored.commit);
+        let tails = self
+            .tails
+            .iter()
+            .filter(|(_, tail)| !tail.stored.state.is_retained && tail.stored.base < tail.stored.commit);
         tails.map(|(key, tail)| (*key, tail.chain.map_or(u64::MAX, Chain::get_first_file_id))).collect()
     }
 

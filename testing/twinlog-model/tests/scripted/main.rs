@@ -10,6 +10,7 @@ mod restarts;
 mod storm;
 mod tail_elections;
 mod tail_epochs;
+mod tail_retention;
 mod tail_takeover;
 mod test_group;
 mod two_copies;

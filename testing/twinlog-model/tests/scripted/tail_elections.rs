@@ -1,6 +1,6 @@
 //! Elections after a tail epoch, on intact, restored and cloned disks (T3 to T5).
 
-use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, Role, TailUse::Repair};
+use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, Role, TailSpace, TailUse::Repair};
 use twinlog_model::{Action, HolderAction, NodeIndex, RestartKind};
 
 use crate::test_group::*;
@@ -53,7 +53,7 @@ fn rebooted_survivor_waits_for_its_holder_and_takes_the_entries_that_it_had_not_
 fn restored_survivor_is_not_elected_alone_or_by_its_peer_if_its_tail_is_trimmed() {
     for kind in [RestartKind::OldDisk, RestartKind::OldDiskWithMarker] {
         for campaign in [TestGroup::campaign_together, |group: &mut TestGroup| group.campaign_alone(A)] {
-            let mut group = TestGroup::start_tail_epoch(Repair);
+            let mut group = TestGroup::start_tail_epoch_with_space(Repair, TailSpace::Low);
             group.assert_commits(A);
             group.run(Action::Holder(HOLDER, HolderAction::Trim));
             group.restart(A, kind);

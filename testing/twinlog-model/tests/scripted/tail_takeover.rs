@@ -201,7 +201,6 @@ fn rebooted_or_restored_peer_takes_over_with_consent_and_in_the_same_generation(
 fn consent_does_not_elect_the_peer_of_an_incomplete_tail() {
     let restart = |kind| HolderAction::Restart { kind, kept_write_count: 0 };
     for (fault, expected) in [
-        (HolderAction::Trim, TailCheckResult::Gap),
         (restart(RestartKind::Reboot), TailCheckResult::Unverified),
         (restart(RestartKind::OldDisk), TailCheckResult::Missing),
         (HolderAction::InvalidateDisk, TailCheckResult::RolledBack),

@@ -3,7 +3,8 @@
 use std::cell::Cell;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, GroupState, MessageBody, PeerHealth, Register, Replica, ReplicationSet, Status, TailUse,
+    BlockedReason, CommitMode, GroupState, MessageBody, PeerHealth, Register, Replica, ReplicationSet, Status,
+    TailSpace, TailUse,
 };
 use twinlog_model::{Action, Delivery, FIRST_HOLDER, HolderAction, NodeIndex, Payload, RestartKind, World};
 
@@ -90,7 +91,13 @@ impl TestGroup {
 
     /// Like [`Self::start_solo`], in a tail epoch. The backup of A's disk is from before that commit.
     pub fn start_tail_epoch(tail_use: TailUse) -> Self {
+        Self::start_tail_epoch_with_space(tail_use, TailSpace::Available)
+    }
+
+    /// The tail is retained only if `space` is available.
+    pub fn start_tail_epoch_with_space(tail_use: TailUse, space: TailSpace) -> Self {
         let mut group = Self::start_with_holders(3, tail_use);
+        group.run(Action::Holder(HOLDER, HolderAction::SetSpace(space)));
         group.cut_and_fence(A, B);
         group.run(Action::BackUpDisk(A));
         group.assert_commits(A);

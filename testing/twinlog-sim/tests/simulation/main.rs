@@ -17,6 +17,7 @@ mod relays;
 mod scenarios;
 mod seeds;
 mod support;
+mod tail_retention;
 mod tail_takeover;
 mod tails;
 mod takeover;

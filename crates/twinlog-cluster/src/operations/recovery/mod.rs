@@ -1,6 +1,7 @@
 //! Plans the forced recovery of unavailable groups (R12).
 
 mod execution;
+mod retained_tails;
 mod takeover;
 
 use std::{
@@ -12,10 +13,11 @@ use std::{
 use serde::Serialize;
 use twinlog_proto::v1::{
     ClusterMetadata, Epoch, ExpectedLog, GroupPlacement, GroupState, RecoverReplicaRequest, ReplicaRole, ReplicaStatus,
-    RetireReplicaRequest, TailCheckState,
+    RetainedTail, RetireReplicaRequest, TailCheckState,
 };
 
 pub use self::execution::execute_recovery;
+use self::retained_tails::{list_retained_tails, list_unavailable_holders};
 use self::takeover::get_tail_state;
 pub use self::takeover::{TakeoverPlan, execute_takeovers, index_leaders, plan_takeovers, wait_for_tail_checks};
 use crate::{
@@ -61,6 +63,11 @@ pub struct RecoveryPlan {
     pub has_unrepaired_damage: bool,
     /// Why the survivor's tail does not exclude a loss. The recovery still appends whatever it gets of that tail.
     pub tail_problem: Option<String>,
+    /// The tails on running nodes that the recovery appends, also those of earlier holders.
+    #[serde(skip)]
+    pub retained_tails: Vec<RetainedTail>,
+    /// The nodes that may have further ones, but are unreachable or inactive.
+    pub unavailable_holder_node_ids: Vec<u32>,
 }
 
 /// How much of a group's log one replica holds.
@@ -123,6 +130,7 @@ impl RecoveryPlan {
             expected_log: Some(kept_log.unwrap_or_default()),
             timeout_ms: Some(u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)),
             start_time: None,
+            retained_tails: self.retained_tails.clone(),
         }
     }
 }
@@ -349,6 +357,8 @@ fn plan_group_recovery(
     let lost_ranges = kept_status.into_iter().flat_map(|replica| &replica.lost_ranges);
     Ok(RecoveryPlan {
         group,
+        retained_tails: list_retained_tails(reports, group),
+        unavailable_holder_node_ids: list_unavailable_holders(metadata, reports, group, replicas),
         tail_problem: kept_status.and_then(|replica| Some(replica.tail_check.as_ref()?.description.clone())),
         has_unrepaired_damage: kept_status.is_some_and(|replica| replica.damaged),
         lost_offsets: lost_ranges.map(|range| range.start_offset..range.end_offset).collect(),

@@ -16,7 +16,7 @@ impl Holder {
         mut entries: Entries,
     ) {
         let Ok(commit) = Entry::check_sequence(previous, &entries) else { return };
-        if self.sealed_tail_ids.get(&key.group_id) >= Some(&key.tail_id) || !(context.has_backfill_space)() {
+        if self.sealed_tail_ids.get(&key.group_id) >= Some(&key.tail_id) || !context.has_backfill_space() {
             return;
         }
         let state = TailState::new(self.disk_verification.max(Verification::Unverified));
@@ -47,6 +47,7 @@ impl Holder {
         let (source_id, source, stored_count) = self
             .tails
             .range(first_key..key)
+            .filter(|(_, tail)| !tail.is_unreadable)
             .map(|(key, tail)| (key.tail_id, &tail.stored))
             .filter(|(_, source)| {
                 source.base < previous && !source.is_trimmed && source.state.verification != Verification::RolledBack

@@ -35,11 +35,19 @@ pub(super) struct TailStream {
     /// The connection that has carried the requests so far.
     link_id: Option<LinkId>,
     replacement: Option<Box<Replacement>>,
-    /// Each holder that has tails of this replica, with the latest of them.
-    started_tails: SmallVec<[(ReplicaId, TailId); 1]>,
+    /// One for each holder that has tails of this replica.
+    started_tails: SmallVec<[StartedTail; 1]>,
     /// The number of entries in the next part of a backfill.
     backfill_entry_count: Option<usize>,
     prefill: Option<Box<Prefill>>,
+}
+
+struct StartedTail {
+    holder: ReplicaId,
+    /// The latest tail on `holder`.
+    tail_id: TailId,
+    /// `holder` has been asked to delete the tails that are not retained.
+    is_deletion_requested: bool,
 }
 
 /// A replacement of the holder that has not started yet.
@@ -62,14 +70,6 @@ impl Group {
         } else if self.find_incomplete_tail(context).is_some() || self.find_next_holder(context).is_some() {
             context.catch_up.backfills.add_group(self.id);
         }
-    }
-
-    /// Seals the tail of a leader that stops. While its process runs, the holder would ignore any other replica (T3).
-    pub(crate) fn seal_own_tail(&self, context: &mut ShardContext) {
-        let Some(holder) = self.replica.get_holder() else { return };
-        let tail_id = TailId { generation: self.replica.get_generation(), epoch: self.replica.get_epoch() };
-        let body = TailRequestBody::Seal { after_index: self.replica.get_log().get_last_index(), is_takeover: false };
-        self.send_to_holder(context, holder.replica_id, TailRequest { tail_id, body });
     }
 
     /// Sends the holder the entries, the read round and the release that it is due.
@@ -157,8 +157,12 @@ impl Group {
             }
         };
         if let Some(last_index) = last_index {
-            self.tail.started_tails.retain(|(other, _)| *other != holder.replica_id);
-            self.tail.started_tails.push((holder.replica_id, request.tail_id));
+            self.tail.started_tails.retain(|started| started.holder != holder.replica_id);
+            self.tail.started_tails.push(StartedTail {
+                holder: holder.replica_id,
+                tail_id: request.tail_id,
+                is_deletion_requested: false,
+            });
             let (key, sequence) =
                 (TailKey { group_id: self.id, tail_id: request.tail_id }, context.storage.get_last_sequence());
             context.holder_candidates.record_append(holder.replica_id.node_id, key, last_index, sequence);
@@ -168,19 +172,17 @@ impl Group {
         true
     }
 
-    /// Saves each connected holder the read that would show that the register has left its tails behind (T8).
+    /// Tells each connected holder when the register has left its tails behind, and when they have been replaced (T8).
     fn request_tail_deletions(&mut self, context: &mut ShardContext) {
-        self.tail.started_tails.retain(|&mut (holder, started_id)| {
-            let Some((store_id, rank)) = self.replica.get_hard_state().newest_register else { return true };
-            let tail_id = TailId { generation: rank.generation, epoch: rank.last_epoch };
-            let is_due = started_id < tail_id
-                && store_id.0 == context.metadata.store_id
-                && context.peers.get_healthy_replica(holder.node_id).is_some();
-            if is_due {
-                let request = TailRequest { tail_id, body: TailRequestBody::DeleteEarlierTails };
-                context.peers.send_to_replica(holder, &Item::TailRequest { group_id: self.id, request });
+        self.tail.started_tails.retain(|started| {
+            let is_connected = context.peers.get_healthy_replica(started.holder.node_id).is_some();
+            let is_due = |request: &TailRequest| is_connected && started.tail_id < request.tail_id;
+            let Some(request) = self.replica.build_tail_deletion().filter(is_due) else { return true };
+            let is_final = request.body == TailRequestBody::DeleteEarlierTails { includes_retained: true };
+            if !std::mem::replace(&mut started.is_deletion_requested, true) || is_final {
+                context.peers.send_to_replica(started.holder, &Item::TailRequest { group_id: self.id, request });
             }
-            !is_due
+            !is_final
         });
     }
 

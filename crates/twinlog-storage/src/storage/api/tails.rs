@@ -1,15 +1,15 @@
 //! Reads and writes the tails that the node holds.
 
-use twinlog_consensus::{GroupId, LogIndex, StoredTail, TailKey, TailWrite};
+use twinlog_consensus::{GroupId, LogIndex, StoredTail, TailKey, TailSpace, TailWrite};
 
-use crate::storage::tails::compute_budget_bytes;
+use crate::storage::tails::{classify_space, compute_budget_bytes};
 use crate::wal::format::{WalRecord, encode_tail_group};
 use crate::{Storage, TailUsage, WriteSequence};
 
 impl Storage {
-    /// Returns false if `tail_disk_percent` is 0, so that a tail drops its committed entries within a second.
-    pub fn retains_tails(&self) -> bool {
-        self.context.disk.config.tail_disk_percent > 0
+    /// Returns how much of their budget the tails take.
+    pub fn get_tail_space(&self) -> TailSpace {
+        classify_space(&self.context, self.lacks_space())
     }
 
     /// Iterates over the tails in ascending order of key, including writes that are not durable yet.

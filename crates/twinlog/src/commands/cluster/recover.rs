@@ -245,6 +245,14 @@ fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
             plan.previous_generation
         ))?;
     }
+    for node_id in plan.retained_tails.iter().map(|tail| tail.holder_node_id).collect::<BTreeSet<_>>() {
+        print_line(format_args!("  append   the tails on node {node_id}"))?;
+    }
+    for node_id in &plan.unavailable_holder_node_ids {
+        print_line(format_args!(
+            "  warning  node {node_id} is unreachable or inactive, and may have a tail with protected writes"
+        ))?;
+    }
     if let Some(problem) = &plan.tail_problem {
         print_line(format_args!("  warning  {problem}"))?;
     }
