@@ -212,7 +212,8 @@ impl Simulation {
     fn is_ledger_idle(&self, group: u32) -> bool {
         let history = self.checker.get_history(group as usize).1;
         let holds = history.ledger.list_open_holds(&history.records, u64::MAX);
-        let timestamp_ms = history.records.last().map_or(0, |record| record.timestamp);
+        let timestamp_ms =
+            history.records.last().map_or(0, |record| record.timestamp).min(crate::clock::convert_to_unix_ms(self.now));
         let has_due_hold = holds.iter().any(|hold| (1..=timestamp_ms).contains(&hold.deadline_ms));
         let rejected_count = holds.iter().filter(|hold| hold.is_rejected_credit()).count() as u64;
         let is_replica_idle = |node_id: &u32| {

@@ -1,5 +1,6 @@
 //! Decides what the destination of one channel must reverse and replay.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use twinlog_proto::v1 as api;
@@ -45,18 +46,30 @@ impl ChannelRepair {
         // The sequences of the outcomes that are not reversed ascend.
         let unread_end =
             window.outcomes.last().map_or(received.sequence.saturating_add(1), |outcome| outcome.reversal.sequence);
-        let may_have_unread_outcome = |debit: &Debit| {
+        let is_before_outcomes = |debit: &Debit| {
             !window.has_all_outcomes
                 && debit.outbox.sequence < unread_end
                 && debit.logical_time <= window.unread_logical_time
         };
+        // One leader's debits are in one log, and follow those of all earlier leaders in it.
+        let compare_leader = |debit: &Debit| {
+            let received = Some(received).filter(|position| *position != LOST_POSITION)?;
+            Some((debit.outbox.generation, debit.outbox.term).cmp(&(received.generation, received.term)))
+        };
+        let has_unread_outcome =
+            |debit: &Debit| is_before_outcomes(debit) && compare_leader(debit).is_some_and(Ordering::is_eq);
+        let may_have_unread_outcome =
+            |debit: &Debit| is_before_outcomes(debit) && compare_leader(debit).is_none_or(Ordering::is_lt);
         let outcomes = window.outcomes.into_iter().filter(|outcome| outcome.reversal.sequence >= start_sequence);
         let (kept_outcomes, reversals): (Vec<_>, Vec<_>) = outcomes.partition(|outcome| {
             debits.get(&outcome.reversal.sequence).is_some_and(|debit| is_outcome_of(outcome, debit))
         });
         let kept_sequences: BTreeSet<_> = kept_outcomes.iter().map(|outcome| outcome.reversal.sequence).collect();
-        let has_outcome =
-            |debit: &Debit| debit.outbox.sequence < start_sequence || kept_sequences.contains(&debit.outbox.sequence);
+        let has_outcome = |debit: &Debit| {
+            debit.outbox.sequence < start_sequence
+                || kept_sequences.contains(&debit.outbox.sequence)
+                || has_unread_outcome(debit)
+        };
 
         // A source that has lost its `settled` row continues only after a pending credit.
         let first_pending =

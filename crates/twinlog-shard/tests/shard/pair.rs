@@ -36,6 +36,8 @@ pub struct ShardPair {
     pub is_link_cut: bool,
     /// The same for the frames of transfers and repairs only.
     pub is_bulk_link_cut: bool,
+    /// How far both wall clocks are ahead.
+    pub clock_error_ms: u64,
     /// A larger frame ends the connections, and the nodes reconnect at once.
     pub max_frame_bytes: usize,
     /// The connections that a shard has closed. They are not replaced.
@@ -133,6 +135,7 @@ impl ShardPair {
             nodes,
             is_link_cut: false,
             is_bulk_link_cut: false,
+            clock_error_ms: 0,
             max_frame_bytes: usize::MAX,
             closed_link_ids: Vec::new(),
             process_ids,
@@ -155,7 +158,7 @@ impl ShardPair {
 
     pub fn advance_time(&mut self, duration: Duration) {
         self.now.monotonic = self.now.monotonic + duration;
-        self.now.unix_ms = START_UNIX_MS + self.now.monotonic.0 / 1_000_000;
+        self.now.unix_ms = START_UNIX_MS + self.clock_error_ms + self.now.monotonic.0 / 1_000_000;
     }
 
     pub fn run_for(&mut self, duration: Duration) {

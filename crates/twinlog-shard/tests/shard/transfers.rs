@@ -302,3 +302,29 @@ fn backlog_of_one_merchant_drains_quickly_and_shares_entries() {
     let entry_count = pair.nodes[LEADER].shard.get_storage().get_log(GroupId(20)).unwrap().get_last_index().0;
     assert!(entry_count < 200, "the merchant's group has {entry_count} entries");
 }
+
+#[test]
+fn holds_expire_after_their_timeouts_once_clocks_that_were_ahead_are_corrected() {
+    for (error_ms, has_failover) in [(365 * 86_400_000, false), (365 * 86_400_000, true), (5000, false)] {
+        let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
+        pair.clock_error_ms = error_ms;
+        pair.run_for(SECOND);
+        for (id, amount) in [("during", 1), ("voided", 100)] {
+            assert_eq!(pair.execute_transfer(create_hold(id, amount, 10 * SECOND)), Ok(vec![]));
+        }
+        pair.clock_error_ms = 0;
+        pair.run_for(2 * SECOND);
+        assert_eq!(pair.execute_transfer(create_hold("after", 10, 10 * SECOND)), Ok(vec![]));
+        assert!(pair.list_holds(0).iter().all(|hold| hold.deadline_ms < START_UNIX_MS + 16_000));
+        if has_failover {
+            pair.fail_over_to(FOLLOWER);
+        }
+        pair.run_for(6 * SECOND);
+        assert_eq!(pair.execute_transfer(AppendRequest::new_void(0, "voided").with_idempotency_key("1")), Ok(vec![]));
+        for (delay_s, expected_balance) in [(0, -11), (3, -10), (2, 0)] {
+            pair.run_for(delay_s * SECOND);
+            assert_eq!(pair.get_balance(0, "bank"), Some(expected_balance), "error_ms is {error_ms}");
+        }
+        assert_eq!(pair.get_ledger(pair.find_leader(), 0), &Default::default());
+    }
+}

@@ -13,7 +13,9 @@ use twinlog_proto::v1::{AppendRequest, call::Request};
 use twinlog_state_machine::{Command, CommandHeader, ProducerId, iterate_records};
 use twinlog_storage::{GroupLog, Storage, WriteSequence};
 
+use super::transfer_model::get_open_hold;
 use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, read_operation_id};
+use crate::clock::convert_to_unix_ms;
 use crate::{
     Violation,
     violation::{require, violation},
@@ -197,6 +199,12 @@ impl GroupModel {
             history.entry_ids.push(id);
             if let EntryPayload::Command(bytes) = &entry.payload {
                 let command = Command::verify(bytes).map_err(|error| violation!(CommitOrder, "{id:?}: {error}"))?;
+                let is_in_future =
+                    |timestamp_ms: &u64| *timestamp_ms > convert_to_unix_ms(self.proposals[&id].append_time) + 1000;
+                history
+                    .ledger
+                    .future_timestamps_ms
+                    .extend(command.get_header().map(|header| header.timestamp_ms).filter(is_in_future));
                 if id.generation == generation {
                     check_append(history, entry, &command, operations)?;
                 } else if let Some(operation) = find_operation(&command, operations) {
@@ -296,7 +304,15 @@ fn check_append(
         RequestOutcome,
         "the append at offset {offset} is not for generation {generation}, or precedes its after_sequence: {sent_requests:?}"
     );
-    let mut expected = history.evaluate_with_transfer(request, history.get_state_before(offset), header.timestamp_ms);
+    let mut hold_time_ms = header.timestamp_ms;
+    if history.ledger.future_timestamps_ms.contains(&hold_time_ms) {
+        let timeout_ms =
+            request.transfer.as_ref().and_then(|transfer| transfer.new_hold.as_ref()).map_or(0, |hold| hold.timeout_ms);
+        let deadlines_ms =
+            iterate_records(entry, offset).filter_map(|record| Some(get_open_hold(&record.into())?.deadline_ms));
+        hold_time_ms = hold_time_ms.min(deadlines_ms.max().unwrap_or(0).saturating_sub(timeout_ms));
+    }
+    let mut expected = history.evaluate_with_transfer(request, history.get_state_before(offset), hold_time_ms);
     for record in expected.iter_mut().flatten() {
         (record.timestamp, record.logical_time) = (header.timestamp_ms, header.get_logical_time());
     }

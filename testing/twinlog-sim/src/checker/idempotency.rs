@@ -131,7 +131,13 @@ impl History {
                     error.logged
                         && is_own(binding, error.deduplicated)
                         && binding.record_count == 0
-                        && self.evaluate_with_transfer(request, binding.state, binding.timestamp_ms) == Err(refusal)
+                        && [
+                            Some(binding.timestamp_ms),
+                            self.ledger.future_timestamps_ms.contains(&binding.timestamp_ms).then_some(0),
+                        ]
+                        .into_iter()
+                        .flatten()
+                        .any(|time_ms| self.evaluate_with_transfer(request, binding.state, time_ms) == Err(refusal))
                 }),
                 None => !error.logged,
             },

@@ -1,6 +1,6 @@
 //! The reference model of the transfers and holds in one history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use twinlog_proto::v1::{
@@ -36,6 +36,8 @@ pub(crate) struct LedgerIndex {
     pub outcomes: BTreeMap<u32, Vec<u64>>,
     /// The offset of the record that reverses an outcome, by that of the outcome.
     pub reversals: BTreeMap<u64, u64>,
+    /// The timestamps that were over a second ahead of the true time. Holds then expire by an earlier time.
+    pub future_timestamps_ms: BTreeSet<u64>,
 }
 
 impl LedgerIndex {

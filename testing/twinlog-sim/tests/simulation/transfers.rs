@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use twinlog_cluster::RepairScope;
 use twinlog_proto::v1::{
-    AppendRequest, Credit, CreditState, ErrorCode, NewRecord, Payer, call::Request, call_reply::Result as CallResult,
+    AppendRequest, Credit, CreditState, ErrorCode, NewRecord, Payer, TrimRequest, call::Request,
+    call_reply::Result as CallResult,
 };
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
 
@@ -116,31 +117,27 @@ fn outdated_leader_logs_no_credit_without_its_predecessor() -> TestResult {
         let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
         let source = find_group_outside(&simulation, 18, pair);
         let source_pair = simulation.find_pair(source).unwrap();
-        assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+        let other_source = (source + 1..18).find(|group| simulation.find_pair(*group) == Some(source_pair)).unwrap();
         let pause = simulation.start_fault(Fault::Pause { node_id: leader });
-        let cut_links = |simulation: &mut Simulation, node_id, other| {
-            [(Target::Node(node_id), other), (other, Target::Node(node_id))]
-                .map(|(from, to)| simulation.start_fault(Fault::Cut { from, to }))
-        };
-        let cuts: Vec<_> = (0..6).map(|node_id| cut_links(&mut simulation, leader, Target::Node(node_id))).collect();
-        cut_links(&mut simulation, leader, Target::Witness);
-        simulation.run_for(2 * SECOND)?;
-        assert!(execute_transfer(&mut simulation, source, 0)?.is_ok());
-        simulation.run_for(3 * SECOND)?;
+        for from in [Target::Node(follower), Target::Witness] {
+            simulation.start_fault(Fault::Cut { from, to: Target::Node(leader) });
+        }
+        // The first credit finds the new leader, so the paused one never gets the second.
+        for group in [other_source, source] {
+            assert!(execute_transfer(&mut simulation, group, 0)?.is_ok());
+            simulation.run_for(3 * SECOND)?;
+        }
         assert_eq!(simulation.count_credits_in_transit(), 0);
         if has_source_failover {
             simulation.start_fault(Fault::Kill { node_id: source_pair[0] });
-            simulation.run_for(3 * SECOND)?;
         }
-
-        // Only the paused leader gets the third credit.
-        let sender = source_pair[usize::from(has_source_failover)];
         simulation.start_fault(Fault::Kill { node_id: follower });
-        cuts[sender as usize].into_iter().for_each(|cut| simulation.end_fault(cut));
+        simulation.run_for(3 * SECOND)?;
         assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
         simulation.run_for(2 * SECOND)?;
         simulation.end_fault(pause);
         simulation.run_for(SECOND)?;
+        assert_eq!(simulation.list_metric_values("applied_credits")?[leader as usize], 1, "only the first credit fits");
         simulation.finish()?;
     }
     Ok(())
@@ -258,10 +255,20 @@ fn credits_flow_during_a_rack_cut_and_survive_the_loss_of_a_lone_leader() -> Tes
     Ok(())
 }
 
-/// Wipes the rack of `NODE_A` while node 1 has missed two seconds of the load, and recovers all groups.
-fn lose_rack_while_node_is_down(simulation: &mut Simulation, group_count: u32) -> TestResult {
-    let pairs: Vec<_> = (0..group_count).map(|group| simulation.find_pair(group).unwrap()).collect();
+fn take_repair_counts(simulation: &mut Simulation) -> [u64; 3] {
+    let statistics = simulation.take_statistics();
+    ["planned_reversals", "planned_replays", "incomplete_repairs"].map(|name| statistics.get_count(name))
+}
+
+/// Wipes the rack of `NODE_A` while node 1 has missed `run_transfers` and four seconds of the load, and recovers all groups.
+fn lose_rack_while_node_is_down(
+    simulation: &mut Simulation,
+    run_transfers: impl FnOnce(&mut Simulation) -> TestResult,
+) -> TestResult {
+    let pairs: Vec<_> = (0..4).map(|group| simulation.find_pair(group).unwrap()).collect();
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
+    simulation.run_for(2 * SECOND)?;
+    run_transfers(simulation)?;
     simulation.run_for(2 * SECOND)?;
     for node_id in [NODE_A, NODE_A + 2] {
         simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
@@ -280,7 +287,7 @@ fn interrupted_and_repeated_repairs_under_load_conserve_money_through_two_losses
     for seed in 0..3 {
         let mut simulation = start_cluster(create_config(seed, 4, 4, 200.0))?;
         for max_call_count in [2, 5] {
-            lose_rack_while_node_is_down(&mut simulation, 4)?;
+            lose_rack_while_node_is_down(&mut simulation, |_| Ok(()))?;
             let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
             assert!(simulation.execute_channel_repair(&plan, max_call_count)?.is_err());
             let later_plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
@@ -290,10 +297,94 @@ fn interrupted_and_repeated_repairs_under_load_conserve_money_through_two_losses
             assert!(simulation.plan_channel_repair(RepairScope::AllGroups)?.unwrap().channels.is_empty());
         }
         simulation.finish()?;
-        let statistics = simulation.take_statistics();
-        let counts =
-            ["planned_reversals", "planned_replays", "incomplete_repairs"].map(|name| statistics.get_count(name));
+        let counts = take_repair_counts(&mut simulation);
         assert!(counts[0].min(counts[1]) >= 20 && counts[2] == 0, "seed {seed}: {counts:?}");
     }
     Ok(())
+}
+
+/// Returns a cluster whose group 0 loses the entries of `run_transfers`, and a group that loses nothing.
+fn lose_entries_of_group(
+    trims_logs: bool,
+    run_transfers: impl FnOnce(&mut Simulation, u32) -> TestResult,
+) -> Result<(Simulation, u32), Violation> {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let other = find_group_outside(&simulation, 4, [NODE_A, 1]);
+    for group in [0, other, 0, other] {
+        assert_eq!(execute_transfer(&mut simulation, group, group)?, Ok(CreditState::Applied));
+        let request = TrimRequest { group, before_offset: 3 * u64::from(trims_logs), ..Default::default() };
+        simulation.execute_request(group, request.into())?;
+        simulation.run_for(SECOND)?;
+    }
+    lose_rack_while_node_is_down(&mut simulation, |simulation| run_transfers(simulation, other))?;
+    Ok((simulation, other))
+}
+
+#[test]
+fn idle_channels_whose_only_credits_are_lost_are_repaired_although_the_logs_are_trimmed() -> TestResult {
+    let (mut simulation, _) = lose_entries_of_group(true, |simulation, other| {
+        for (source, destination) in [(0, other), (other, 0)] {
+            assert_eq!(execute_transfer(simulation, source, destination)?, Ok(CreditState::Applied));
+        }
+        Ok(())
+    })?;
+    simulation.finish()?;
+    assert_eq!(take_repair_counts(&mut simulation), [1, 1, 0]);
+    Ok(())
+}
+
+#[test]
+fn repair_that_is_killed_within_a_channel_continues_in_the_next_run() -> TestResult {
+    let (mut simulation, other) = lose_entries_of_group(false, |simulation, other| {
+        for (source, destination) in [(0, other), (other, 0)].repeat(300) {
+            assert_eq!(execute_transfer(simulation, source, destination)?, Ok(CreditState::Applied));
+        }
+        Ok(())
+    })?;
+    for expected_count in [600, 344, 300, 44, 0] {
+        for (source, destination) in [(0, other), (other, 0)] {
+            assert!(execute_transfer(&mut simulation, source, destination)?.is_ok());
+        }
+        let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+        let counts = plan.channels.iter().map(|channel| channel.reversals.len() + channel.replays.len());
+        assert_eq!(counts.sum::<usize>(), expected_count);
+        simulation.execute_channel_repair(&plan, 1)?.ok();
+    }
+    simulation.finish()
+}
+
+#[test]
+fn holds_resolve_once_while_all_clocks_jump_ahead_and_back() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 2, 2, 200.0))?;
+    for node_id in 0..2 {
+        simulation.inject_fault(Fault::WrongClock { node_id, error_ms: 600_000 }, 2 * SECOND);
+    }
+    simulation.run_for(4 * SECOND)?;
+    let previous_count = simulation.sum_metric("expired_holds")?;
+    simulation.run_for(4 * SECOND)?;
+    assert!(simulation.sum_metric("expired_holds")? > previous_count + 5);
+    simulation.finish()
+}
+
+#[test]
+fn outboxes_of_followers_stay_within_the_memory_of_their_node() -> TestResult {
+    let mut config = create_config(0, 8, 32, 0.0);
+    config.storage.memory_budget_bytes = 1 << 20;
+    let mut simulation = start_cluster(config)?;
+    let failed_node_ids = simulation.find_pair(0).unwrap();
+    let follower = simulation.find_pair(find_group_outside(&simulation, 32, failed_node_ids)).unwrap()[1];
+    let is_source = |group: &u32| {
+        simulation.find_pair(*group).is_some_and(|pair| pair[1] == follower && !failed_node_ids.contains(&pair[0]))
+    };
+    let sources: Vec<_> = (0..32).filter(is_source).collect();
+    assert_eq!(sources.len(), 3);
+    let faults = failed_node_ids.map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+    let mut credit_count = 0;
+    while execute_transfer(&mut simulation, sources[credit_count % 3], 0)? != Err(ErrorCode::OutboxFull) {
+        credit_count += 1;
+    }
+    // A backlog may take 32 KiB, at about 100 bytes for each credit.
+    assert!((300..400).contains(&credit_count), "credit_count is {credit_count}");
+    faults.into_iter().for_each(|fault| simulation.end_fault(fault));
+    simulation.finish()
 }
