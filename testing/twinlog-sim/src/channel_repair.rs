@@ -22,12 +22,24 @@ impl<'a> RepairClient<'a> {
         RefCell::new(Self { simulation, remaining_call_count: max_call_count, violation: None })
     }
 
+    /// Like the client library, and unlike the simulator's own clients, does not repeat a read of lost data.
+    fn execute_request(&mut self, group: u32, request: Request) -> Result<Option<CallResult>, Violation> {
+        if let Some([leader, _]) = self.simulation.find_pair(group).filter(|_| !request.is_write()) {
+            match self.simulation.call_node(leader, group, request.clone())? {
+                Some(CallResult::Error(error)) if error.code() != ErrorCode::DataDamaged || error.repair_pending => {}
+                None => {}
+                result => return Ok(result),
+            }
+        }
+        self.simulation.execute_request(group, request)
+    }
+
     fn call_group(&mut self, group: u32, mut request: Request) -> CallResult {
         let mut result = None;
         if self.violation.is_none() && self.remaining_call_count > 0 {
             self.remaining_call_count -= 1;
             request.set_no_forward(true);
-            match self.simulation.execute_request(group, request) {
+            match self.execute_request(group, request) {
                 Ok(call_result) => result = call_result,
                 Err(violation) => self.violation = Some(violation),
             }

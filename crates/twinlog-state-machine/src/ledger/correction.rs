@@ -3,7 +3,6 @@
 use twinlog_proto::limits::MAX_KEY_BYTES;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
-use super::receiver::log_credit;
 use super::transaction::Transaction;
 use crate::{ChannelPosition, CreditOrigin, CreditRef, RecordRef, RowKey, SystemRecord};
 
@@ -66,7 +65,7 @@ impl<'a> Correction<'a> {
         for &api::OutboxCredit { sequence, generation, term, ref credit } in &self.request.replays {
             let (position, mut body) = (ChannelPosition { sequence, generation, term }, Vec::new());
             let credit = convert_credit(credit.as_ref(), &mut body);
-            log_credit(transaction, self.create_origin(sequence), (position, credit), false);
+            transaction.log_outcome(self.create_origin(sequence), (position, credit), false);
         }
         Ok(in_doubt_until)
     }

@@ -10,7 +10,7 @@ use super::correction::Correction;
 use super::delivery::{Acknowledgement, Delivery, MAX_DELIVERY_CREDIT_COUNT, Predecessor, Rejection};
 use super::rows::Rows;
 use super::transaction::Transaction;
-use crate::{AppliedState, ChannelPosition, CreditOrigin, CreditRef, RowKey, SystemRecord};
+use crate::{AppliedState, ChannelPosition, CreditOrigin, RowKey, SystemRecord};
 
 /// A credit takes up to three records: its hold, its rejection and the position of its channel.
 const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 3;
@@ -172,7 +172,7 @@ impl CreditReceiver {
                 received = position;
                 // After the loss of a position, a rejected credit can seem new.
                 if in_doubt_until.is_none() || (new_rejection.is_none() && rows.find_record(&key).is_none()) {
-                    rejection = log_credit(transaction, origin, (position, credit), in_doubt_until.is_some());
+                    rejection = transaction.log_outcome(origin, (position, credit), in_doubt_until.is_some());
                     new_rejections.extend(rejection.map(|rejection| (key, rejection)));
                 }
             }
@@ -222,19 +222,3 @@ impl CreditReceiver {
     }
 }
 
-/// Applies `credit`, or else logs its hold and its rejection, and returns that.
-pub(super) fn log_credit(
-    transaction: &mut Transaction<'_>,
-    origin: CreditOrigin,
-    (position, credit): (ChannelPosition, CreditRef<'_>),
-    is_in_doubt: bool,
-) -> Option<Rejection> {
-    if is_in_doubt {
-        transaction.hold_in_doubt_credit(credit, origin);
-    } else if transaction.apply_credit(credit, Some(origin), position.generation) {
-        return None;
-    }
-    let rejection = SystemRecord::Rejection { origin, checksum: position.compute_checksum(), is_in_doubt };
-    transaction.add_system_record(rejection);
-    Some(Rejection { is_in_doubt })
-}

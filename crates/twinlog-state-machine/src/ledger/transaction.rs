@@ -5,12 +5,13 @@ use smallvec::SmallVec;
 use twinlog_core::StoredVersion;
 use twinlog_proto::v1 as api;
 
+use super::delivery::Rejection;
 use super::rows::Rows;
 use crate::applied_state::TimerQueue;
 use crate::conditions::{KeyState, apply_change};
 use crate::system_record::get_hold_id;
 use crate::{
-    AppliedState, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, HoldRef, LoggedChange, RecordRef, Refusal,
+    AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, HoldRef, LoggedChange, RecordRef, Refusal,
     RowKey, SystemRecord, TimerRef,
 };
 
@@ -179,8 +180,19 @@ impl<'a> Transaction<'a> {
         false
     }
 
+    /// Applies another group's `credit`, or else logs its hold and its rejection, and returns that.
+    pub(super) fn log_outcome(&mut self, origin: CreditOrigin, (position, credit): (ChannelPosition, CreditRef<'_>), is_in_doubt: bool) -> Option<Rejection> {
+        if is_in_doubt {
+            self.hold_in_doubt_credit(credit, origin);
+        } else if self.apply_credit(credit, Some(origin), position.generation) {
+            return None;
+        }
+        self.add_system_record(SystemRecord::Rejection { origin, checksum: position.compute_checksum(), is_in_doubt });
+        Some(Rejection { is_in_doubt })
+    }
+
     /// Logs a `credit` that may have been applied as a hold without a deadline, for an operator to resolve (X11).
-    pub(super) fn hold_in_doubt_credit(&mut self, credit: CreditRef<'_>, origin: CreditOrigin) {
+    fn hold_in_doubt_credit(&mut self, credit: CreditRef<'_>, origin: CreditOrigin) {
         let mut key = RowKey::for_rejected_hold(origin);
         key.append_suffix(format!("/in-doubt/{}", self.next_offset).as_bytes());
         self.add_credit_hold(&key, credit, Some(origin));

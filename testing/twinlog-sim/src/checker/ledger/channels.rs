@@ -166,7 +166,10 @@ impl Checker {
             find_earlier_record,
             records: Vec::new(),
         };
-        add_record(&mut expected, self.ledger.may_have_lost_keys && record.system.is_some());
+        let is_in_doubt = get_open_hold(record).is_some_and(|hold| hold.id.ends_with(format!("/in-doubt/{}", record.offset).as_bytes()))
+            && self.ledger.incomplete_channels.contains(&(record.source_group(), group));
+        let may_be_held = self.ledger.may_have_lost_keys || is_in_doubt;
+        add_record(&mut expected, may_be_held && record.system.is_some());
         let Record { timestamp, logical_time, last_in_append, .. } = *record;
         let mut expected = Record { timestamp, logical_time, last_in_append, ..expected.records.remove(0) };
         if let (Some(hold), Some(Row::Hold(expected_hold))) =
@@ -175,7 +178,7 @@ impl Checker {
             let open_holds = history.ledger.list_open_holds(&history.records, record.offset);
             let is_open = |id| open_holds.iter().any(|other| other.id == id);
             require!(!is_open(hold.id.clone()), Conservation, "a rejected credit replaces an open hold");
-            if (is_open(expected_hold.id.clone()) || self.ledger.may_have_lost_keys)
+            if (is_open(expected_hold.id.clone()) || may_be_held)
                 && hold.id.starts_with(&expected_hold.id)
             {
                 expected_hold.id = hold.id.clone();
