@@ -42,6 +42,8 @@ After the last fix, 18 runs of 15 scenarios had no violation. Three of those sce
 
 ## Open
 
+This was the state at the check. [The repair](channel-repair.md) came later.
+
 - Credits that flow during a cut rely on copies in one rack. Groups pair again one by one, so the other rack has some credits before their debits.
   Only waiting for the other replica avoids that, as `tail_disk_percent = 0` does. The default keeps credits flowing.
 - At its budget, a tail drops the entries on which credits have relied. It could keep those and drop the later ones. That changes the tail protocol, its storage and the model, and was not attempted.

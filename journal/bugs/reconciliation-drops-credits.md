@@ -6,5 +6,5 @@ so 19 to 32 of 48 accounts were wrong in 6 of 6 runs.
 The first fix settled such credits before the stop. It failed in 1 of 7 runs, and in 3 of 5 with `fence_timeout = 400ms`, because the inference is false:
 a forced recovery also commits the last debits of an outdated leader, which no destination has seen.
 
-Now nothing is inferred. The operator subtracts everything between the two positions, and `Reconcile` delivers every pending credit. Without the subtraction, a pending credit
-can be applied twice. `reconciliation_keeps_every_pending_credit` and `recovery/transfers_under_faults.py` cover it. No release had the bug.
+The second fix delivered every pending credit, and left a subtraction to the operator. Without it, a credit was applied twice.
+[The repair](../channel-repair.md) now compares both logs. `recovery/transfers_under_faults.py` covers it. No release had the bug.

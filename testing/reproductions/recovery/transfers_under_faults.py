@@ -11,8 +11,10 @@ The arguments `SCENARIO SEED [SETTING=VALUE...]` run another function of SCENARI
 Expected: every balance matches the replies, and the trial balance is 0. Duration: about 40 s.
 """
 
+import contextlib
 import sys
 
+from rollback_support import flip_bit
 from transfers_support import GROUP_COUNT, NODE_COUNT, run_scenario
 
 RACK_CUT = "local fault cut --from rack-a --to rack-b"
@@ -102,6 +104,31 @@ def lose_survivor_and_holder(run):
     run.check_repair()
 
 
+def lose_rack_twice(run):
+    """Repairs the same channels again. With shard.max_credits_per_channel=8, stopped channels also get OUTBOX_FULL."""
+    for _ in range(2):
+        lose_rack_while_node_is_down(run)
+        run.cluster.wait_until_paired()
+
+
+def lose_rack_with_retention(run):
+    """Needs storage.small_files=true and shard.maintenance_interval=1s."""
+    run.checks_logs = False
+    run.run_step("cluster retention --retention-age 25s --yes", 35)
+    assert run.get_start_offset(0) > 0, "no log is trimmed"
+    lose_rack_while_node_is_down(run)
+
+
+def lose_rack_after_corruption(run):
+    """Flips bits in the segments of one replica. Needs storage.small_files=true and storage.scrub_interval=1s."""
+    for path in run.cluster.list_data_files(1) + run.cluster.list_data_files(3):
+        with contextlib.suppress(FileNotFoundError, IndexError):  # The node deletes and creates files meanwhile.
+            flip_bit(path, path.stat().st_size // 3)
+    run.run_step("cluster status", 8)
+    run.cluster.wait_until_paired()
+    lose_rack_while_node_is_down(run)
+
+
 def fill_disks(run):
     for targets in (["node:0", "node:1"], ["rack-b", "node:2"], ["nodes"]):
         for target in targets:
@@ -132,6 +159,9 @@ SCENARIOS = (
     lose_rack_while_node_is_down,
     lose_rack_during_catch_up,
     lose_survivor_and_holder,
+    lose_rack_twice,
+    lose_rack_with_retention,
+    lose_rack_after_corruption,
     fill_disks,
     reboot_all_nodes,
     add_without_transfer,

@@ -31,6 +31,7 @@ class ScenarioRun:
         self.stubs = [create_stub(endpoint) for endpoint in cluster.endpoints]
         self.operations, self.violations, self.snapshot_totals = [], [], []
         self.is_stopping, self.checks_logs = threading.Event(), True
+        self.error_counts = Counter()
 
     def run_command(self, command):
         arguments = [TWINLOG, *command.split(), "--dir", self.cluster.directory]
@@ -48,6 +49,7 @@ class ScenarioRun:
                 return getattr(random.choice(self.stubs), method)(request, timeout=1)
             except grpc.RpcError as rpc_error:
                 error = decode_error(rpc_error)
+                self.error_counts[log_pb2.ErrorCode.Name(error.code)] += 1
                 if error.code in REFUSALS:
                     return error.code
                 if error.code in (log_pb2.ERROR_CODE_IDEMPOTENCY_MISMATCH, log_pb2.ERROR_CODE_HOLD_EXISTS):
@@ -146,6 +148,9 @@ class ScenarioRun:
     def get_group_end(self, group, timeout_s=20):
         return self.send_request("Get", log_pb2.GetRequest(group=group, keys=[CLOSED_KEY]), timeout_s)
 
+    def get_start_offset(self, group):
+        return self.send_request("Scan", log_pb2.ScanRequest(group=group), 20).start_offset
+
     def compare_counts(self, name, expected, actual):
         differing_keys = [key for key in {*expected, *actual} if expected[key] != actual[key]]
         self.violations += [f"{name}: {key} has {actual[key]}, expected {expected[key]}" for key in differing_keys]
@@ -219,6 +224,7 @@ def run_scenario(scenario, seed, settings=()):
         run.run_step("cluster status --wait-paired 30s")
         replies = [operation.result for operation in run.operations if operation.is_applied()]
         print("(copies, tail_protected):", Counter((reply.copies, reply.tail_protected) for reply in replies))
+        print("errors:", run.error_counts)
         run.check_history()
         print(*run.violations[:5], sep="\n")
         kinds = dict(Counter(violation.split(":")[0] for violation in run.violations))

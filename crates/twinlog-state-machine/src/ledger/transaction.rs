@@ -11,8 +11,8 @@ use crate::applied_state::TimerQueue;
 use crate::conditions::{KeyState, apply_change};
 use crate::system_record::get_hold_id;
 use crate::{
-    AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, HoldRef, LoggedChange, RecordRef, Refusal,
-    RowKey, SystemRecord, TimerRef,
+    AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, HoldRef, LoggedChange,
+    RecordRef, Refusal, RowKey, SystemRecord, TimerRef,
 };
 
 /// A timeout gets a queue of its own while a group has fewer queues. Others are divided into powers of two.
@@ -181,7 +181,12 @@ impl<'a> Transaction<'a> {
     }
 
     /// Applies another group's `credit`, or else logs its hold and its rejection, and returns that.
-    pub(super) fn log_outcome(&mut self, origin: CreditOrigin, (position, credit): (ChannelPosition, CreditRef<'_>), is_in_doubt: bool) -> Option<Rejection> {
+    pub(super) fn log_outcome(
+        &mut self,
+        origin: CreditOrigin,
+        (position, credit): (ChannelPosition, CreditRef<'_>),
+        is_in_doubt: bool,
+    ) -> Option<Rejection> {
         if is_in_doubt {
             self.hold_in_doubt_credit(credit, origin);
         } else if self.apply_credit(credit, Some(origin), position.generation) {

@@ -166,7 +166,8 @@ impl Checker {
             find_earlier_record,
             records: Vec::new(),
         };
-        let is_in_doubt = get_open_hold(record).is_some_and(|hold| hold.id.ends_with(format!("/in-doubt/{}", record.offset).as_bytes()))
+        let is_in_doubt = get_open_hold(record)
+            .is_some_and(|hold| hold.id.ends_with(format!("/in-doubt/{}", record.offset).as_bytes()))
             && self.ledger.incomplete_channels.contains(&(record.source_group(), group));
         let may_be_held = self.ledger.may_have_lost_keys || is_in_doubt;
         add_record(&mut expected, may_be_held && record.system.is_some());
@@ -178,9 +179,7 @@ impl Checker {
             let open_holds = history.ledger.list_open_holds(&history.records, record.offset);
             let is_open = |id| open_holds.iter().any(|other| other.id == id);
             require!(!is_open(hold.id.clone()), Conservation, "a rejected credit replaces an open hold");
-            if (is_open(expected_hold.id.clone()) || may_be_held)
-                && hold.id.starts_with(&expected_hold.id)
-            {
+            if (is_open(expected_hold.id.clone()) || may_be_held) && hold.id.starts_with(&expected_hold.id) {
                 expected_hold.id = hold.id.clone();
             }
         }
