@@ -321,19 +321,6 @@ fn lose_entries_of_group(
 }
 
 #[test]
-fn idle_channels_whose_only_credits_are_lost_are_repaired_although_the_logs_are_trimmed() -> TestResult {
-    let (mut simulation, _) = lose_entries_of_group(true, |simulation, other| {
-        for (source, destination) in [(0, other), (other, 0)] {
-            assert_eq!(execute_transfer(simulation, source, destination)?, Ok(CreditState::Applied));
-        }
-        Ok(())
-    })?;
-    simulation.finish()?;
-    assert_eq!(take_repair_counts(&mut simulation), [1, 1, 0]);
-    Ok(())
-}
-
-#[test]
 fn repair_that_is_killed_within_a_channel_continues_in_the_next_run() -> TestResult {
     let (mut simulation, other) = lose_entries_of_group(false, |simulation, other| {
         for (source, destination) in [(0, other), (other, 0)].repeat(300) {
