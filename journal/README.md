@@ -127,4 +127,5 @@ One file for each design decision, with the options that were tried and their fi
 - [Beyond one shard thread](shard-threads.md)
 - [Where the tail came from](tail-latency.md)
 - [Channels for transfers](transfer-channels.md)
+- [Conservation through forced recoveries](channel-repair.md)
 - [Unary calls beyond a node's capacity](unary-overload.md)
