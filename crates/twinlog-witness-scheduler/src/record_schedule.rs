@@ -18,8 +18,6 @@ pub struct RecordSchedule {
     pub solo_call_budget: u32,
     /// Whether probes keep to that budget even while the store has no queue, and never overlap on a slow store.
     pub is_budget_strict: bool,
-    /// Above 1 only for a store that executes the requests of one connection in order.
-    pub max_writes_in_flight: u32,
     /// Whether the store delays periodic writes, so that they share flushes.
     pub can_defer_writes: bool,
     /// The time between two such calls of a node in a small cluster.
@@ -35,7 +33,6 @@ impl Default for RecordSchedule {
             record_budget: 1000,
             solo_call_budget: 100_000,
             is_budget_strict: false,
-            max_writes_in_flight: 8,
             can_defer_writes: true,
             min_call_spacing: Duration::ZERO,
             contact_grace: Duration::ZERO,
@@ -64,13 +61,12 @@ impl RecordSchedule {
         if self.is_budget_strict { self.get_budget_spacing(node_count) } else { Duration::ZERO }
     }
 
-    /// Returns the limits of such a node. Only format version 5 `allows_new_writes`, which are pipelined or deferrable.
-    pub fn get_call_limits(self, node_count: usize, allows_new_writes: bool) -> RecordCallLimits {
+    /// Returns the limits of such a node. Only format version 5 `allows_deferral`.
+    pub fn get_call_limits(self, node_count: usize, allows_deferral: bool) -> RecordCallLimits {
         RecordCallLimits {
             max_probe_spacing: self.get_budget_spacing(node_count),
             max_slow_probes: if self.is_budget_strict { 1 } else { Self::get_slow_call_limit(node_count) },
-            max_writes_in_flight: if allows_new_writes { self.max_writes_in_flight } else { 1 },
-            may_defer_writes: allows_new_writes && self.can_defer_writes,
+            may_defer_writes: allows_deferral && self.can_defer_writes,
         }
     }
 

@@ -30,13 +30,6 @@ pub(crate) fn encode_bound_value<T: Serialize>(key: &Key, contents: &T) -> Bytes
     encode_with_layout(LAYOUT_VERSION, &compute_binding(key), contents)
 }
 
-/// Like [`encode_bound_value`], for `contents` that never repeat. The result has no random bytes, so it can be computed again.
-pub(crate) fn encode_unique_value<T: Serialize>(key: &Key, contents: &T) -> Bytes {
-    let mut nonce = compute_binding(key);
-    nonce.resize(NONCE_BYTES, 0);
-    encode_with_layout(LAYOUT_VERSION, &nonce, contents)
-}
-
 fn compute_binding(key: &Key) -> Vec<u8> {
     [BINDING_MARK, &xxh3_64(key.to_string().as_bytes()).to_le_bytes()[..4]].concat()
 }

@@ -197,17 +197,7 @@ impl WitnessConfig {
         let (solo_call_budget, contact_grace) = (self.get_probe_config().probe_budget, self.contact_grace);
         // S3 bills and throttles requests without becoming slower first.
         let is_budget_strict = self.probe_budget.is_some() || self.backend == Backend::S3;
-        // Pipelined writes save a leader without a holder up to one round trip. They are off because no gain was measured, and
-        // a late pipeline can hide a restored store. Turn them on only after closing that window, and only for the CAS
-        // service. See journal/pipelined-record.md.
-        let max_writes_in_flight = 1;
-        let cas = RecordSchedule {
-            max_writes_in_flight,
-            solo_call_budget,
-            is_budget_strict,
-            contact_grace,
-            ..RecordSchedule::default()
-        };
+        let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, ..RecordSchedule::default() };
         let base = RecordSchedule { can_defer_writes: false, ..cas };
         let schedule = match self.backend {
             Backend::Cas => cas,

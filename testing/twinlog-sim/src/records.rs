@@ -43,7 +43,6 @@ impl RecordTable {
             }
             RecordRequest::Write { expected_version, record }
             | RecordRequest::DeferrableWrite { expected_version, record } => (expected_version, record),
-            RecordRequest::PipelinedWrite { predecessor, record } => (Some(compute_version(&predecessor)), record),
         };
         if expected_version.as_ref() != self.records.get(&key).map(|stored| &stored.version) {
             return false;

@@ -82,11 +82,6 @@ pub enum RecordRequest {
         expected_version: Option<RegisterVersion>,
         record: NodeRecord,
     },
-    /// Writes `record` if the stored value is `predecessor`, whose write is still in flight.
-    PipelinedWrite {
-        predecessor: NodeRecord,
-        record: NodeRecord,
-    },
     /// Deletes the store's identity, so that no node acts on its registers any more.
     RevokeStore,
 }
@@ -97,9 +92,7 @@ impl RecordRequest {
 
     pub fn find_written_record(&self) -> Option<&NodeRecord> {
         match self {
-            Self::Write { record, .. } | Self::DeferrableWrite { record, .. } | Self::PipelinedWrite { record, .. } => {
-                Some(record)
-            }
+            Self::Write { record, .. } | Self::DeferrableWrite { record, .. } => Some(record),
             Self::Read | Self::RevokeStore => None,
         }
     }
@@ -194,14 +187,12 @@ pub struct RecordCallLimits {
     pub max_probe_spacing: Duration,
     /// The most probes in flight to a slow store. At least 1.
     pub max_slow_probes: u32,
-    /// The most writes in flight to a fast store. At least 1.
-    pub max_writes_in_flight: u32,
     pub may_defer_writes: bool,
 }
 
 impl Default for RecordCallLimits {
     fn default() -> Self {
-        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, max_writes_in_flight: 1, may_defer_writes: false }
+        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, may_defer_writes: false }
     }
 }
 

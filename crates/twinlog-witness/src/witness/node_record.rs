@@ -9,8 +9,7 @@ use twinlog_consensus::{
 
 use crate::{
     Key, Operation, Outcome, StoreError, ValueVersion, Witness, WitnessError,
-    cas::compute_version,
-    codec::{decode_value, encode_unique_value},
+    codec::{decode_value, encode_bound_value},
     store::RECORD_OPERATION_COUNT,
     witness::get_identity_key,
 };
@@ -81,15 +80,7 @@ pub(crate) fn list_record_operations(
         | RecordRequest::DeferrableWrite { expected_version, record } => {
             let expected_version = expected_version.clone().map(|version| ValueVersion(version.0));
             (
-                Operation::new_conditional_write(expected_version, encode_unique_value(&record_key, record)),
-                Operation::Read,
-            )
-        }
-        // Only the CAS service gets these. In another store the condition would never hold.
-        RecordRequest::PipelinedWrite { predecessor, record } => {
-            let expected_version = ValueVersion(compute_version(&encode_unique_value(&record_key, predecessor)));
-            (
-                Operation::CompareAndSwap { expected_version, value: encode_unique_value(&record_key, record) },
+                Operation::new_conditional_write(expected_version, encode_bound_value(&record_key, record)),
                 Operation::Read,
             )
         }

@@ -24,7 +24,6 @@ pub struct RecordScenario {
     pub max_counter: u64,
     /// Whether the store starts without the record. Otherwise the first process has written its record once.
     starts_without_record: bool,
-    max_writes_in_flight: u32,
     budgets: &'static [(RecordBudget, u8)],
 }
 
@@ -35,7 +34,7 @@ impl RecordScenario {
     }
 
     fn build_world(&self) -> RecordWorld {
-        RecordWorld::new(self.starts_without_record, self.max_writes_in_flight)
+        RecordWorld::new(self.starts_without_record)
     }
 }
 

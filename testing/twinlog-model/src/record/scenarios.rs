@@ -7,12 +7,7 @@ use super::{
 
 impl RecordScenario {
     fn new(name: &'static str, max_counter: u64, budgets: &'static [(RecordBudget, u8)]) -> Self {
-        Self { name, max_counter, starts_without_record: false, max_writes_in_flight: 1, budgets }
-    }
-
-    /// An entry then starts a write behind the one in flight.
-    fn with_pipeline(self) -> Self {
-        Self { max_writes_in_flight: 3, ..self }
+        Self { name, max_counter, starts_without_record: false, budgets }
     }
 
     fn without_record(self) -> Self {
@@ -38,14 +33,6 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
         RecordScenario::new("first-record", 2, &[(Snapshot, 1), (Copy, 1), (Batch, 1)]).without_record(),
         RecordScenario::new("solo-old-disk", 3, &[(Snapshot, 1), (OldDisk, 1), (Entry, 1), (Read, 1)]),
         RecordScenario::new("solo-memory-copy", 2, &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 1), (Read, 1)]),
-        RecordScenario::new("pipeline", 4, &[(Entry, 2), (Batch, 1)]).with_pipeline(),
-        RecordScenario::new("pipeline-old-disk", 4, &[(Snapshot, 1), (OldDisk, 1), (Entry, 2)]).with_pipeline(),
-        RecordScenario::new(
-            "pipeline-late-write",
-            4,
-            &[(Entry, 1), (CallTimeout, 1), (StoreBackup, 1), (StoreRestore, 1)],
-        )
-        .with_pipeline(),
     ]
 }
 
@@ -59,16 +46,6 @@ pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
             3,
             &[(Snapshot, 1), (OldMemory, 1), (Entry, 1), (Read, 1), (CallTimeout, 1)],
         ),
-        RecordScenario::new("pipeline-restart", 4, &[(Entry, 2), (CallTimeout, 1), (Restart, 1), (Batch, 1)])
-            .with_pipeline(),
-        RecordScenario::new("pipeline-copy", 3, &[(Snapshot, 1), (Copy, 1), (Entry, 2)]).with_pipeline(),
-        RecordScenario::new("pipeline-memory-copy", 3, &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 2)]).with_pipeline(),
-        RecordScenario::new(
-            "pipeline-old-store",
-            5,
-            &[(Entry, 1), (CallTimeout, 1), (StoreBackup, 1), (StoreRestore, 1)],
-        )
-        .with_pipeline(),
         RecordScenario::new("failed-writes", 5, &[(CallTimeout, 3), (Restart, 1), (Batch, 1)]),
         RecordScenario::new("stale-cache", 3, &[(CachedReply, 3), (CallTimeout, 1), (Batch, 1)]),
         RecordScenario::new(

@@ -26,13 +26,9 @@ const MAX_DISPLACED_STAMPS: usize = 4;
 impl RollbackGuard {
     /// Saves the next stamp or makes the next call, if one is due.
     pub fn start_due_work(&mut self, context: &mut RecordContext) {
-        if self.call.is_none() {
-            self.start_first_call(context);
+        if self.call.is_some() {
+            return;
         }
-        self.extend_pipeline(context);
-    }
-
-    fn start_first_call(&mut self, context: &mut RecordContext) {
         if let Some(request) = self.rollback_test.take_if(|_| context.now >= self.next_rollback_test_at) {
             self.next_rollback_test_at = context.now + self.config.period;
             return self.send_request(context, request);
@@ -43,10 +39,7 @@ impl RollbackGuard {
         let next_read_at = self.get_requested_read_time().into_iter().fold(self.next_read_at, Ord::min);
         match self.proposal {
             Some(Proposal { stamp, is_durable: true }) if may_write => self.write_record(context, stamp),
-            None if may_write && context.now >= next_proposal_at => {
-                self.unconfirmed_proposal_count += 1;
-                self.propose_stamp(context);
-            }
+            None if may_write && context.now >= next_proposal_at => self.propose_stamp(context),
             _ if context.now < next_read_at => {}
             _ if self.is_revocation_due() => self.send_request(context, RecordRequest::RevokeStore),
             _ => self.send_request(context, RecordRequest::Read),
@@ -116,8 +109,9 @@ impl RollbackGuard {
     }
 
     /// Each attempt gets a stamp of its own, so that a late write cannot repeat a value that a rollback has undone.
-    pub(super) fn propose_stamp(&mut self, context: &mut RecordContext) {
+    fn propose_stamp(&mut self, context: &mut RecordContext) {
         let stamp = RecordStamp { counter: self.get_highest_counter().saturating_add(1), nonce: context.nonce };
+        self.unconfirmed_proposal_count += 1;
         self.state.proposed_stamps.push(stamp);
         self.proposal = Some(Proposal { stamp, is_durable: false });
         self.last_proposal_at = context.now;
@@ -146,7 +140,6 @@ impl RollbackGuard {
             displaced_stamps,
         };
         let expected_version = self.newest.as_ref().map(|stored| stored.version.clone());
-        self.record_sent_write(&record);
         let is_periodic = self.owns_record() && !self.has_request() && !self.is_stopping;
         let request = if is_periodic && self.config.limits.may_defer_writes {
             RecordRequest::DeferrableWrite { expected_version, record }
@@ -156,7 +149,7 @@ impl RollbackGuard {
         self.send_request(context, request);
     }
 
-    pub(super) fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
+    fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
         let deadline = context.now + self.get_call_timeout();
         self.last_call_at = context.now;
         self.requests.started_round = self.requests.requested_round;

@@ -24,7 +24,7 @@ pub(super) struct Requests {
     /// The lowest counter whose confirmation satisfies every request for a write.
     pub min_counter: u64,
     /// The same for the requests for which a commit waits.
-    pub min_pipelined_counter: u64,
+    pub min_commit_counter: u64,
     pub requested_round: RecordRound,
     /// The highest requested round that needs no write.
     pub probe_round: RecordRound,
@@ -50,10 +50,10 @@ impl RollbackGuard {
         WriteRequestId { store_id, min_counter: self.requests.min_counter, round }
     }
 
-    /// Does the same for entries whose commit waits for the write, which therefore need not wait for the one in flight.
-    pub fn request_pipelined_write(&mut self, now: MonotonicTime) -> WriteRequestId {
+    /// Does the same for entries whose commit waits for the write. On a slow store, probes then wait for it too.
+    pub fn request_write_for_commit(&mut self, now: MonotonicTime) -> WriteRequestId {
         let request_id = self.request_write(now);
-        self.requests.min_pipelined_counter = self.requests.min_counter;
+        self.requests.min_commit_counter = self.requests.min_counter;
         request_id
     }
 
@@ -95,7 +95,7 @@ impl RollbackGuard {
             Some(call) => self.has_request().then_some(call.deadline),
             None => self.get_requested_proposal_time().into_iter().chain(self.get_requested_read_time()).min(),
         };
-        call_deadline.into_iter().chain(self.get_probe_time()).chain(self.get_pipelined_proposal_time()).min()
+        call_deadline.into_iter().chain(self.get_probe_time()).min()
     }
 
     /// Returns whether a request waits that a call can satisfy.

@@ -2,7 +2,6 @@
 
 mod calls;
 mod confirmation;
-mod pipeline;
 mod probes;
 mod verdict;
 
@@ -11,8 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 pub use self::confirmation::WriteRequestId;
 use self::{confirmation::Requests, probes::SentProbe};
 use crate::{
-    CounterCallId, DiskCheckResult, InactiveReason, MonotonicTime, NodeRecord, RecordConfig, RecordKey, RecordRequest,
-    RecordStamp, RecordState, StoreLoss, VersionedRecord,
+    CounterCallId, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordKey, RecordRequest, RecordStamp,
+    RecordState, StoreLoss, VersionedRecord,
 };
 
 /// After this many failed writes, a process whose disk is current calls registers without having written the record.
@@ -39,15 +38,12 @@ pub struct RollbackGuard {
     store_loss: Option<StoreLoss>,
     /// The stamp of the next write.
     proposal: Option<Proposal>,
-    /// The stamps that this process has proposed since the last confirmation, without pipelined ones.
+    /// The stamps that this process has proposed since the last confirmation.
     unconfirmed_proposal_count: u32,
     /// The write that succeeds only if the store really holds the outdated value of the latest reading.
     rollback_test: Option<RecordRequest>,
     next_rollback_test_at: MonotonicTime,
-    /// The awaited call. Of pipelined writes it is the last, whose reply confirms all.
     call: Option<PendingCall>,
-    /// The unconfirmed writes that may have a successor, in the order of sending.
-    pipelined_records: Vec<NodeRecord>,
     last_call_at: MonotonicTime,
     last_probe: SentProbe,
     /// The highest latency of the recent calls.
@@ -124,7 +120,6 @@ impl RollbackGuard {
             rollback_test: None,
             next_rollback_test_at: MonotonicTime(0),
             call: None,
-            pipelined_records: Vec::new(),
             last_call_at: MonotonicTime(0),
             last_probe: SentProbe::default(),
             round_trip: Duration::ZERO,
@@ -165,8 +160,7 @@ impl RollbackGuard {
         };
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
         (self.rollback_test, self.last_read_at, self.unconfirmed_proposal_count) = (None, None, 0);
-        (self.requests.min_counter, self.requests.min_pipelined_counter, self.last_confirmed_at) = (0, 0, None);
-        self.pipelined_records.clear();
+        (self.requests.min_counter, self.requests.min_commit_counter, self.last_confirmed_at) = (0, 0, None);
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }

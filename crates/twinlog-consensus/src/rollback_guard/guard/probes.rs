@@ -73,7 +73,7 @@ impl RollbackGuard {
         let is_due = requests.probe_round > requests.started_round
             && round_count < max_round_count.into()
             // The writes of leaders carry the rounds, and a slow store must get no further calls for them.
-            && !(is_slow && requests.min_pipelined_counter > self.get_confirmed_counter())
+            && !(is_slow && requests.min_commit_counter > self.get_confirmed_counter())
             && self.is_observation_current
             && self.owns_record();
         // A lightly loaded node never waits for this, and a busy one spreads its probes over the round trip.

@@ -14,7 +14,7 @@ const WATCH_PERIOD_COUNT: u32 = 2;
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(10);
 /// A process takes over another copy's record once that has not changed for this many periods.
 const TAKEOVER_PERIOD_COUNT: u32 = 3;
-/// One change of another copy's record can be a late write of a process that has ended. Two cannot, unless they are pipelined.
+/// One change of another copy's record can be a late write of a process that has ended. Two cannot.
 const LIVE_CHANGE_COUNT: u8 = 2;
 /// A reading that more records have overtaken is not trusted. At 1,000 records per second, it is 16 s old.
 const MAX_CLAIMED_STAMPS: usize = 16_384;
@@ -146,7 +146,6 @@ impl RollbackGuard {
         self.newest = stored;
         let newest_counter = self.get_newest_counter();
         self.proposal.take_if(|proposal| proposal.stamp.counter <= newest_counter);
-        self.pipelined_records.retain(|record| record.stamp.counter > newest_counter);
     }
 
     /// `record` is `None` if no process of this disk has written one yet.
@@ -161,9 +160,10 @@ impl RollbackGuard {
         let own_write = newly_confirmed.filter(|record| record.boot_id == self.config.process_id.boot_id);
         match (self.standing, own_write) {
             (Standing::Claimed, Some(record)) => {
-                self.claimed_stamps.extend(self.list_predecessor_stamps(record));
+                if self.claimed_stamps.len() == MAX_CLAIMED_STAMPS {
+                    self.claimed_stamps.pop_front();
+                }
                 self.claimed_stamps.push_back(record.stamp);
-                self.claimed_stamps.drain(..self.claimed_stamps.len().saturating_sub(MAX_CLAIMED_STAMPS));
             }
             (Standing::Claimed | Standing::Duplicate, _) => {}
             (_, Some(record)) => {
@@ -194,11 +194,9 @@ impl RollbackGuard {
         verdict: DiskCheckResult,
         has_changed: bool,
     ) {
-        let may_be_late = self.newest.as_ref().is_some_and(|stored| self.may_share_pipeline(&stored.record, record));
         let (previous_verdict, change_count) = match self.standing {
             Standing::Duplicate => return,
             Standing::Superseded { .. } if !has_changed => return,
-            Standing::Superseded { verdict, change_count: 1, .. } if may_be_late => (Some(verdict), 1),
             Standing::Superseded { verdict, change_count, .. } => (Some(verdict), change_count + 1),
             _ => (None, 0),
         };

@@ -201,11 +201,10 @@ pub struct RecordWorld {
     entry_count: u8,
     committed_entries: EntrySet,
     run_count: u64,
-    max_writes_in_flight: u32,
 }
 
 impl RecordWorld {
-    pub(super) fn new(starts_without_record: bool, max_writes_in_flight: u32) -> Self {
+    pub(super) fn new(starts_without_record: bool) -> Self {
         let mut world = Self {
             machines: [None, None],
             snapshot: None,
@@ -217,7 +216,6 @@ impl RecordWorld {
             entry_count: 0,
             committed_entries: 0,
             run_count: 0,
-            max_writes_in_flight,
         };
         let mut disk = Disk::default();
         disk.history.entries = Some(0);
@@ -361,11 +359,7 @@ impl RecordWorld {
     fn boot_machine(&mut self, index: MachineIndex, disk: Disk, has_marker: bool) {
         self.run_count += 1;
         let (run_id, boot_id) = (self.run_count, BootId(self.run_count));
-        let writer = RollbackGuard::new(
-            create_config(&disk, boot_id, self.max_writes_in_flight),
-            disk.state.clone(),
-            has_marker,
-        );
+        let writer = RollbackGuard::new(create_config(&disk, boot_id), disk.state.clone(), has_marker);
         self.replace_machine(
             index,
             Some(Machine {
@@ -388,7 +382,6 @@ impl RecordWorld {
 
     fn update_metadata(&mut self, index: MachineIndex) {
         let store_id = StoreId(self.stores.len() as u64 - 1);
-        let max_writes_in_flight = self.max_writes_in_flight;
         let machine = self.get_machine(index);
         for disk in std::iter::once(&mut machine.disk).chain(&mut machine.pending_disks) {
             if disk.store_id != store_id {
@@ -396,7 +389,7 @@ impl RecordWorld {
             }
             disk.store_id = store_id;
         }
-        machine.writer.set_config(create_config(&machine.disk, machine.boot_id, max_writes_in_flight));
+        machine.writer.set_config(create_config(&machine.disk, machine.boot_id));
     }
 
     fn call_writer<T>(
@@ -435,8 +428,8 @@ impl RecordWorld {
         let call = &mut self.calls[index];
         let store = &mut self.stores[call.call_id.key.store_id.0 as usize];
         match &call.request {
-            Some(request @ (RecordRequest::Write { record, .. } | RecordRequest::PipelinedWrite { record, .. }))
-                if find_expected_version(request) == store.record.as_ref().map(compute_version) =>
+            Some(RecordRequest::Write { expected_version, record })
+                if *expected_version == store.record.as_ref().map(compute_version) =>
             {
                 // A rollback mark stands for no data.
                 if record.previous_counter < record.stamp.counter {
@@ -503,7 +496,7 @@ impl RecordWorld {
     }
 }
 
-fn create_config(disk: &Disk, boot_id: BootId, max_writes_in_flight: u32) -> RecordConfig {
+fn create_config(disk: &Disk, boot_id: BootId) -> RecordConfig {
     RecordConfig {
         process_id: ProcessId { replica_id: ReplicaId { node_id: NodeId(0), storage_id: StorageId(1) }, boot_id },
         store_id: disk.store_id,
@@ -511,15 +504,7 @@ fn create_config(disk: &Disk, boot_id: BootId, max_writes_in_flight: u32) -> Rec
         call_spacing: Duration::ZERO,
         probe_spacing: Duration::ZERO,
         contact_grace: Duration::ZERO,
-        limits: RecordCallLimits { max_writes_in_flight, ..RecordCallLimits::default() },
-    }
-}
-
-fn find_expected_version(request: &RecordRequest) -> Option<RegisterVersion> {
-    match request {
-        RecordRequest::Write { expected_version, .. } => expected_version.clone(),
-        RecordRequest::PipelinedWrite { predecessor, .. } => Some(compute_version(predecessor)),
-        _ => None,
+        limits: RecordCallLimits::default(),
     }
 }
 
