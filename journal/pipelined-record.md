@@ -48,6 +48,4 @@ probably slow each of them. If separate machines show no gain either, remove the
 
 Nodes keep one write in flight. A second reader confirmed that the weaker detection is a loss window that 0.4.0 lacks, and nothing measured pays for it.
 
-The simulator still pipelines at format version 5, so it differs from a node there. With one write in flight, `capacity::disks_that_fill_together_*` fails: a node that only
-refuses snapshots counts as full in the status, later finds space, and takes a group over. A second reader found that takeover legitimate, but a replacement of the test was
-weaker and was dropped. The test should use `disk_space.full` of the reports, and the simulator then the nodes' value.
+The code was then deleted, so the simulator runs what nodes run. Commit `7dbce7d7` has it, with its scenarios and mutations.

@@ -24,6 +24,7 @@ mod wal;
 pub use codec::{DecodeError, compute_checksum};
 pub use config::StorageConfig;
 pub use disk::node_file::NodeFile;
+pub use disk::tail_chain::decode_tail_link_bytes;
 pub use error::{OpenError, StorageError};
 pub use file_system::{
     DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,

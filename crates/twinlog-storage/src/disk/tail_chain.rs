@@ -30,14 +30,14 @@ struct LinkLocation {
     checksum: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Link {
     previous: Option<LinkLocation>,
     segments: Vec<TailSegment>,
 }
 
 /// The fields of a [`Segment`] that a read by index needs. The segments of a tail are disjoint, and in any order.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct TailSegment {
     extent: StoredExtent,
     first_index: LogIndex,
@@ -64,13 +64,35 @@ impl LinkLocation {
     fn read_link(self, disk: &Disk) -> Result<Link, ReadError> {
         let extent = create_extent(self.extent);
         let bytes = ExtentReader::open_with_mode(disk, extent, OpenMode::ReadRandom)?.read_range(0, extent.length)?;
-        let link = if compute_checksum(&bytes) == self.checksum {
-            decode_value(&bytes)
-        } else {
-            Err(DecodeError("the checksum of a tail's link does not match"))
-        };
-        link.map_err(|error| extent.describe_corruption(error))
+        self.decode_link(&bytes).map_err(|error| extent.describe_corruption(error))
     }
+
+    /// A valid link refers only to earlier bytes, so every chain ends.
+    fn decode_link(self, bytes: &[u8]) -> Result<Link, DecodeError> {
+        if compute_checksum(bytes) != self.checksum {
+            return Err(DecodeError("the checksum of a tail's link does not match"));
+        }
+        let link: Link = decode_value(bytes)?;
+        let is_earlier = |(file_id, position, length): StoredExtent| {
+            position.checked_add(length).is_some_and(|end| (file_id, end) <= (self.extent.0, self.extent.1))
+        };
+        let is_valid = link.previous.is_none_or(|previous| is_earlier(previous.extent))
+            && link
+                .segments
+                .iter()
+                .all(|segment| is_earlier(segment.extent) && segment.first_index <= segment.last_index);
+        is_valid.then_some(link).ok_or(DecodeError("a tail's link has an invalid extent or index range"))
+    }
+}
+
+/// Decodes arbitrary bytes as a link with a matching checksum, and returns whether it is valid. It must not panic.
+#[doc(hidden)]
+pub fn decode_tail_link_bytes(bytes: &[u8]) -> bool {
+    let location = LinkLocation { extent: (100, 100, bytes.len() as u64), checksum: compute_checksum(bytes) };
+    let Ok(link) = location.decode_link(bytes) else { return false };
+    assert!(link.previous.is_none_or(|previous| previous.extent < location.extent));
+    assert_eq!(decode_value(&encode_value(&link)), Ok(link));
+    true
 }
 
 /// Locates the entries of a tail from `first_index` to `last_index`.
@@ -230,5 +252,36 @@ impl ChainReader {
             self.next_link = link.previous;
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{StoredVersion, golden::assert_golden_bytes};
+
+    fn encode_link(previous_extent: StoredExtent, extent: StoredExtent) -> bytes::Bytes {
+        let segment = TailSegment {
+            extent,
+            first_index: LogIndex(8),
+            last_index: LogIndex(9),
+            block_count: 10,
+            index_checksum: 11,
+        };
+        encode_value(&Link {
+            previous: Some(LinkLocation { extent: previous_extent, checksum: 4 }),
+            segments: vec![segment],
+        })
+    }
+
+    #[test]
+    fn link_has_its_golden_bytes_and_refers_only_to_earlier_bytes() {
+        let bytes = encode_link((1, 2, 3), (5, 6, 7));
+        assert_golden_bytes(StoredVersion::V5, "tail-link", &bytes);
+        assert!(decode_tail_link_bytes(&bytes));
+        for extent in [(100, 100, 1), (101, 0, 1), (1, u64::MAX, 1)] {
+            assert!(!decode_tail_link_bytes(&encode_link(extent, (5, 6, 7))));
+            assert!(!decode_tail_link_bytes(&encode_link((1, 2, 3), extent)));
+        }
     }
 }
