@@ -49,3 +49,6 @@ probably slow each of them. If separate machines show no gain either, remove the
 Nodes keep one write in flight. A second reader confirmed that the weaker detection is a loss window that 0.4.0 lacks, and nothing measured pays for it.
 
 The code was then deleted, so the simulator runs what nodes run. Commit `7dbce7d7` has it, with its scenarios and mutations.
+
+Without the pipeline, `capacity::disks_that_fill_together_*` failed at that commit. The test was wrong: one node was not full for the first 17 s of its 20, and only refused snapshots.
+It now also waits until every node reports `disk_space.full`.

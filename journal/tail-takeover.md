@@ -41,7 +41,13 @@ B had to be verified, because of this sequence: A's fence is delayed, A is resto
 Once the epoch has committed, the register and A's record show that restore. So a tail stores its commit position, and a commit in the tail's own epoch admits any peer.
 The same position lets B commit while it appends, which bounds its memory.
 
-After a reboot of H the tail stays unproven, as a rebooted replica is when its peer's disk is lost. A forced recovery appends it all the same.
+A rebooted H may run on a copy of its disk. A copy that has the tail's *seal* has all of it, so H saves the seal when A has failed and at a graceful stop.
+If H loses power first, its disk equals a copy from before further appends, and only A would know of those. That tail stays unproven, and a forced recovery appends it.
+
+## A time mark before the fence
+
+An idle leader can log a time mark between a cut and its fence, which made the tail need `recover`. A read round before each mark would only narrow that window.
+Instead the first append names the mark, and H does not count it. That is safe for T9, because no copy of the tail lacks the first append.
 
 ## `cluster recover`
 
@@ -61,8 +67,8 @@ The model's walks first found two stalls, both errors of the model: a superseded
 - `recover` planned a forced recovery for a peer that had just rebooted and had not read its register yet. It now waits up to 5 s for that.
 - On a busy machine with a debug build, B appended a tail of 300 MB in about 5 s with 87 MB of resident memory, and `recover` took about 2 s for 500 groups.
 
-## Not fixed: a crash after the fence of a withdrawn move
+## A crash after the fence of a withdrawn move
 
 `WITH_LEARNER` with the budgets `Pair 1, CallTimeout 1` and the failover check shows it in 10 steps. The move's write times out, the learner needs longer for the withdrawal than
-the witness for two calls, and the leader crashes after its fence. Without that fence, the first two faults alone would stall the group. Writing the old pair instead changes
-what `find_move_leader` trusts after a reboot, also on nodes of 0.4.0, and was not built.
+the witness for two calls, and the leader crashes after its fence. Without that fence, the first two faults alone would stall the group. From format version 5 the leader writes the old pair instead,
+which `find_move_leader` does not count as a fence. The first attempt wrote it at once, and the model found the same outage while the old peer lacked the epoch.

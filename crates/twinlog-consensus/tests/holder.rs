@@ -29,6 +29,7 @@ fn create_append(previous: LogPosition) -> TailAppend {
         previous_checksum: 0,
         commit,
         peer_index: LogIndex(0),
+        time_mark_index: LogIndex(0),
         read_round: 0,
         is_released: false,
         entries,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinlog_consensus::{
-    Entry, Epoch, Generation, LogIndex, LogPosition, Register, ReplicaId, ReplicationSet, TailId, Term,
+    Entry, Epoch, Generation, LogIndex, LogPosition, Pair, Register, ReplicaId, ReplicationSet, TailId, Term,
 };
 
 use crate::Disk;
@@ -18,8 +18,8 @@ pub(crate) struct History {
     led_terms: BTreeSet<(Generation, Term)>,
     /// The epochs for which the store has accepted a fence.
     fences: BTreeSet<(Generation, Epoch)>,
-    /// The leader of each move epoch.
-    pub move_leaders: BTreeMap<(Generation, Epoch), ReplicaId>,
+    /// The leader and the old pair of each move epoch.
+    pub move_leaders: BTreeMap<(Generation, Epoch), (ReplicaId, Option<Pair>)>,
     /// The index up to which each tail has been durable.
     pub tail_ends: BTreeMap<TailId, LogIndex>,
     /// The highest index that a leader has counted as protected by a tail. It is 0 once storage has been lost.
@@ -74,7 +74,10 @@ impl History {
     pub fn find_trusted_replica(&self, register: &Register) -> Option<ReplicaId> {
         match register.replication_set {
             ReplicationSet::Alone(replica_id) => Some(replica_id),
-            ReplicationSet::Both(_) => self.move_leaders.get(&(register.generation, register.last_epoch)).copied(),
+            ReplicationSet::Both(pair) => {
+                let (leader, old_pair) = self.move_leaders.get(&(register.generation, register.last_epoch))?;
+                (Some(pair) != *old_pair).then_some(*leader)
+            }
         }
     }
 

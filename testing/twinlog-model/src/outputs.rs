@@ -61,7 +61,14 @@ impl World {
 
     fn build_context<'a>(&self, index: NodeIndex, outputs: &'a mut Vec<Output>) -> Context<'a> {
         let holder = self.nodes[index].holder.map(|holder| self.get_holder(holder).process_id);
-        Context { now: self.now, witness_round_trip: WITNESS_ROUND_TRIP, random: 0, holder, outputs }
+        Context {
+            now: self.now,
+            witness_round_trip: WITNESS_ROUND_TRIP,
+            random: 0,
+            holder,
+            may_restore_pair: true,
+            outputs,
+        }
     }
 
     fn get_replica(&self, index: NodeIndex) -> Result<&Replica, String> {
@@ -120,7 +127,8 @@ impl World {
             // It finds the record of its clone with its next call, and becomes inactive (R17).
             self.end_process(index);
         } else if replica.is_leader() && replica.is_in_move_epoch() {
-            let (epoch, leader) = ((replica.get_generation(), replica.get_epoch()), node.get_replica_id());
+            let (epoch, leader) =
+                ((replica.get_generation(), replica.get_epoch()), (node.get_replica_id(), replica.get_status().pair));
             self.get_history_mut().move_leaders.insert(epoch, leader);
         }
         self.send_appends(index)

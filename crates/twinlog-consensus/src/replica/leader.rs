@@ -36,6 +36,8 @@ pub(super) struct Leadership {
     pub tail: Option<Box<TailWriter>>,
     /// The log was tail-bound before the current epoch, so the register can name an earlier tail until the fence (T7).
     pub follows_tail_epoch: bool,
+    /// The last time mark of this term, or 0.
+    pub time_mark_index: LogIndex,
     /// The current epoch only takes the holder out of the register, so that the learner can replace the peer.
     pub promotes_learner_after_fence: bool,
     /// Absent after a forced recovery.
@@ -98,6 +100,7 @@ impl Leadership {
             move_phase: None,
             tail: None,
             follows_tail_epoch: false,
+            time_mark_index: LogIndex(0),
             promotes_learner_after_fence: false,
             peer: peer.map(Follower::new),
             learner: None,

@@ -14,7 +14,7 @@ pub(super) enum MovePhase {
     Replicating { learner: ReplicaId },
     /// The write that names the leader and `learner` may have been sent.
     Proposed { learner: ReplicaId },
-    /// That write belongs to an earlier epoch. A fence makes it void, and so does this epoch in the log of `learner`.
+    /// That write belongs to an earlier epoch. A write of this epoch makes it void, and so does this epoch in the log of `learner`.
     Withdrawing { learner: Option<ReplicaId> },
 }
 
@@ -73,14 +73,41 @@ impl Replica {
                 }
             }
             MovePhase::Proposed { learner } => self.propose_pair(context, learner),
-            MovePhase::Withdrawing { learner: Some(learner) } if self.is_epoch_shared_with(learner) => {
+            MovePhase::Withdrawing { learner }
+                if learner.is_some_and(|learner| self.is_epoch_shared_with(learner)) || self.is_old_pair_restored() =>
+            {
                 let Some(leadership) = &mut self.leadership else { return };
                 let mode = if leadership.mode == CommitMode::Moving { CommitMode::Paired } else { leadership.mode };
                 leadership.move_phase = None;
                 self.start_subterm(context, mode);
             }
+            MovePhase::Withdrawing { .. }
+                if context.may_restore_pair && self.get_commit_mode() == Some(CommitMode::Moving) =>
+            {
+                self.restore_old_pair(context)
+            }
             MovePhase::Withdrawing { .. } => self.advance_fence(context),
         }
+    }
+
+    /// Names the old pair once both have the epoch. A fence or an earlier write would exclude the healthy old peer.
+    fn restore_old_pair(&mut self, context: &mut Context) {
+        let Some((pair, peer)) = self.get_pair().zip(self.get_peer()) else { return };
+        match self.witness.get_current_register() {
+            Some(register) if register.last_epoch < self.get_epoch() => {
+                if self.is_epoch_shared_with(peer) {
+                    self.write_replication_set(context, ReplicationSet::Both(pair), false);
+                }
+            }
+            // This reads the register, or accepts the fence that a rebuild of the store has written (R13).
+            _ => self.advance_fence(context),
+        }
+    }
+
+    fn is_old_pair_restored(&self) -> bool {
+        self.witness.get_current_register().zip(self.get_pair()).is_some_and(|(register, pair)| {
+            (register.last_epoch, register.replication_set) == (self.get_epoch(), ReplicationSet::Both(pair))
+        })
     }
 
     /// Returns whether the first entry of the leader's epoch is durable here and on `follower`.
@@ -110,11 +137,12 @@ impl Replica {
     }
 
     /// Returns the leader of the move epoch that `register` holds, if it holds one. For R7 and R10.2 that value counts as
-    /// a fence of that replica, because the learner's log may not let it vote yet.
+    /// a fence of that replica, because the learner's log may not let it vote yet. The old pair of a withdrawal does not count.
     pub fn find_move_leader(&self, register: &Register) -> Option<ReplicaId> {
         let run = self.log.get_runs().iter().rfind(|run| run.epoch <= register.last_epoch)?;
-        let mut members = run.start.pair.get_members().into_iter();
-        let leader = members.find(|member| register.replication_set.contains(*member));
+        let mut members =
+            run.start.pair.get_members().into_iter().filter(|member| register.replication_set.contains(*member));
+        let leader = members.next().filter(|leader| members.all(|member| member == *leader));
         leader.filter(|_| run.epoch == register.last_epoch && run.start.is_move)
     }
 }

@@ -70,6 +70,14 @@ impl Replica {
         Some(self.get_tail_writer()?.holder)
     }
 
+    /// Declares a leader's last entry a time mark, which no client has asked for. If it is the only command that is
+    /// uncommitted at the next fence, the peer can still take over by itself (T5).
+    pub fn declare_time_mark(&mut self) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.time_mark_index = self.log.get_last_index();
+        }
+    }
+
     /// Returns what the leader of a tail epoch has to send to its holder. Poll it after any call on a leader.
     pub fn get_holder_progress(&self) -> Option<HolderProgress> {
         let (leadership, tail) = (self.leadership.as_ref()?, self.get_tail_writer()?);
@@ -139,6 +147,7 @@ impl Replica {
             previous_checksum,
             commit,
             peer_index: replicated_index.min(tail.base_index),
+            time_mark_index: leadership.time_mark_index,
             read_round: tail.sent_read_round,
             is_released: tail.release == Release::Sent,
             entries,

@@ -187,7 +187,7 @@ impl Replica {
             }
         }
         if let RecoveryPurpose::Takeover { may_take_commands } = scope.purpose {
-            let has_commands = state.has_commands || entries.iter().any(Entry::is_command);
+            let has_commands = state.has_commands_with(&entries);
             if result != TailCheckResult::Complete || (has_commands && !may_take_commands) {
                 return RecoveryPhase::Stopped(result);
             }

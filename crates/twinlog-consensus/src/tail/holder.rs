@@ -198,7 +198,7 @@ impl Holder {
     /// Makes a running holder act as if it had restarted on a disk that is known to be rolled back (R17).
     pub fn invalidate_disk(&mut self, context: &mut HolderContext) {
         for key in self.tails.keys().copied().collect::<Vec<_>>() {
-            self.seal_tail(context, key);
+            self.end_session(context, key);
         }
         self.disk_verification = Verification::RolledBack;
         self.save_disk_verification(context);
@@ -215,7 +215,7 @@ impl Holder {
 
     /// Reports that entries of the tail of `key` are corrupt, which seals it and makes it old.
     pub fn invalidate_tail(&mut self, context: &mut HolderContext, key: TailKey) {
-        self.seal_tail(context, key);
+        self.end_session(context, key);
         self.lower_verification(context, key, Verification::RolledBack);
     }
 
@@ -300,6 +300,24 @@ impl Holder {
 
     /// Makes the tail of `key` reject every further append, and tells its leader. This is safe at any time.
     pub fn seal_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+        self.end_session(context, key);
+        if let Some(Tail { stored, .. }) = self.tails.get(&key)
+            && stored.state.verification == Verification::Verified
+            && !stored.state.is_sealed
+        {
+            self.update_tail(context, key, stored.base, TailState { is_sealed: true, ..stored.state }, Entries::new());
+        }
+    }
+
+    /// Seals each open tail for whose leader `is_selected` returns true.
+    pub fn seal_open_tails(&mut self, context: &mut HolderContext, is_selected: impl Fn(ProcessId) -> bool) {
+        let tails = self.iterate_tails().filter(|tail| tail.leader.is_some_and(&is_selected));
+        for key in tails.map(|tail| tail.key).collect::<Vec<_>>() {
+            self.seal_tail(context, key);
+        }
+    }
+
+    fn end_session(&mut self, context: &mut HolderContext, key: TailKey) {
         let sealed_tail_id = self.sealed_tail_ids.entry(key.group_id).or_default();
         *sealed_tail_id = key.tail_id.max(*sealed_tail_id);
         if let Some(tail) = self.tails.get_mut(&key)
@@ -328,7 +346,11 @@ impl Holder {
 
     fn save_disk_verification(&mut self, context: &mut HolderContext) {
         for key in self.tails.keys().copied().collect::<Vec<_>>() {
-            self.lower_verification(context, key, self.disk_verification);
+            if self.disk_verification == Verification::Verified {
+                self.seal_tail(context, key);
+            } else if self.disk_verification == Verification::RolledBack || !self.tails[&key].stored.state.is_sealed {
+                self.lower_verification(context, key, self.disk_verification);
+            }
         }
     }
 
@@ -347,6 +369,7 @@ impl Holder {
             previous_checksum,
             commit,
             peer_index,
+            time_mark_index,
             read_round,
             is_released,
             mut entries,
@@ -356,7 +379,7 @@ impl Holder {
             && self.sealed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
             && previous == commit;
         if is_new {
-            self.tails.insert(key, Tail::open(leader, previous, previous_checksum, &entries));
+            self.tails.insert(key, Tail::open(leader, previous, previous_checksum, &entries, time_mark_index));
         }
         let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key) else {
             return self.reject_append(context, leader, key);
@@ -380,7 +403,7 @@ impl Holder {
         session.acknowledgement.read_round = read_round;
         let state = TailState {
             is_released: stored.state.is_released || is_released,
-            has_commands: stored.state.has_commands || entries.iter().any(Entry::is_command),
+            has_commands: stored.state.has_commands_with(&entries),
             ..stored.state
         };
         // The first commit of the epoch proves its fence. Any other waits for the next write.
@@ -509,7 +532,13 @@ impl Holder {
 
 impl Tail {
     /// A tail whose `first_entries` have a command is never stored without one, so it needs no gate.
-    fn open(leader: ProcessId, base: LogPosition, checksum: u64, first_entries: &[Entry]) -> Self {
+    fn open(
+        leader: ProcessId,
+        base: LogPosition,
+        checksum: u64,
+        first_entries: &[Entry],
+        time_mark_index: LogIndex,
+    ) -> Self {
         let acknowledgement = TailAcknowledgement {
             base_index: base.index,
             durable_index: base.index,
@@ -519,8 +548,12 @@ impl Tail {
             is_retained: false,
             is_delayed: false,
         };
-        let gate = (!first_entries.iter().any(Entry::is_command)).then(|| Box::new(RecordGate::new(acknowledgement)));
-        let stored = StoredTail::new(base, TailState::new(Verification::Verified));
+        let mut state = TailState::new(Verification::Verified);
+        if time_mark_index <= first_entries.last().map_or(base.index, |entry| entry.index) {
+            state.time_mark_index = time_mark_index;
+        }
+        let gate = (!state.has_commands_with(first_entries)).then(|| Box::new(RecordGate::new(acknowledgement)));
+        let stored = StoredTail::new(base, state);
         Self { session: Some(Session { leader, checksum, acknowledgement, gate }), ..Self::new_sealed(stored) }
     }
 

@@ -281,6 +281,7 @@ fn create_context<'a>(context: &mut ShardContext, outputs: &'a mut Vec<consensus
         witness_round_trip: context.witness.get_registers().get_round_trip(),
         random: context.random.next_u64(),
         holder: context.holder_candidates.get_chosen_holder(),
+        may_restore_pair: context.get_format_version() >= twinlog_proto::format::ClusterVersion::V5,
         outputs,
     }
 }

@@ -93,8 +93,11 @@ impl Shard {
         }
         let (holder, io) = self.borrow_holder();
         holder.start_entry_reads(io);
+        let now = self.context.now.monotonic;
+        let (holder, io) = self.borrow_holder();
+        holder.seal_orphaned_tails(io, now);
         let context = &mut self.context;
-        let (now, durable_sequence) = (context.now.monotonic, context.storage.get_durable_sequence());
+        let durable_sequence = context.storage.get_durable_sequence();
         for group_id in context.holder.take_due_reads(now) {
             context.witness.call_register(
                 group_id,

@@ -20,10 +20,14 @@ pub(super) struct CleanupSchedule {
 }
 
 impl CleanupSchedule {
+    pub fn is_scan_due(&self, now: MonotonicTime) -> bool {
+        now >= self.next_scan_at
+    }
+
     /// Returns the groups whose register must be read now. Report each result with [`Self::record_reply`].
     pub fn take_due_reads(&mut self, now: MonotonicTime, holder: &Holder) -> Vec<GroupId> {
         let mut group_ids = Vec::new();
-        if now < self.next_scan_at {
+        if !self.is_scan_due(now) {
             return group_ids;
         }
         self.next_scan_at = now + SCAN_INTERVAL;

@@ -1,6 +1,7 @@
 //! Connects the node's [`Holder`] to the WAL and to the peer links.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use twinlog_consensus::{
     GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, ProcessId, RecordPurpose, TailKey, TailReply,
@@ -14,6 +15,9 @@ use super::record_calls::RecordCallQueue;
 use crate::peers::PeerTable;
 use crate::peers::frame::Item;
 use crate::witness::WitnessDriver;
+
+/// A leader that is silent for this long has replaced its holder, or cannot commit anyway.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The environment of one call on the holder.
 pub(crate) struct HolderIo<'a> {
@@ -172,6 +176,21 @@ impl HolderDriver {
 
     pub fn poll_local_message(&mut self) -> Option<(GroupId, LocalMessage)> {
         self.executor.local_messages.pop_front()
+    }
+
+    /// Seals the tails of failed leaders, which then stay verified across a reboot (T3). Call it before
+    /// [`Self::take_due_reads`].
+    pub fn seal_orphaned_tails(&mut self, io: HolderIo, now: MonotonicTime) {
+        if !self.cleanup.is_scan_due(now) {
+            return;
+        }
+        let leaders = self.holder.iterate_tails().filter_map(|tail| Some(tail.leader?.replica_id));
+        let failed_leaders: BTreeSet<_> = leaders
+            .filter(|leader| io.peers.get_failure(*leader).is_some_and(|failure| failure.duration >= ORPHAN_TIMEOUT))
+            .collect();
+        self.step_holder(io, |holder, context| {
+            holder.seal_open_tails(context, |leader| failed_leaders.contains(&leader.replica_id))
+        });
     }
 
     /// Returns the groups whose register must be read now. Report each result with [`Self::record_register_reply`].

@@ -300,3 +300,19 @@ fn survivor_that_restarts_during_its_repair_counts_no_second_copy() {
     group.assert_solo(A);
     assert!(group.get_replica(A).get_replicated_index() <= peer_index);
 }
+
+#[test]
+fn reboot_of_the_holder_leaves_a_tail_complete_only_if_its_disk_has_the_seal() {
+    let [back_up, seal] = [HolderAction::BackUpDisk, HolderAction::Seal].map(|action| Action::Holder(HOLDER, action));
+    for (actions, expects_takeover) in
+        [([Action::Append(A), seal, back_up], true), ([back_up, Action::Append(A), seal], false)]
+    {
+        let mut group = TestGroup::start_tail_epoch(Repair);
+        actions.into_iter().for_each(|action| group.run(action));
+        group.restart_holder(RestartKind::OldDisk);
+        group.run(Action::Wipe(A));
+        group.campaign_alone(B);
+        group.run(Action::AllowTakeover(B));
+        assert_eq!(group.is_leader(B), expects_takeover);
+    }
+}

@@ -28,8 +28,8 @@ pub(crate) struct NodeView {
     positions: BTreeMap<GroupId, (Option<EntryId>, Option<EntryId>)>,
     /// Entries that are not durable while the durable sequence is at most the given one.
     unflushed_entries: Vec<(GroupId, EntryId, WriteSequence)>,
-    /// The same for the ends of the tails.
-    unflushed_tail_ends: BTreeMap<(TailKey, LogIndex), WriteSequence>,
+    /// The same for the ends of the tails, each with whether its tail is retained.
+    unflushed_tail_ends: BTreeMap<(TailKey, LogIndex, bool), WriteSequence>,
     /// The last sequence at the previous observation. What the first observation finds was recovered.
     previous_sequence: Option<WriteSequence>,
 }
@@ -64,15 +64,19 @@ impl Checker {
     fn observe_tails(&mut self, node_id: NodeId, view: &mut NodeView, storage: &Storage) {
         for (key, tail) in storage.iterate_tails() {
             view.unflushed_tail_ends
-                .entry((key, tail.get_last_position().index))
+                .entry((key, tail.get_last_position().index, tail.state.is_retained))
                 .or_insert(view.previous_sequence.unwrap_or_default());
         }
-        for ((key, index), _) in
+        for ((key, index, is_retained), _) in
             view.unflushed_tail_ends.extract_if(.., |_, bound| *bound < storage.get_durable_sequence())
         {
-            let durable_end =
-                self.groups[key.group_id.0 as usize].durable_tail_ends.entry((node_id, key.tail_id)).or_default();
-            *durable_end = index.max(*durable_end);
+            let group = &mut self.groups[key.group_id.0 as usize];
+            for ends in
+                [&mut group.durable_tail_ends].into_iter().chain(is_retained.then_some(&mut group.retained_tail_ends))
+            {
+                let end_index = ends.entry((node_id, key.tail_id)).or_default();
+                *end_index = index.max(*end_index);
+            }
         }
     }
 

@@ -44,6 +44,8 @@ struct GroupModel {
     fences: Vec<(NodeId, Generation, Epoch)>,
     /// The last index that is or was durable in each tail, by its holder.
     durable_tail_ends: BTreeMap<(NodeId, TailId), LogIndex>,
+    /// The same for the retained tails. Only those count as a copy (T8).
+    retained_tail_ends: BTreeMap<(NodeId, TailId), LogIndex>,
     /// The generations that an operator has requested (R12) are those up to this one.
     max_allowed_generation: Generation,
 }
@@ -107,6 +109,7 @@ impl Checker {
             proposals: BTreeMap::new(),
             fences: Vec::new(),
             durable_tail_ends: BTreeMap::new(),
+            retained_tail_ends: BTreeMap::new(),
             max_allowed_generation: Generation(1),
         };
         Self {

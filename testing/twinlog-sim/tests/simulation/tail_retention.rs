@@ -29,7 +29,10 @@ fn assert_lost_survivor_loses_no_money(config: SimulationConfig, script: impl Fn
     simulation.finish()?;
     let statistics = simulation.take_statistics();
     assert!(statistics.get_count("forced_recoveries") > 0);
-    assert_eq!(["planned_reversals", "planned_replays"].map(|name| statistics.get_count(name)), [0, 0]);
+    assert_eq!(
+        ["groups_with_two_copy_loss", "planned_reversals", "planned_replays"].map(|name| statistics.get_count(name)),
+        [0; 3]
+    );
     Ok(())
 }
 

@@ -104,6 +104,20 @@ fn holder_without_space_keeps_the_tail_of_a_lost_survivor() -> TestResult {
 }
 
 #[test]
+fn holder_that_reboots_after_the_loss_of_its_survivor_needs_no_forced_recovery() -> TestResult {
+    let (mut simulation, cut) = start_idle_tail(0, false, RACK_CUT)?;
+    let node_id = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).unwrap().replica_id.node_id.0;
+    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+    simulation.run_for(SECOND * 7)?;
+    simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND);
+    simulation.end_fault(cut);
+    simulation.finish()?;
+    assert_eq!(simulation.take_statistics().get_count("forced_recoveries"), 0);
+    Ok(())
+}
+
+#[test]
 fn peer_takes_over_from_a_holder_that_was_chosen_after_its_refusal() -> TestResult {
     let (mut simulation, cut) = start_idle_tail(0, true, RACK_CUT)?;
     let first_holder = simulation.get_replica(NODE_B, 0).and_then(Replica::get_awaited_holder).unwrap();

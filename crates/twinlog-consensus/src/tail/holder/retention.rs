@@ -70,7 +70,7 @@ impl Holder {
             includes_retained || !tail.stored.state.is_retained || key.tail_id.generation < end.tail_id.generation
         };
         for key in self.tails.range(start..end).filter(is_obsolete).map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.seal_tail(context, key);
+            self.end_session(context, key);
             self.tails.remove(&key);
             self.writes.start_write(context, TailWrite::Delete(key), None);
         }

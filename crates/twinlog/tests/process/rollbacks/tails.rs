@@ -40,6 +40,7 @@ async fn survivor_outlives_its_holder_and_repairs_a_stale_copy_from_its_tail() {
 }
 
 /// Returns a cluster whose survivor has lost its disk at a balance of 30, and the ID of its peer, which has rebooted.
+/// `holder_fault` strikes while the survivor is paused, so that the tail is neither sealed nor replaced.
 async fn start_with_lost_survivor(node_settings: Vec<String>, holder_fault: Option<&str>) -> (TestCluster, u32) {
     let setup = ClusterSetup { node_settings, ..Default::default() };
     let cluster = TestCluster::start_with_options(&create_options(4, 1, setup)).await;
@@ -50,10 +51,11 @@ async fn start_with_lost_survivor(node_settings: Vec<String>, holder_fault: Opti
     for balance in [70, 50, 30] {
         cluster.set_balance(0, balance).await;
     }
-    cluster.inject("wipe --target node:0").await;
     if let Some(fault) = holder_fault {
+        cluster.inject("pause --target node:0").await;
         cluster.inject(&format!("{fault} --target node:{holder_node_id}")).await;
     }
+    cluster.inject("wipe --target node:0").await;
     cluster.heal_faults().await.unwrap();
     cluster.wait_for_node(&cluster.get_node(peer_node_id).address, |status| !status.replicas.is_empty()).await;
     (cluster, peer_node_id)

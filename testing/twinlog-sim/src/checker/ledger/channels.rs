@@ -70,7 +70,7 @@ impl GroupModel {
                 (tail_id.generation, tail_id.epoch) >= (entry_id.generation, entry_id.epoch)
                     && *end_index >= entry_id.index
             };
-        self.proposals[&entry_id].durable_node_ids.len() > 1 || self.durable_tail_ends.iter().any(is_in_tail)
+        self.proposals[&entry_id].durable_node_ids.len() > 1 || self.retained_tail_ends.iter().any(is_in_tail)
     }
 
     pub(super) fn has_two_record_copies(&self, history: &History, record: &Record) -> bool {
