@@ -55,3 +55,8 @@ After the survivor was killed, the restarted peer took over from that tail in 6.
 The latency targets are not shown. A shortened `authorizations-rack-cut` on a quiet machine, with a cut of only 2 s, had a p99 of 9.5, 16.2 and 10.7 ms on one replica, against 6.5, 7.2 and 6.8 while healthy.
 Two runs of `holder-failures` at 50,000 payments/s on an overloaded machine stalled for 306 and 524 ms with a paused holder, and for 1 s with a killed one.
 In both, calls failed 2 to 3 s after the kill, and other holders were replaced too. Whether the machine or the backfill caused that is not known.
+
+In the simulator, with 1,500 groups on 6 nodes and a witness delay of 2 ms, all groups of a leader had fenced again 106 ms after the pause of its holder, three times in a row.
+So the timers and round trips meet the target of 200 ms. The simulator charges no CPU time, and a quiet machine has not confirmed that figure.
+
+A tail that has protected entries is [no longer trimmed](bugs/tail-gives-up-protected-entries.md) at the budget.

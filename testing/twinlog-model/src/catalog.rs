@@ -22,6 +22,8 @@ const SOLO: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0)];
 const LEADERLESS: &[Action] = &[ELECT, CRASH_LEADER, Action::Connect(0, 1)];
 /// Node 2 has copied the log of a paired group.
 pub(crate) const WITH_LEARNER: &[Action] = &[ELECT, Action::SetLearner { leader: 0, learner: Some(2) }];
+const WITH_LEARNER_AND_BACKUP: &[Action] =
+    &[ELECT, Action::SetLearner { leader: 0, learner: Some(2) }, Action::BackUpDisk(0)];
 const WITH_FOLLOWER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(1)];
 /// Like `SOLO`, with a backup of the survivor's disk from the solo epoch.
 const SOLO_WITH_BACKUP: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::BackUpDisk(0)];
@@ -43,6 +45,7 @@ const WITH_CLONE: &[Action] = &[
     Action::StartClone(0),
     Action::Wipe(1),
 ];
+const WITH_TIME_MARK: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::AppendTimeMark(0)];
 const WITH_LEADER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(0)];
 const WITH_STORE_BACKUP: &[Action] = &[ELECT, Action::BackUpStore];
 
@@ -50,7 +53,7 @@ impl Scenario {
     fn new(name: &'static str, setup: &'static [Action], budgets: &'static [(Budget, u8)]) -> Self {
         Self {
             name,
-            node_count: if [WITH_LEARNER, SOLO_WITH_LEARNER].contains(&setup) { 3 } else { 2 },
+            node_count: if [WITH_LEARNER, WITH_LEARNER_AND_BACKUP, SOLO_WITH_LEARNER].contains(&setup) { 3 } else { 2 },
             delivery: Delivery::Ordered,
             setup,
             budgets,
@@ -106,6 +109,7 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("late-fence", PAIRED, &[(Fence, 1), (Reboot, 1), (Wipe, 1)]).with_liveness(),
         Scenario::new("move", WITH_LEARNER, &[(Pair, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("move-failover", WITH_LEARNER, &[(Pair, 1), (Append, 1)]).with_failover(),
+        Scenario::new("move-withdrawal-failover", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1)]).with_failover(),
         Scenario::new("retire", SOLO, &[(Retire, 1), (ForcedRecovery, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("lost-generation", SOLO, &[(LostGeneration, 1), (Retire, 1), (ForcedRecovery, 1)])
             .with_liveness(),
@@ -189,18 +193,16 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         Scenario::new("move-withdrawal-reboot", WITH_LEARNER, &[(Pair, 1), (CallTimeout, 1), (Reboot, 1)])
             .with_liveness(),
         Scenario::new("move-withdrawal-duel", WITH_LEARNER, &[(Pair, 2), (Campaign, 2)]),
-        Scenario::new(
-            "move-withdrawal-old-disk",
-            WITH_LEARNER,
-            &[(Pair, 2), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)],
-        ),
+        Scenario::new("move-withdrawal-old-disk", WITH_LEARNER, &[(Pair, 2), (DiskBackup, 1), (OldDisk, 1)])
+            .with_liveness(),
+        Scenario::new("move-withdrawal-old-leader", WITH_LEARNER_AND_BACKUP, &[(Pair, 2), (OldDisk, 1), (Campaign, 1)]),
         Scenario::new("move-read", WITH_LEARNER, &[(Pair, 1), (Campaign, 1), (Read, 1), (Append, 1)]),
         Scenario::new("move-duel", WITH_LEARNER, &[(Pair, 1), (Campaign, 2)]),
         Scenario::new("move-fence", WITH_LEARNER, &[(Pair, 1), (Fence, 1), (Campaign, 1)]).with_liveness(),
         Scenario::new("move-cancellation", WITH_LEARNER, &[(Pair, 2), (Fence, 1), (Crash, 1)]).with_liveness(),
         Scenario::new("move-reboots", WITH_LEARNER, &[(Pair, 1), (Reboot, 2)]).with_liveness(),
         Scenario::new("move-old-disk", WITH_LEARNER, &[(Pair, 1), (DiskBackup, 1), (OldDisk, 1), (Campaign, 1)]),
-        Scenario::new("move-rebuild", WITH_LEARNER, &[(Pair, 1), (NewStore, 1), (Reboot, 1), (LogReport, 2)]),
+        Scenario::new("move-rebuild", WITH_LEARNER, &[(Pair, 1), (NewStore, 1), (LogReport, 2)]).with_liveness(),
         Scenario::new(
             "wiped-peer",
             SOLO,
@@ -267,6 +269,8 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         new("tail-clone", Repair, WITH_CLONE, &[(Campaign, 1), (Append, 1), (Read, 1), (HolderFailure, 1)]),
         new("tail-holder-revert", Repair, WITH_HOLDER_BACKUP, &[(Append, 1), (HolderCopy, 1), (Campaign, 1)]),
         new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
+        new("tail-time-mark", Repair, WITH_TIME_MARK, &[(Fence, 1), (TimeMark, 1), (Campaign, 1)]),
+        new("tail-sealed-reboot", Takeover, SOLO, &[(Seal, 1), (Append, 1), (Reboot, 1), (Campaign, 1)]),
         new("tail-consent", Repair, SOLO_WITH_COMMAND, &[(Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
         new("tail-cut", Repair, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
         new("tail-flushes", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])

@@ -66,7 +66,7 @@ impl World {
             witness_round_trip: WITNESS_ROUND_TRIP,
             random: 0,
             holder,
-            may_restore_pair: true,
+            may_restore_pair: self.may_restore_pair,
             outputs,
         }
     }

@@ -54,6 +54,7 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];
     weights[Budget::HolderCopy as usize] = weights[Budget::HolderFailure as usize] / 10.0;
     weights[Budget::TakeoverConsent as usize] = weights[Budget::HolderChange as usize];
+    weights[Budget::TimeMark as usize] = weights[Budget::HolderFailure as usize] / 4.0;
     weights[Budget::LostGeneration as usize] = weights[Budget::Retire as usize];
     weights
 }
@@ -65,6 +66,7 @@ pub fn check_random_walk(seed: u64, uses_tails: bool) -> Result<(), Counterexamp
     let mut initial_world = World::new(random.random_range(2..=3), delivery);
     initial_world.max_batch_size = random.random_range(1..=3);
     initial_world.returns_value_on_conflict = random.random();
+    initial_world.may_restore_pair = uses_tails || seed.is_multiple_of(2);
     // A planned move needs a healthy group with a learner, which few walks reach by themselves.
     if initial_world.nodes.len() == 3 && seed.is_multiple_of(3) {
         initial_world.apply_setup(WITH_LEARNER).expect("a healthy group breaks no property");

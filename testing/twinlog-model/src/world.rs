@@ -24,6 +24,8 @@ pub struct World {
     pub returns_value_on_conflict: bool,
     /// Whether a holder ignores a peer's seal while the leader's process runs (T3). Safety must not depend on that.
     pub holders_hear_leaders: bool,
+    /// False for a cluster before format version 5, which withdraws a move by a fence (R11).
+    pub may_restore_pair: bool,
     pub(crate) nodes: Vec<Arc<Node>>,
     pub(crate) holders: Vec<Arc<HolderNode>>,
     pub(crate) tail_use: TailUse,
@@ -47,6 +49,7 @@ impl World {
             max_batch_size: 1,
             returns_value_on_conflict: true,
             holders_hear_leaders: false,
+            may_restore_pair: true,
             nodes,
             holders: Vec::new(),
             tail_use: TailUse::default(),
@@ -184,6 +187,9 @@ impl World {
                 let command = Bytes::from(vec![0; self.nodes[node].revert_count]);
                 self.call_replica(node, |replica, context| replica.append_command(context, command))
             }
+            Action::AppendTimeMark(node) => self.call_replica(node, |replica, context| {
+                replica.append_command(context, Bytes::from_static(b"time")).map(|_| replica.declare_time_mark())
+            }),
             Action::Read(node) => self.start_read(node),
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),

@@ -316,3 +316,23 @@ fn reboot_of_the_holder_leaves_a_tail_complete_only_if_its_disk_has_the_seal() {
         assert_eq!(group.is_leader(B), expects_takeover);
     }
 }
+
+#[test]
+fn time_mark_needs_no_consent_only_if_it_precedes_the_fence() {
+    let (mark, fence) = (Action::AppendTimeMark(A), Action::Fence(A));
+    let [back_up, revert] =
+        [HolderAction::BackUpMemory, HolderAction::SwapMemory].map(|action| Action::Holder(HOLDER, action));
+    for (actions, expects_takeover) in [
+        (&[mark, fence][..], true),
+        (&[fence, mark], false),
+        (&[fence, back_up, mark, revert], false),
+        (&[Action::Append(A), mark, fence], false),
+    ] {
+        let mut group = TestGroup::start_with_holders(2, Repair);
+        group.run(Action::Disconnect(A, B));
+        actions.iter().for_each(|action| group.run(*action));
+        group.run(Action::Wipe(A));
+        group.campaign_alone(B);
+        assert_eq!(group.is_leader(B), expects_takeover, "{actions:?}");
+    }
+}
