@@ -73,7 +73,7 @@ impl Shard {
             gauges: collect_metrics(MetricKind::Gauge, &mut gauges.into_iter().chain(context.clock.list_gauges())),
             ..Default::default()
         };
-        context.stages.fill_status(&mut status);
+        context.stages.fill_status(context.now.monotonic, &mut status);
         status
     }
 }

@@ -17,6 +17,9 @@ const SLOW_WRITE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const REPLICATION_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The replication latency of a peer is unknown once it has been sent no entry for this long.
 const PEER_LATENCY_LIFETIME: Duration = Duration::from_secs(10);
+/// It is reported only for this long, which is less than the time between two polls of a controller. Otherwise both would
+/// see the last samples of a burst, and evacuate an idle peer.
+const MAX_REPORTED_LATENCY_AGE: Duration = Duration::from_secs(3);
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The times at which one write has passed its stages.
@@ -144,7 +147,7 @@ impl StageMonitor {
     }
 
     /// Adds the measurements to `status`, which must already list the peers.
-    pub fn fill_status(&self, status: &mut api::NodeStatus) {
+    pub fn fill_status(&self, now: MonotonicTime, status: &mut api::NodeStatus) {
         let histograms = [
             ("wal_flush", &self.flushes),
             ("replication", &self.replication),
@@ -156,6 +159,7 @@ impl StageMonitor {
         status.sustained_flush_us = self.flush_latency.get_microseconds();
         for peer in &mut status.peers {
             let sampler = self.samplers.get(&NodeId(peer.node_id));
+            let sampler = sampler.filter(|sampler| now < sampler.sent_at + MAX_REPORTED_LATENCY_AGE);
             peer.sustained_replication_us = sampler.and_then(|sampler| sampler.latency.get_microseconds());
         }
     }
@@ -182,6 +186,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn latency_of_a_burst_is_not_reported_after_the_peer_has_become_idle() {
+        let get_time = |time_ms| MonotonicTime(0) + Duration::from_millis(time_ms);
+        let mut monitor = StageMonitor::default();
+        for time_ms in [0, 1000, 2000, 3000, 4000] {
+            monitor.record_sent_entries(get_time(time_ms), NodeId(1), GroupId(7), LogIndex(5));
+            monitor.record_acknowledgement(get_time(time_ms + 30), NodeId(1), GroupId(7), LogIndex(5));
+        }
+        let peers = vec![api::PeerStatus { node_id: 1, ..Default::default() }];
+        let mut status = api::NodeStatus { peers, ..Default::default() };
+        for (time_ms, expected_us) in [(4100, Some(30_000)), (4100 + 3750, None)] {
+            monitor.fill_status(get_time(time_ms), &mut status);
+            assert_eq!(status.peers[0].sustained_replication_us, expected_us);
+        }
+    }
+
+    #[test]
     fn replication_sample_ends_with_the_acknowledgement_of_its_own_entry() {
         let at = |time_ms| MonotonicTime(0) + Duration::from_millis(time_ms);
         let mut monitor = StageMonitor::default();
@@ -192,7 +212,7 @@ mod tests {
         monitor.record_acknowledgement(at(4), NodeId(2), GroupId(7), LogIndex(5));
         monitor.record_acknowledgement(at(30), NodeId(1), GroupId(7), LogIndex(6));
         let mut status = api::NodeStatus::default();
-        monitor.fill_status(&mut status);
+        monitor.fill_status(at(30), &mut status);
         let histogram = &status.latencies["replication"];
         assert_eq!((histogram.sum_us, histogram.counts.iter().sum::<u64>()), (30_000, 1));
     }
