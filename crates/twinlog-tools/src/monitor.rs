@@ -12,6 +12,8 @@ use twinlog_witness::get_cas_process_status;
 use crate::clock::RunClock;
 
 const NODE_INTERVAL_US: u64 = 1_000_000;
+/// All nodes are sampled at once, so on one machine the samples of a larger cluster would decide its p99.
+const MAX_NODE_SAMPLES_PER_INTERVAL: usize = 100;
 const WITNESS_INTERVAL_US: u64 = 50_000;
 const CALL_TIMEOUT: Duration = Duration::from_millis(900);
 /// The node counter with its user and system time.
@@ -80,6 +82,8 @@ pub struct Monitor {
     pub clock: RunClock,
     /// Samples fall on this time and whole intervals from it.
     pub origin_us: u64,
+    /// The end of the measurement.
+    pub end_us: u64,
     pub stop: CancellationToken,
 }
 
@@ -101,10 +105,22 @@ impl Monitor {
         self.stop.run_until_cancelled(self.clock.sleep_until(time_us)).await.map(|()| time_us)
     }
 
+    /// Without the CAS service, the nodes' samples give the witness calls of each second. Otherwise only their totals count.
+    fn is_node_sample_due(&self, time_us: u64) -> bool {
+        let interval_count = self.node_addresses.len().div_ceil(MAX_NODE_SAMPLES_PER_INTERVAL) as u64;
+        self.witness_addresses.is_empty()
+            || time_us.abs_diff(self.origin_us).is_multiple_of(interval_count * NODE_INTERVAL_US)
+            || time_us.abs_diff(self.end_us) < NODE_INTERVAL_US
+    }
+
     async fn sample_node(&self, address: &str) -> CounterSeries {
         let mut series = CounterSeries::default();
         let mut channel = None;
         while let Some(time_us) = self.wait_for_sample_time(NODE_INTERVAL_US).await {
+            // A failure has closed the channel.
+            if channel.is_some() && !self.is_node_sample_due(time_us) {
+                continue;
+            }
             let fetch_status = async {
                 let cached_channel =
                     channel.take().map_or_else(|| self.network.create_channel(address, ServerIdentity::Node), Ok)?;

@@ -117,6 +117,7 @@ impl<'a> Run<'a> {
             },
             clock: context.clock,
             origin_us: workload.get_time_us(0.0),
+            end_us: workload.get_time_us(workload.duration_s),
             stop: CancellationToken::new(),
         };
         let (end_offsets, end_offset_receiver) = watch::channel(None);
