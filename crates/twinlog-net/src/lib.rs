@@ -30,6 +30,8 @@ mod role;
 mod runtime;
 mod socket;
 mod tickets;
+#[cfg(feature = "program")]
+mod timer;
 mod tls;
 mod trust;
 
@@ -56,4 +58,6 @@ pub use pem::parse_pem_certificates;
 pub use process::{listen_for_server_signals, listen_for_termination, raise_open_file_limit};
 pub use role::{Permission, PermissionDenied, Role};
 pub use runtime::BackgroundRuntime;
+#[cfg(feature = "program")]
+pub use timer::PreciseTimer;
 pub use tls::{ServerIdentity, TlsOptions};

@@ -1,6 +1,6 @@
 //! The memory budget of a node, and the memory that the kernel counts for it (journal/memory-budget.md).
 
-use std::sync::LazyLock;
+use std::{fs::File, io::Read, sync::LazyLock};
 
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -71,7 +71,9 @@ pub struct MemoryUsage {
 
 /// Returns `None` without `/proc`.
 pub fn read_memory_usage() -> Option<MemoryUsage> {
-    let process_status = std::fs::read_to_string("/proc/self/status").ok()?;
+    // The file reports a size of 0, so a buffer without capacity would take eight reads.
+    let mut process_status = String::with_capacity(4096);
+    File::open("/proc/self/status").ok()?.read_to_string(&mut process_status).ok()?;
     let parse_bytes = |key| {
         let kibibytes = process_status.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next())?;
         Some(kibibytes.parse::<u64>().ok()? * 1024)

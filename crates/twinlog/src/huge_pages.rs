@@ -12,6 +12,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// About what the memtables and the key cache of a busy node take.
 const POPULATED_BYTES: usize = 448 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Each check costs an idle node about as much as two of its ticks.
+const SMALL_HEAP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is busy if it holds this much memory, and has grown by [`MIN_GROWTH_BYTES`] since the previous check.
 const MIN_RESIDENT_BYTES: u64 = 64 << 20;
 /// The memtable of about 20,000 writes per second.
@@ -41,7 +43,8 @@ fn wait_until_busy() -> bool {
             return true;
         }
         previous_bytes = usage.resident_bytes;
-        thread::sleep(CHECK_INTERVAL);
+        let is_small = usage.resident_bytes < MIN_RESIDENT_BYTES / 4 * 3;
+        thread::sleep(if is_small { SMALL_HEAP_CHECK_INTERVAL } else { CHECK_INTERVAL });
     }
     false
 }

@@ -6,17 +6,13 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
     sync::{Arc, Mutex, PoisonError, Weak},
     task::Poll,
     time::Duration,
 };
 
-use tokio::{
-    runtime::Handle,
-    sync::mpsc,
-    time::{Instant, sleep},
-};
+use tokio::{runtime::Handle, sync::mpsc, time::Instant};
+use twinlog_net::PreciseTimer;
 use twinlog_shard::{Input, Shard};
 use twinlog_storage::{JobClass, JobResult};
 
@@ -36,6 +32,8 @@ const MAX_EVENTS_PER_ITERATION: usize = 1024;
 const MIN_IDLE_TIME: Duration = Duration::from_micros(100);
 /// With fewer unflushed WAL records, few messages would share a wake-up, and pacing would only add latency.
 const MIN_PACED_RECORD_COUNT: u64 = 4;
+/// The timer fires this long after a deadline, so that nearby deadlines share an iteration.
+const TIMER_SLACK: Duration = Duration::from_millis(1);
 
 struct LoopState {
     event_loop: EventLoop,
@@ -88,14 +86,18 @@ pub(crate) async fn run_event_loop(
         })
     });
     let mut events = Vec::new();
-    let mut timer = pin!(sleep(Duration::ZERO));
-    let mut is_due = true;
+    let convert_timer_error = |error| NodeError::Fatal(format!("the timer of the event loop has failed: {error}"));
+    let mut timer = PreciseTimer::new().map_err(convert_timer_error)?;
+    let (mut timer_deadline, mut is_due) = (None, true);
     loop {
         tokio::select! {
             biased;
             _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => {}
             () = std::future::ready(()), if is_due => {}
-            () = &mut timer => {}
+            result = timer.wait_for_deadline() => {
+                result.map_err(convert_timer_error)?;
+                timer_deadline = None;
+            }
         }
         // A call passes through the task of its connection and then that of its stream, so it arrives after a frame.
         run_after_runnable_tasks().await;
@@ -107,13 +109,13 @@ pub(crate) async fn run_event_loop(
             let deadline = state.event_loop.run_iteration(events.drain(..))?;
             pacer.set_pacing(state.event_loop.count_unflushed_records() >= MIN_PACED_RECORD_COUNT);
             let now = Instant::now();
-            // The timer would round a deadline that has passed up to the next millisecond.
             is_due = deadline <= now;
             // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
-            if timer.is_elapsed() || deadline < timer.deadline() {
-                timer.as_mut().reset(deadline);
+            let deadline = timer_deadline.filter(|time| *time > now).map_or(deadline, |time| deadline.min(time));
+            if !is_due && timer_deadline.replace(deadline) != Some(deadline) {
+                timer.set_deadline((deadline + TIMER_SLACK).into()).map_err(convert_timer_error)?;
             }
-            state.task_sleep = TaskSleep { start_time: now, deadline: timer.deadline() };
+            state.task_sleep = TaskSleep { start_time: now, deadline };
         }
         if is_due || !receiver.is_empty() {
             // Sockets are read before the next iteration starts.

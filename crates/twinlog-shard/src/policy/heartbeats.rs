@@ -10,7 +10,7 @@ use twinlog_core::ClusterVersion;
 use crate::config::ShardConfig;
 
 const NODES_PER_INTERVAL: usize = 8;
-const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the time between two heartbeats on a link without any sign of a failure.
 pub(crate) fn get_idle_heartbeat_interval(
@@ -31,7 +31,7 @@ mod tests {
     fn interval_grows_with_the_cluster_from_version_5() {
         use ClusterVersion::{V4, V5};
         for (version, node_count, expected_ms) in
-            [(V5, 0, 50), (V5, 8, 50), (V5, 40, 250), (V5, 600, 500), (V4, 600, 50)]
+            [(V5, 0, 50), (V5, 8, 50), (V5, 40, 250), (V5, 600, 1000), (V4, 600, 50)]
         {
             let interval = get_idle_heartbeat_interval(&ShardConfig::default(), version, node_count);
             assert_eq!(interval.as_millis(), expected_ms);

@@ -27,6 +27,7 @@ use futures::future::try_join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
 use twinlog_client::Client;
+use twinlog_net::PreciseTimer;
 use twinlog_proto::v1::{call::Request, call_reply::Result as CallResult};
 
 pub use self::{
@@ -45,7 +46,6 @@ use self::{
     unary::UnaryClient,
 };
 use crate::{
-    clock::PreciseTimer,
     history::{OperationKind, Stream, StreamRole},
     lock_mutex,
     records::get_account_key,
@@ -182,7 +182,7 @@ async fn run_client(context: &LoadContext, share: ThreadShare, submitter: impl S
     let mut arrivals = arrivals.peekable();
     // Holds at most one element for each call in flight.
     let (transfer_sender, mut transfer_receiver) = mpsc::unbounded_channel();
-    let timer = PreciseTimer::new()?;
+    let mut timer = PreciseTimer::new()?;
     let mut first_cpu_time = None;
     let submit_arrivals = async {
         let (mut wake_us, mut resolutions) = (0, VecDeque::new());
