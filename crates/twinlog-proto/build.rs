@@ -18,6 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     // Unboxed, the reply to a scan would enlarge the reply to every append.
     let builder = tonic_prost_build::configure().boxed(".twinlog.v1.CallReply.result.scan");
     let builder = builder.boxed(".twinlog.v1.CallReply.result.list_credits");
+    let builder = builder.boxed(".twinlog.v1.CallReply.result.read_entries");
     let builder = builder.boxed(".twinlog.v1.CallReply.result.list_cursors");
     // Likewise for the appends without a transfer, and the records of users.
     let builder = builder.boxed(".twinlog.v1.AppendRequest.transfer").boxed(".twinlog.v1.Record.system");

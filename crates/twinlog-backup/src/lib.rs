@@ -3,11 +3,10 @@
 //! The groups are divided into *partitions*. Each has a *chain* of log files, with every entry of its groups, and one
 //! of base files, with occasional copies of their compacted logs. `docs/internals/backup.md` has the rules and the format.
 
-#![allow(dead_code, reason = "the copier is not added yet")]
-
 mod catalog;
 mod chain;
 mod checksum;
+mod copier;
 mod data_file;
 mod item;
 mod manifest;
@@ -16,7 +15,10 @@ mod prune;
 mod store;
 mod verification;
 
-pub use catalog::{Backup, CURSOR_PREFIX, Catalog, Descriptor, format_logical_time, format_time_ranges};
+pub use catalog::{
+    Backup, CURSOR_PREFIX, Catalog, CreationOptions, Descriptor, format_logical_time, format_time_ranges,
+};
+pub use copier::{Cluster, Copier, CopierOptions, CopierStatus};
 pub use item::{GroupItems, Item, Payload};
 pub use manifest::{Base, ChainKind, FileId};
 pub use plan::{GroupPlan, PartitionPlan, RestorePlan};

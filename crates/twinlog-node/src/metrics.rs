@@ -39,6 +39,7 @@ pub(crate) enum CallKind {
     Seal,
     Deliver,
     ListCredits,
+    ReadEntries,
     Reconcile,
 }
 
@@ -57,13 +58,14 @@ impl CallKind {
             Request::Seal(_) => Self::Seal,
             Request::Deliver(_) => Self::Deliver,
             Request::ListCredits(_) => Self::ListCredits,
+            Request::ReadEntries(_) => Self::ReadEntries,
             Request::Reconcile(_) => Self::Reconcile,
         }
     }
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 13] = [
+const CALL_KIND_NAMES: [&str; 14] = [
     "append",
     "get",
     "read",
@@ -76,6 +78,7 @@ const CALL_KIND_NAMES: [&str; 13] = [
     "seal",
     "deliver",
     "list_credits",
+    "read_entries",
     "reconcile",
 ];
 

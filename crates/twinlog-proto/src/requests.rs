@@ -10,9 +10,9 @@ use crate::v1::{
     AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
     Condition, DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, GetLeaderReply,
     GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion, ListCreditsReply,
-    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord, ReadReply, ReadRequest, ReconcileReply,
-    ReconcileRequest, Record, ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest, TrimReply,
-    TrimRequest, call::Request, call_reply, condition::Kind,
+    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord, ReadEntriesReply, ReadEntriesRequest,
+    ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RetentionPolicy, ScanReply,
+    ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -192,6 +192,7 @@ impl Request {
             Self::DeleteCursor(_) => Some("DeleteCursor"),
             Self::Deliver(_) => Some("deliver"),
             Self::ListCredits(_) => Some("ListCredits"),
+            Self::ReadEntries(_) => Some("ReadEntries"),
             Self::Reconcile(_) => Some("Reconcile"),
             Self::Read(_) | Self::Trim(_) => None,
         }
@@ -261,7 +262,12 @@ impl Request {
             | Self::DeleteCursor(DeleteCursorRequest { name, .. }) => name.len(),
             Self::Deliver(delivery) => delivery.message.len(),
             Self::Reconcile(reconcile) => prost::Message::encoded_len(reconcile),
-            Self::Read(_) | Self::Trim(_) | Self::GetLeader(_) | Self::Seal(_) | Self::ListCredits(_) => 0,
+            Self::Read(_)
+            | Self::Trim(_)
+            | Self::GetLeader(_)
+            | Self::Seal(_)
+            | Self::ListCredits(_)
+            | Self::ReadEntries(_) => 0,
         };
         CALL_OVERHEAD_BYTES + content_bytes
     }
@@ -280,6 +286,7 @@ impl Request {
             Self::GetLeader(request) => request.no_forward,
             Self::Seal(request) => request.no_forward,
             Self::ListCredits(request) => request.no_forward,
+            Self::ReadEntries(request) => request.no_forward,
             Self::Reconcile(request) => request.no_forward,
             Self::Deliver(_) => true,
         }
@@ -299,6 +306,7 @@ impl Request {
             Self::GetLeader(request) => request.no_forward = no_forward,
             Self::Seal(request) => request.no_forward = no_forward,
             Self::ListCredits(request) => request.no_forward = no_forward,
+            Self::ReadEntries(request) => request.no_forward = no_forward,
             Self::Reconcile(request) => request.no_forward = no_forward,
             Self::Deliver(_) => {}
         }
@@ -329,6 +337,7 @@ impl call_reply::Result {
             Self::GetLeader(reply) => reply.header,
             Self::Seal(reply) => reply.header,
             Self::ListCredits(reply) => reply.header,
+            Self::ReadEntries(reply) => reply.header,
             Self::Reconcile(reply) => reply.header,
             Self::Deliver(_) => None,
         }
@@ -349,6 +358,7 @@ impl call_reply::Result {
             Self::GetLeader(reply) => reply.header.as_mut(),
             Self::Seal(reply) => reply.header.as_mut(),
             Self::ListCredits(reply) => reply.header.as_mut(),
+            Self::ReadEntries(reply) => reply.header.as_mut(),
             Self::Reconcile(reply) => reply.header.as_mut(),
             Self::Deliver(_) => None,
         }
@@ -393,6 +403,7 @@ implement_conversions!(ListCursors, ListCursorsRequest, ListCursorsReply, |reply
 implement_conversions!(DeleteCursor, DeleteCursorRequest, DeleteCursorReply);
 implement_conversions!(Seal, SealRequest, SealReply);
 implement_conversions!(ListCredits, ListCreditsRequest, ListCreditsReply, |reply: Box<ListCreditsReply>| *reply);
+implement_conversions!(ReadEntries, ReadEntriesRequest, ReadEntriesReply, |reply: Box<ReadEntriesReply>| *reply);
 implement_conversions!(Reconcile, ReconcileRequest, ReconcileReply);
 implement_conversions!(Deliver, DeliverRequest, DeliverReply);
 implement_conversions!(GetLeader, GetLeaderRequest, GetLeaderReply);

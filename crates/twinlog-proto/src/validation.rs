@@ -40,6 +40,7 @@ impl Request {
             Self::GetLeader(query) => query.group,
             Self::Seal(seal) => seal.group,
             Self::ListCredits(list) => list.group,
+            Self::ReadEntries(read) => read.group,
             Self::Reconcile(reconcile) => {
                 validate_reconcile(reconcile, metadata)?;
                 reconcile.group

@@ -350,6 +350,7 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::CommitCursor(_) | CallResult::DeleteCursor(_) => "cursor_changes",
         CallResult::ListCursors(_) => "cursor_lists",
         CallResult::GetLeader(_) => "leader_queries",
+        CallResult::ReadEntries(_) => "entry_pages",
         CallResult::Seal(_) => "seals",
         CallResult::ListCredits(_) => "credit_lists",
         CallResult::Reconcile(_) => "reconciliations",

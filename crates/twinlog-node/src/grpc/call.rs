@@ -55,7 +55,7 @@ pub(super) fn submit_call(
         CallKind::Get | CallKind::Read | CallKind::Scan | CallKind::GetLeader | CallKind::ListCredits => {
             Permission::Read
         }
-        CallKind::Trim | CallKind::Seal | CallKind::Reconcile => Permission::Trim,
+        CallKind::Trim | CallKind::Seal | CallKind::ReadEntries | CallKind::Reconcile => Permission::Trim,
         CallKind::CommitCursor | CallKind::DeleteCursor if request.changes_holding_cursor() => Permission::Trim,
         CallKind::CommitCursor | CallKind::ListCursors | CallKind::DeleteCursor => Permission::Read,
         CallKind::Deliver => Permission::Replicate,
@@ -130,7 +130,11 @@ pub(super) fn create_cancellation_error() -> Error {
 /// Records a call that took `duration`. Replaces the result of a read by a refusal if the budget has no capacity for
 /// it. The result of a write is never replaced: it is smaller than the charge of its call.
 pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, mut result: CallResult) -> CallResult {
-    if let CallResult::Get(_) | CallResult::Read(_) | CallResult::Scan(_) | CallResult::ListCredits(_) = result
+    if let CallResult::Get(_)
+    | CallResult::Read(_)
+    | CallResult::Scan(_)
+    | CallResult::ListCredits(_)
+    | CallResult::ReadEntries(_) = result
         && let Err(error) = caller.check_budget(Priority::ReadReply, result.encoded_len())
     {
         result = CallResult::Error(error);

@@ -51,6 +51,7 @@ pub(crate) enum DiskRead {
     Append(WaitingAppend),
     Get { call: Call<api::GetRequest>, header: api::ReplyHeader },
     Records { call: Call<api::ReadRequest>, reply: api::ReadReply },
+    Entries(Call<Box<api::ReadEntriesReply>>),
     Scan { caller: Caller, header: api::ReplyHeader },
 }
 
@@ -59,6 +60,7 @@ impl DiskRead {
         match self {
             Self::Append(append) => append.call.caller,
             Self::Get { call, .. } => call.caller,
+            Self::Entries(call) => call.caller,
             Self::Records { call, .. } => call.caller,
             Self::Scan { caller, .. } => *caller,
         }

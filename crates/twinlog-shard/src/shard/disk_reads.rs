@@ -1,6 +1,6 @@
 //! Resumes or refuses the calls that wait for a disk read.
 
-use twinlog_consensus::{GroupId, MonotonicTime};
+use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{Append, RecordPage};
@@ -98,6 +98,20 @@ impl Shard {
                 self.resume_append(group_id, append, Ok(()));
             }
             _ => {}
+        }
+    }
+
+    /// Passes the entries of a disk read to a call, to the backfill of a tail, or to the catch-up of a follower.
+    pub(super) fn dispatch_entries_read(&mut self, read_id: ReadId, result: Result<Vec<Entry>, StorageError>) {
+        if let Some((group_id, DiskRead::Entries(call))) = self.context.calls.take_disk_read(read_id) {
+            match self.groups.get(group_id) {
+                Some(group) => group.finish_entry_page(&mut self.context, call, result),
+                None => self.context.refuse_call(call.caller, self.context.create_no_replica_error(group_id)),
+            }
+        } else if let Some(group_id) = self.context.catch_up.backfills.finish_read(read_id) {
+            self.handle_backfill_read(group_id, result);
+        } else {
+            self.handle_entries_read(read_id, result);
         }
     }
 

@@ -262,10 +262,7 @@ impl Shard {
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
                 Event::KeysScanned { read_id, result } => self.handle_keys_scanned(read_id, result),
-                Event::EntriesRead { read_id, result } => match self.context.catch_up.backfills.finish_read(read_id) {
-                    Some(group_id) => self.handle_backfill_read(group_id, result),
-                    None => self.handle_entries_read(read_id, result),
-                },
+                Event::EntriesRead { read_id, result } => self.dispatch_entries_read(read_id, result),
                 Event::SendTransferMessage { peer, message } if message.len() > MAX_FRAME_BYTES => {
                     // The peer would close the connection, and with it the transfers of other groups.
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");

@@ -191,6 +191,16 @@ impl GroupLog {
         self.memtable.get_start().index
     }
 
+    /// Returns the encoded state at the checkpoint index.
+    pub fn get_checkpoint_state(&self) -> &Bytes {
+        &self.stored.checkpoint.state
+    }
+
+    /// Returns values that change whenever compaction drops a tombstone.
+    pub fn get_tombstone_compaction_state(&self) -> [u64; 2] {
+        [self.stored.layout.dropped_tombstone_index.0, self.stored.layout.full_compaction_offset]
+    }
+
     /// Iterates over the entries after the applied index.
     pub fn get_unapplied_entries(&self) -> impl Iterator<Item = &Entry> {
         self.memtable.get_entries_after(self.applied.index)

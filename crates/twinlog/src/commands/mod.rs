@@ -1,6 +1,7 @@
 //! The subcommands. Each module exports `Arguments` and `run(Arguments) -> anyhow::Result<()>`, and
 //! builds the Tokio runtime that it needs. The doc comment of `Arguments` is the help text.
 
+mod backup;
 mod cluster;
 mod data;
 mod dump;
@@ -37,6 +38,7 @@ pub enum Command {
 
     // Operator commands.
     Cluster(cluster::Arguments),
+    Backup(backup::Arguments),
     Tls(tls::Arguments),
     Dump(dump::Arguments),
     Migrate(migrate::Arguments),
@@ -71,6 +73,7 @@ impl Command {
 
             // Operator commands.
             Self::Cluster(arguments) => cluster::run(arguments),
+            Self::Backup(arguments) => backup::run(arguments),
             Self::Tls(arguments) => tls::run(arguments),
             Self::Dump(arguments) => dump::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),

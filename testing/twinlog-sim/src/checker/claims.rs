@@ -26,6 +26,7 @@ impl Checker {
             Request::GetLeader(query) => Some(query.group),
             Request::Seal(seal) => Some(seal.group),
             Request::ListCredits(list) => Some(list.group),
+            Request::ReadEntries(list) => Some(list.group),
             Request::Reconcile(reconcile) => Some(reconcile.group),
             Request::Deliver(_) => None,
         };
@@ -69,6 +70,7 @@ impl Checker {
             | (Request::Read(_), CallResult::Read(_))
             | (Request::Scan(_), CallResult::Scan(_))
             | (Request::ListCredits(_), CallResult::ListCredits(_))
+            | (Request::ReadEntries(_), CallResult::ReadEntries(_))
             | (Request::Seal(_), CallResult::Seal(_) | CallResult::Error(_))
             | (Request::Trim(_), CallResult::Trim(_) | CallResult::Error(_)) => Ok(()),
             (_, CallResult::Error(error)) if error.is_not_applied() => Ok(()),

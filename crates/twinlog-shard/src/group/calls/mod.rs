@@ -8,6 +8,7 @@ mod append;
 mod cursors;
 mod decision;
 mod dispatch;
+mod entry_pages;
 mod errors;
 mod leader_state;
 mod producer_memory;

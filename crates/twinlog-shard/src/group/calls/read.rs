@@ -50,6 +50,7 @@ impl Group {
                     self.calls.add_long_poll(LongPoll { end_time, call: Call { caller, request } });
                 }
                 Request::Read(request) => self.serve_read(context, Call { caller, request }),
+                Request::ReadEntries(request) => self.serve_entry_page(context, Call { caller, request }),
                 Request::Scan(request) => self.serve_scan(context, Call { caller, request }),
                 Request::ListCredits(request) => {
                     let reply = self.list_credits(context, request.from_sequence);

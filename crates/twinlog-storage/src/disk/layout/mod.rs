@@ -189,6 +189,10 @@ impl Layout {
         if let Some(range) = self.losses.find_range_from_index(first_index) {
             return Err(LostOffsets(range.offsets.clone()).into());
         }
+        if self.losses.affects(first_index..=first_index, first_index <= self.compacted_index) {
+            let offsets = self.losses.get_ranges().first().map(|range| range.offsets.clone());
+            return Err(LostOffsets(offsets.unwrap_or_default()).into());
+        }
         let mut entries = Vec::new();
         let mut collector = EntryCollector::new(&mut entries, max_bytes);
         let scan = Scan { expected_bytes: max_bytes as u64, ..Scan::new_from_index(first_index) };

@@ -43,6 +43,16 @@ impl Storage {
         self.reads.read_entries(&mut self.context, group_id, first_index, max_bytes, entries)
     }
 
+    /// Like [`Self::read_entries`], but also returns what compaction has left of earlier entries, and does not delay it.
+    pub fn read_stored_entries(
+        &mut self,
+        group_id: GroupId,
+        first_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Lookup<Vec<Entry>>, StorageError> {
+        self.reads.read_stored_entries(&mut self.context, group_id, first_index, max_bytes)
+    }
+
     /// Returns applied records from `from_offset`, which must be between the start offset and the next offset.
     pub fn read_records(
         &mut self,

@@ -43,7 +43,14 @@ enum Request {
     Keys(KeyRead),
     Scan(ScanRead),
     Records { from_offset: u64, limits: RecordLimits, result: Option<RecordCollector> },
-    Entries { first_index: LogIndex, max_bytes: usize, result: Option<Vec<Entry>> },
+    Entries { query: EntryQuery, result: Option<Vec<Entry>> },
+}
+
+#[derive(Clone, Copy)]
+struct EntryQuery {
+    first_index: LogIndex,
+    max_bytes: usize,
+    allows_compacted: bool,
 }
 
 struct PendingRead {
@@ -122,11 +129,26 @@ impl ReadQueue {
         max_bytes: usize,
         entries: &mut Vec<Entry>,
     ) -> Result<Lookup<()>, StorageError> {
-        if read_memory_entries(context, group_id, first_index, max_bytes, entries)? {
+        let query = EntryQuery { first_index, max_bytes, allows_compacted: false };
+        if read_memory_entries(context, group_id, query, entries)? {
             return Ok(Lookup::Ready(()));
         }
         context.trim_limits.extend_hold(group_id, HOLD_TICK_COUNT);
-        self.defer_read(context, group_id, Request::Entries { first_index, max_bytes, result: None })
+        self.defer_read(context, group_id, Request::Entries { query, result: None })
+    }
+
+    pub fn read_stored_entries(
+        &mut self,
+        context: &mut Context,
+        group_id: GroupId,
+        first_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Lookup<Vec<Entry>>, StorageError> {
+        let (query, mut entries) = (EntryQuery { first_index, max_bytes, allows_compacted: true }, Vec::new());
+        if read_memory_entries(context, group_id, query, &mut entries)? {
+            return Ok(Lookup::Ready(entries));
+        }
+        self.defer_read(context, group_id, Request::Entries { query, result: None })
     }
 
     pub fn read_records(
@@ -345,13 +367,12 @@ impl ReadQueue {
                 });
                 Some(Event::RecordsRead { read_id, result: result.transpose()? })
             }
-            Request::Entries { first_index, max_bytes, result } => {
+            Request::Entries { query, result } => {
                 result.take_if(|_| !is_same_replica);
                 let is_read = result.is_some();
                 let mut entries = result.take().unwrap_or_default();
-                let result = status.and_then(|()| {
-                    Ok(is_read || read_memory_entries(context, group_id, *first_index, *max_bytes, &mut entries)?)
-                });
+                let result =
+                    status.and_then(|()| Ok(is_read || read_memory_entries(context, group_id, *query, &mut entries)?));
                 Some(Event::EntriesRead {
                     read_id,
                     result: result.map(|is_read| is_read.then_some(entries)).transpose()?,
@@ -364,12 +385,12 @@ impl ReadQueue {
 fn read_memory_entries(
     context: &Context,
     group_id: GroupId,
-    first_index: LogIndex,
-    max_bytes: usize,
+    EntryQuery { first_index, max_bytes, allows_compacted }: EntryQuery,
     entries: &mut Vec<Entry>,
 ) -> Result<bool, StorageError> {
     let log = context.replicas.get_log(group_id)?;
-    log.check_index(first_index, log.get_first_sendable_index(), log.get_last_index().get_next())?;
+    let min_index = if allows_compacted { LogIndex(1) } else { log.get_first_sendable_index() };
+    log.check_index(first_index, min_index, log.get_last_index().get_next())?;
     let is_in_memory = first_index > log.get_checkpoint_index();
     if is_in_memory {
         let mut collector = EntryCollector::new(entries, max_bytes);
@@ -418,8 +439,8 @@ impl Request {
                 layout.read_records(disk, &mut collector)?;
                 *result = Some(collector);
             }
-            Self::Entries { first_index, max_bytes, result } => {
-                *result = Some(layout.read_entries(disk, *first_index, *max_bytes)?)
+            Self::Entries { query, result } => {
+                *result = Some(layout.read_entries(disk, query.first_index, query.max_bytes)?)
             }
         }
         Ok(())

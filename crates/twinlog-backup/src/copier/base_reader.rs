@@ -1,0 +1,105 @@
+//! Reads one group's compacted log and its state.
+//!
+//! Compaction continues meanwhile. A record that it drops for a later one is harmless, because a restore also applies
+//! the log up to the end of the copy. A dropped tombstone is not, so that changes `compaction_id`, and the copy restarts.
+
+use anyhow::{Result, ensure};
+use twinlog_proto::v1::ReadEntriesReply;
+use twinlog_state_machine::{AppliedState, Command};
+
+use super::cluster::{GroupClient, get_generation};
+use super::file_budget::FileBudget;
+use crate::item::{Item, Payload};
+use crate::manifest::{Base, Series, get_logical_time};
+
+/// A periodic base also takes a history of up to this size. Otherwise a quiet group would need the oldest log files forever.
+const MAX_COPIED_HISTORY_BYTES: u64 = 64 << 20;
+
+/// Returns an empty base of `series` that starts in the file `first_file`, unless it would not improve on `previous`.
+pub(super) async fn start_base(
+    client: &GroupClient,
+    series: &Series,
+    previous: Option<Base>,
+    first_file: u64,
+) -> Result<Option<Base>> {
+    let status = client.read_status(0).await?;
+    ensure!(get_generation(&status) == series.generation, "the log files lack the latest forced recovery");
+    let is_required = series.compacted_index > 0 && previous.is_none();
+    let takes_history = !is_required && status.uncompacted_bytes <= MAX_COPIED_HISTORY_BYTES;
+    let end_index = if takes_history { status.checkpoint_index } else { status.compacted_index };
+    let base = Base {
+        series: series.number,
+        generation: series.generation,
+        compaction_id: status.compaction_id,
+        first_file,
+        target_index: end_index.max(series.compacted_index),
+        ..Base::default()
+    };
+    Ok((base.target_index > previous.map_or(0, |previous| previous.last_index)).then_some(base))
+}
+
+/// What the next file adds to a base.
+pub(super) struct BasePart {
+    /// The state after `items`.
+    pub base: Base,
+    pub items: Vec<Item>,
+}
+
+impl BasePart {
+    fn is_same_log(&self, page: &ReadEntriesReply) -> bool {
+        (get_generation(page), page.compaction_id) == (self.base.generation, self.base.compaction_id)
+    }
+
+    /// Extends the base within `budget`, and keeps what precedes a failure. Returns false if the copy must restart.
+    pub async fn read_pages(&mut self, client: &GroupClient, budget: &FileBudget) -> Result<bool> {
+        while self.base.state_index == 0 && !budget.is_exhausted() {
+            let needs_entries = self.base.last_index < self.base.target_index;
+            let page = match needs_entries {
+                true => client.read_page(self.base.last_index).await?,
+                false => client.read_state_page(0).await?,
+            };
+            if !self.is_same_log(&page) {
+                return Ok(false);
+            }
+            let items =
+                if needs_entries { self.accept_entries(page)? } else { vec![self.read_state(client, page).await?] };
+            budget.charge_items(&items);
+            self.base.byte_count += items.iter().map(Item::get_byte_count).sum::<usize>() as u64;
+            self.items.extend(items);
+        }
+        Ok(true)
+    }
+
+    fn accept_entries(&mut self, page: ReadEntriesReply) -> Result<Vec<Item>> {
+        let last_index = page.last_index.min(self.base.target_index);
+        ensure!(last_index > self.base.last_index, "its entries after {last_index} have only one copy");
+        let entries = page.indexes.into_iter().zip(page.commands).take_while(|(index, _)| *index <= last_index);
+        let items = entries.map(|(index, command)| {
+            let logical_time = get_logical_time(&Command::verify(&command)?);
+            Ok(Item { index, logical_time, payload: Payload::Command(command) })
+        });
+        let items = items.collect::<Result<_>>()?;
+        self.base.last_index = last_index;
+        Ok(items)
+    }
+
+    /// Reads the rest of the state that starts with `first_page`, which ends the base.
+    async fn read_state(&mut self, client: &GroupClient, first_page: ReadEntriesReply) -> Result<Item> {
+        let ReadEntriesReply { checkpoint_index, commit_index, logical_time, start_offset, .. } = first_page;
+        ensure!(
+            checkpoint_index >= self.base.last_index,
+            "the leader has no checkpoint after entry {}",
+            self.base.last_index
+        );
+        let mut state = first_page.state.to_vec();
+        while (state.len() as u64) < first_page.state_bytes {
+            let page = client.read_state_page(state.len()).await?;
+            let is_same_state = self.is_same_log(&page) && page.checkpoint_index == checkpoint_index;
+            ensure!(is_same_state && !page.state.is_empty(), "a checkpoint has replaced the state during its copy");
+            state.extend_from_slice(&page.state);
+        }
+        AppliedState::decode(&state)?;
+        self.base = Base { state_index: checkpoint_index, commit_index, logical_time, start_offset, ..self.base };
+        Ok(Item { index: checkpoint_index, logical_time: 0, payload: Payload::State(state.into()) })
+    }
+}

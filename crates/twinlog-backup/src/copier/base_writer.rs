@@ -1,0 +1,110 @@
+//! Adds one base file at a time to a partition.
+
+use std::sync::Arc;
+
+use anyhow::{Error, Result};
+use futures::{StreamExt, stream};
+
+use super::base_reader::{BasePart, start_base};
+use super::context::CopierContext;
+use super::file_budget::FileBudget;
+use super::progress::RoundResult;
+use crate::chain::Chain;
+use crate::item::{GroupItems, Item};
+use crate::manifest::{ChainKind, GroupManifest, Series};
+
+const CONCURRENT_GROUP_COUNT: usize = 4;
+
+pub(super) struct BaseWriter {
+    context: Arc<CopierContext>,
+    chain: Chain,
+    /// For each group, the logical time at which this process has last found that a new base would gain nothing.
+    skipped_times: Vec<u64>,
+    /// The groups that have failed in the last round come last.
+    failed_groups: Vec<u32>,
+}
+
+/// One group in one round.
+struct GroupRound<'a> {
+    group: u32,
+    /// As the log files have it.
+    series: Series,
+    manifest: &'a mut GroupManifest,
+    skipped_time: &'a mut u64,
+    items: Vec<Item>,
+    failure: Option<Error>,
+}
+
+impl BaseWriter {
+    pub fn new(context: Arc<CopierContext>, chain: Chain) -> Self {
+        Self { skipped_times: vec![0; chain.groups.len()], context, chain, failed_groups: Vec::new() }
+    }
+
+    /// Stores up to one file. Fails only if the store does.
+    pub async fn run_round(&mut self) -> Result<RoundResult> {
+        let Self { context, chain, skipped_times, failed_groups } = self;
+        let _permit = context.file_permits.acquire().await?;
+        let previous = context.load_chain(chain).await?;
+        // This process's view of the log could be older than the one from which another has started a base.
+        let log = context.load_chain(&Chain { kind: ChainKind::Log, ..chain.clone() }).await?.manifest;
+        let mut manifest = previous.create_next_manifest();
+        let (file_number, budget) = (manifest.file_id.number, FileBudget::new(context.options.max_file_bytes));
+        let mut groups = Vec::new();
+        for (((group, log), manifest), skipped_time) in
+            log.iterate_groups().zip(&mut manifest.groups).zip(skipped_times)
+        {
+            let Some(&series) = log.series.last() else { continue };
+            groups.push(GroupRound { group, series, manifest, skipped_time, items: Vec::new(), failure: None });
+        }
+        groups.sort_by_key(|round| (failed_groups.contains(&round.group), round.manifest.pending_base.is_none()));
+        let copies = Vec::from_iter(groups.iter_mut().map(|round| round.run_step(context, file_number, &budget)));
+        stream::iter(copies).buffer_unordered(CONCURRENT_GROUP_COUNT).count().await;
+        let (mut result, mut items) = (RoundResult::default(), GroupItems::new());
+        for round in groups {
+            result.has_backlog |= !round.items.is_empty();
+            result.failures.extend(round.failure.map(|error| (round.group, error.context("cannot copy its base"))));
+            items.insert(round.group, round.items);
+        }
+        *failed_groups = result.failures.iter().map(|(group, _)| *group).collect();
+        let is_stored = context.append_file(chain, &previous, manifest, items).await?;
+        Ok(if is_stored { result } else { RoundResult::create_for_conflict() })
+    }
+}
+
+impl GroupRound<'_> {
+    async fn run_step(&mut self, context: &CopierContext, file_number: u64, budget: &FileBudget) {
+        let series = self.series;
+        self.manifest.pending_base.take_if(|base| (base.series, base.generation) != (series.number, series.generation));
+        if !budget.is_exhausted() {
+            self.failure = self.extend_base(context, file_number, budget).await.err();
+        }
+        // The series has only entries with two copies, so this also shows that a forced recovery cannot undo the base.
+        let complete_base =
+            self.manifest.pending_base.take_if(|base| base.state_index > 0 && base.commit_index <= series.last_index);
+        self.manifest.bases.extend(complete_base);
+    }
+
+    async fn extend_base(&mut self, context: &CopierContext, file_number: u64, budget: &FileBudget) -> Result<()> {
+        let (client, series) = (context.create_client(self.group), self.series);
+        let previous = series.select_bases(&self.manifest.bases).next_back();
+        let previous_time = previous.map_or(series.first_unix_ms, |base| base.logical_time).max(*self.skipped_time);
+        let is_due =
+            u128::from(series.logical_time.saturating_sub(previous_time)) >= context.options.base_interval.as_millis();
+        if self.manifest.pending_base.is_none() && (is_due || (series.compacted_index > 0 && previous.is_none())) {
+            self.manifest.pending_base = start_base(&client, &series, previous, file_number).await?;
+            if self.manifest.pending_base.is_none() {
+                *self.skipped_time = series.logical_time;
+            }
+        }
+        let Some(base) = self.manifest.pending_base.take_if(|base| base.state_index == 0) else { return Ok(()) };
+        let mut part = BasePart { base, items: Vec::new() };
+        let result = part.read_pages(&client, budget).await;
+        if !matches!(result, Ok(false)) {
+            if !part.items.is_empty() {
+                part.base.last_file = file_number;
+            }
+            (self.manifest.pending_base, self.items) = (Some(part.base), part.items);
+        }
+        result.map(drop)
+    }
+}

@@ -1,0 +1,65 @@
+//! The calls of the copier.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use twinlog_client::Client;
+use twinlog_proto::v1::call_reply::Result as CallResult;
+use twinlog_proto::v1::{ClusterMetadata, Error, ReadEntriesReply, ReadEntriesRequest, call::Request};
+
+/// An unavailable group delays the file of its partition by this time.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The cluster that is copied. The simulator has its own implementation.
+pub trait Cluster: Send + Sync {
+    /// Executes `request` at its group's leader.
+    fn execute_call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, CallResult>;
+
+    fn get_metadata(&self) -> Arc<ClusterMetadata>;
+}
+
+impl Cluster for Client {
+    fn execute_call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, CallResult> {
+        Box::pin(self.execute(request, timeout))
+    }
+
+    fn get_metadata(&self) -> Arc<ClusterMetadata> {
+        Client::get_metadata(self)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct GroupClient {
+    pub cluster: Arc<dyn Cluster>,
+    pub group: u32,
+    pub page_bytes: u32,
+}
+
+impl GroupClient {
+    pub async fn send_request<T: TryFrom<CallResult, Error = Error>>(
+        &self,
+        request: impl Into<Request>,
+    ) -> Result<T, Error> {
+        self.cluster.execute_call(request.into(), CALL_TIMEOUT).await.try_into()
+    }
+
+    /// Returns a page without entries.
+    pub async fn read_status(&self, after_index: u64) -> Result<ReadEntriesReply, Error> {
+        self.send_request(ReadEntriesRequest { group: self.group, after_index, ..Default::default() }).await
+    }
+
+    pub async fn read_page(&self, after_index: u64) -> Result<ReadEntriesReply, Error> {
+        let max_bytes = self.page_bytes;
+        self.send_request(ReadEntriesRequest { group: self.group, after_index, max_bytes, ..Default::default() }).await
+    }
+
+    pub async fn read_state_page(&self, position: usize) -> Result<ReadEntriesReply, Error> {
+        let state_position = Some(position as u64);
+        self.send_request(ReadEntriesRequest { group: self.group, state_position, ..Default::default() }).await
+    }
+}
+
+pub(super) fn get_generation(page: &ReadEntriesReply) -> u64 {
+    page.header.unwrap_or_default().generation
+}

@@ -1,0 +1,86 @@
+//! What the tasks of one copier share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use prost::Message;
+use tokio::sync::{Semaphore, watch};
+use twinlog_proto::v1::ClusterMetadata;
+
+use super::cluster::{Cluster, GroupClient};
+use super::progress::Progress;
+use crate::chain::{Chain, ChainState};
+use crate::item::GroupItems;
+use crate::manifest::Manifest;
+
+/// The settings of a [`crate::Copier`].
+#[derive(Clone, Copy, Debug)]
+pub struct CopierOptions {
+    /// The time between two log files of a partition.
+    pub interval: Duration,
+    /// The logical time between two bases of a group.
+    pub base_interval: Duration,
+    /// The size of a file before compression, at which the next one starts at once.
+    pub max_file_bytes: u32,
+    /// The size of one read. A node's commits wait while it encodes the reply.
+    pub page_bytes: u32,
+}
+
+impl Default for CopierOptions {
+    fn default() -> Self {
+        Self {
+            interval: Duration::from_secs(10),
+            base_interval: Duration::from_hours(7 * 24),
+            max_file_bytes: 128 << 20,
+            page_bytes: 256 << 10,
+        }
+    }
+}
+
+pub(super) struct CopierContext {
+    pub cluster: Arc<dyn Cluster>,
+    pub options: CopierOptions,
+    /// One for each file in memory.
+    pub file_permits: Semaphore,
+    pub progress: watch::Sender<Progress>,
+}
+
+impl CopierContext {
+    pub fn create_client(&self, group: u32) -> GroupClient {
+        GroupClient { cluster: self.cluster.clone(), group, page_bytes: self.options.page_bytes }
+    }
+
+    /// Returns the state of `chain` in the store. Its last file is then durable, and the head names it.
+    pub async fn load_chain(&self, chain: &Chain) -> Result<ChainState> {
+        let cached = self.progress.borrow().get_chain_state(chain.kind, chain.partition).clone();
+        let (state, is_head_current) = chain.load_state(Some(cached)).await?;
+        if !is_head_current {
+            chain.write_head(&state).await?;
+        }
+        self.progress.send_modify(|progress| progress.set_chain_state(state.clone()));
+        Ok(state)
+    }
+
+    /// Stores the file after `previous`, unless it would add nothing. Returns false if another request has taken its number.
+    pub async fn append_file(
+        &self,
+        chain: &Chain,
+        previous: &ChainState,
+        mut manifest: Manifest,
+        items: GroupItems,
+    ) -> Result<bool> {
+        let ClusterMetadata { hash_ranges, retention, .. } = &*self.cluster.get_metadata();
+        let settings =
+            ClusterMetadata { hash_ranges: hash_ranges.clone(), retention: *retention, ..Default::default() };
+        manifest.settings = settings.encode_to_vec();
+        if manifest.groups == previous.manifest.groups {
+            return Ok(true);
+        }
+        let Some((state, byte_count)) = chain.create_file(manifest, items).await? else { return Ok(false) };
+        tracing::debug!(url = chain.get_file_url(state.get_file_number()), byte_count, "stored a file");
+        chain.write_head(&state).await?;
+        self.progress.send_modify(|progress| progress.add_file(state, byte_count));
+        Ok(true)
+    }
+}

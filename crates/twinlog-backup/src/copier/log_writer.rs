@@ -1,0 +1,159 @@
+//! Adds one log file at a time to a partition.
+//!
+//! Each round starts from what the store has, so nothing depends on the outcome of an earlier write or on being the
+//! only copier. A cursor advances only after the file and the head are durable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Error, Result, anyhow};
+use futures::{StreamExt, future::join_all, stream};
+use tokio::time::sleep;
+
+use super::context::CopierContext;
+use super::file_budget::FileBudget;
+use super::progress::RoundResult;
+use super::series_reader::{SeriesPart, SeriesReader};
+use crate::chain::{Chain, ChainState};
+use crate::item::GroupItems;
+use crate::manifest::Manifest;
+
+const CONCURRENT_READ_COUNT: usize = 4;
+/// The small calls of a phase start this far apart, but none waits for another, whose group may be unavailable.
+const CALL_SPACING: Duration = Duration::from_micros(250);
+
+/// One group in one round. After a failure it makes no further call.
+struct GroupRound<'a> {
+    reader: &'a mut SeriesReader,
+    part: Option<SeriesPart>,
+    failure: Option<Error>,
+}
+
+impl GroupRound<'_> {
+    async fn read_pages(&mut self, budget: &FileBudget) {
+        if let (Some(part), None) = (&mut self.part, &self.failure) {
+            self.failure = self.reader.read_pages(part, budget).await.err();
+        }
+    }
+
+    async fn seal_group(&mut self, delay: Duration, logical_time: u64) {
+        if let (Some(part), None) = (&mut self.part, &self.failure)
+            && part.is_current()
+            && part.series.logical_time <= logical_time
+        {
+            sleep(delay).await;
+            self.failure = self.reader.seal_group(part, logical_time).await.err();
+        }
+    }
+
+    async fn commit_cursor(&mut self, delay: Duration) {
+        if let (Some(part), None) = (&self.part, &self.failure) {
+            sleep(delay).await;
+            self.failure = self.reader.commit_cursor(&part.series, false).await.err();
+        }
+    }
+}
+
+fn iterate_delays() -> impl Iterator<Item = Duration> {
+    (0..).map(|index| CALL_SPACING * index)
+}
+
+pub(super) struct LogWriter {
+    context: Arc<CopierContext>,
+    chain: Chain,
+    readers: Vec<SeriesReader>,
+    /// The reads start at this group, so that one with a long backlog does not keep the others out of every file.
+    first_reader_index: usize,
+}
+
+impl LogWriter {
+    pub fn new(context: Arc<CopierContext>, chain: Chain, cursor_name: &str) -> Self {
+        let create_reader = |group| SeriesReader::new(context.create_client(group), cursor_name.to_owned());
+        Self { readers: chain.groups.clone().map(create_reader).collect(), context, chain, first_reader_index: 0 }
+    }
+
+    /// Stores up to one file. Fails only if the store does.
+    pub async fn run_round(&mut self) -> Result<RoundResult> {
+        let Self { context, chain, readers, first_reader_index } = self;
+        let _permit = context.file_permits.acquire().await?;
+        let previous = context.load_chain(chain).await?;
+        let mut groups = start_groups(readers, &previous.manifest).await;
+        let budget = FileBudget::new(context.options.max_file_bytes);
+        read_groups(&mut groups, *first_reader_index, &budget).await;
+        let changes = groups.iter().filter_map(|group| Some(group.part.as_ref()?.series.get_required_time()));
+        let logical_time = changes.fold(context.progress.borrow().get_required_time(), u64::max);
+        join_all(groups.iter_mut().zip(iterate_delays()).map(|(group, delay)| group.seal_group(delay, logical_time)))
+            .await;
+        read_groups(&mut groups, *first_reader_index, &budget).await;
+        let is_unread = |index: &usize| {
+            groups[*index].part.as_ref().is_some_and(|part| part.has_backlog() && part.items.is_empty())
+        };
+        let mut indexes = (*first_reader_index + 1..groups.len()).chain(0..*first_reader_index);
+        *first_reader_index = indexes.find(is_unread).unwrap_or(0);
+        let (manifest, items) = collect_parts(&previous, &mut groups);
+        if !context.append_file(chain, &previous, manifest, items).await? {
+            return Ok(RoundResult::create_for_conflict());
+        }
+        drop(_permit);
+        join_all(groups.iter_mut().zip(iterate_delays()).map(|(group, delay)| group.commit_cursor(delay))).await;
+        Ok(finish_round(context, chain, groups))
+    }
+}
+
+async fn start_groups<'a>(readers: &'a mut [SeriesReader], manifest: &Manifest) -> Vec<GroupRound<'a>> {
+    let mut starts = Vec::new();
+    for ((reader, stored), delay) in readers.iter_mut().zip(&manifest.groups).zip(iterate_delays()) {
+        starts.push(async move {
+            sleep(delay).await;
+            match reader.start_part(stored.series.last().copied().unwrap_or_default()).await {
+                Ok(part) => GroupRound { reader, part: Some(part), failure: None },
+                Err(error) => GroupRound { reader, part: None, failure: Some(error) },
+            }
+        });
+    }
+    join_all(starts).await
+}
+
+async fn read_groups(groups: &mut [GroupRound<'_>], first_index: usize, budget: &FileBudget) {
+    let (earlier, later) = groups.split_at_mut(first_index);
+    let reads = Vec::from_iter(later.iter_mut().chain(earlier).map(|group| group.read_pages(budget)));
+    stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).count().await;
+}
+
+/// Returns the manifest and the items of the file after `previous`.
+fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manifest, GroupItems) {
+    let (mut manifest, mut items) = (previous.create_next_manifest(), GroupItems::new());
+    for ((group, stored), round) in (manifest.first_group..).zip(&mut manifest.groups).zip(groups) {
+        let Some(part) = &mut round.part else { continue };
+        let is_continued = stored.series.pop_if(|series| series.number == part.series.number).is_some();
+        if let Some(series) = stored.series.last().filter(|_| !is_continued) {
+            tracing::warn!(
+                group,
+                copied_offset = series.next_offset,
+                start_offset = part.status.compacted_offset,
+                generation = part.series.generation,
+                "after a forced recovery or a trim, the log does not continue the backup, so the group is copied again"
+            );
+        }
+        stored.series.push(part.series);
+        items.insert(group, std::mem::take(&mut part.items));
+    }
+    (manifest, items)
+}
+
+fn finish_round(context: &CopierContext, chain: &Chain, groups: Vec<GroupRound<'_>>) -> RoundResult {
+    let mut result = RoundResult::default();
+    context.progress.send_modify(|progress| {
+        for (group, GroupRound { part, mut failure, .. }) in chain.groups.clone().zip(groups) {
+            if let Some(part) = part.filter(|_| failure.is_none()) {
+                result.has_backlog |= part.has_backlog();
+                progress.record_copy(group, &part.series, part.status.unix_ms, part.is_current());
+                if !part.has_backlog() && !part.is_current() {
+                    failure = Some(anyhow!("its entries after {} have only one copy", part.series.last_index));
+                }
+            }
+            result.failures.extend(failure.map(|error| (group, error)));
+        }
+    });
+    result
+}

@@ -1,0 +1,162 @@
+//! How far the backup is behind the cluster, as the rounds of one copier show it.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::catalog::{Backup, Catalog, PartitionState, PruneMarker};
+use crate::chain::{Chain, ChainState};
+use crate::manifest::{ChainKind, FileId, Series};
+
+/// The outcome of a round in which the store has not failed.
+#[derive(Default)]
+pub(super) struct RoundResult {
+    /// Set if the next round has work that is not new.
+    pub has_backlog: bool,
+    /// Set if another copier, or a request whose reply was lost, has created the file.
+    pub has_conflict: bool,
+    pub failures: Vec<(u32, anyhow::Error)>,
+}
+
+impl RoundResult {
+    pub fn create_for_conflict() -> Self {
+        Self { has_conflict: true, ..Self::default() }
+    }
+}
+
+/// The state of a running copier.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct CopierStatus {
+    /// What this copier has stored.
+    pub file_count: u64,
+    pub byte_count: u64,
+    /// The logical time of the latest complete snapshot.
+    pub restorable_time: Option<u64>,
+    /// That snapshot has every change before this Unix time of the nodes. It also advances while nothing changes.
+    pub complete_until_ms: Option<u64>,
+    /// Why chains have not advanced in their last rounds.
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct GroupProgress {
+    /// The log files have every entry from before this Unix time.
+    copied_until_ms: u64,
+    /// The series, and the time of a snapshot with all that the group had at the start. Set once the log files have that.
+    initial_copy: Option<(u32, u64)>,
+}
+
+pub(super) struct Progress {
+    catalog: Catalog,
+    groups: Vec<GroupProgress>,
+    /// By the directory of the chain.
+    problems: BTreeMap<String, String>,
+    status: CopierStatus,
+}
+
+impl Progress {
+    pub fn new(backup: &Backup) -> Self {
+        let create_partition = |partition| PartitionState {
+            log: backup.get_chain(ChainKind::Log, partition).create_empty_state(),
+            bases: backup.get_chain(ChainKind::Base, partition).create_empty_state(),
+        };
+        let partitions = (0..backup.count_partitions()).map(create_partition).collect();
+        Self {
+            catalog: Catalog { partitions, pruned: PruneMarker::default() },
+            groups: vec![GroupProgress::default(); backup.get_descriptor().group_count as usize],
+            problems: BTreeMap::new(),
+            status: CopierStatus::default(),
+        }
+    }
+
+    pub fn get_status(&self) -> &CopierStatus {
+        &self.status
+    }
+
+    pub fn get_chain_state(&self, kind: ChainKind, partition: u32) -> &ChainState {
+        let partition = &self.catalog.partitions[partition as usize];
+        if kind == ChainKind::Log { &partition.log } else { &partition.bases }
+    }
+
+    pub fn set_chain_state(&mut self, state: ChainState) {
+        let FileId { kind, partition, number } = state.manifest.file_id;
+        let partition = &mut self.catalog.partitions[partition as usize];
+        let current = if kind == ChainKind::Log { &mut partition.log } else { &mut partition.bases };
+        if number >= current.get_file_number() {
+            *current = state;
+        }
+    }
+
+    pub fn add_file(&mut self, state: ChainState, byte_count: u64) {
+        self.set_chain_state(state);
+        self.status.file_count += 1;
+        self.status.byte_count += byte_count;
+    }
+
+    /// Records that `series` is stored. If `is_current`, it has every entry that was committed at `unix_ms`.
+    pub fn record_copy(&mut self, group: u32, series: &Series, unix_ms: u64, is_current: bool) {
+        let progress = &mut self.groups[group as usize];
+        progress.copied_until_ms = if is_current { unix_ms } else { unix_ms.min(series.logical_time) };
+        progress.initial_copy.take_if(|(number, _)| *number != series.number);
+        if is_current {
+            progress.initial_copy.get_or_insert((series.number, series.get_required_time()));
+        }
+    }
+
+    /// Updates the status after a round of `chain`.
+    pub fn finish_round(&mut self, chain: &Chain, problem: Option<String>) {
+        match problem {
+            Some(problem) => self.problems.insert(chain.get_directory(), problem),
+            None => self.problems.remove(&chain.get_directory()),
+        };
+        self.status.problems = self.problems.values().cloned().collect();
+        self.status.restorable_time = self.catalog.get_restorable_times().last().map(|range| *range.end());
+        let Some(restorable_time) = self.status.restorable_time else { return };
+        let copied_until_ms = self.groups.iter().map(|group| group.copied_until_ms).min().filter(|time| *time > 0);
+        let has_all_changes = restorable_time >= self.get_required_time();
+        let complete_until_ms = match copied_until_ms {
+            Some(time) if has_all_changes => time,
+            time => time.unwrap_or(u64::MAX).min(restorable_time),
+        };
+        self.status.complete_until_ms = self.status.complete_until_ms.max(Some(complete_until_ms));
+    }
+
+    /// Returns the time of the earliest snapshot that has every stored change, and allows the latest bases.
+    pub fn get_required_time(&self) -> u64 {
+        let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
+        groups
+            .filter_map(|group| group.series.last())
+            .map(Series::get_required_time)
+            .fold(self.get_base_time(), u64::max)
+    }
+
+    fn get_base_time(&self) -> u64 {
+        let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
+        let bases = groups.flat_map(|group| group.bases.last().into_iter().chain(&group.pending_base));
+        bases.map(|base| base.logical_time).fold(0, u64::max)
+    }
+
+    /// Returns the time of a snapshot with everything that was committed at the start, once the log files have that.
+    fn get_initial_time(&self) -> Option<u64> {
+        self.groups.iter().try_fold(0, |time, group| Some(group.initial_copy?.1.max(time)))
+    }
+
+    /// Returns whether a complete snapshot has everything that was committed at the start.
+    pub fn has_initial_snapshot(&self) -> bool {
+        let mut bases = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
+        self.get_initial_time().is_some_and(|time| self.status.restorable_time >= Some(time.max(self.get_base_time())))
+            && bases.all(|group| group.pending_base.is_none())
+    }
+
+    /// Returns whether [`Self::has_initial_snapshot`] waits for a round of the log `chain`.
+    pub fn awaits_log_round(&self, chain: &Chain) -> bool {
+        let time = self.get_initial_time().map(|time| time.max(self.get_base_time()));
+        let log = &self.get_chain_state(ChainKind::Log, chain.partition).manifest;
+        // A base fails, for example, if the log files lack a forced recovery.
+        self.problems.contains_key(&Chain { kind: ChainKind::Base, ..chain.clone() }.get_directory())
+            || log.iterate_groups().any(|(group, manifest)| {
+                self.groups[group as usize].initial_copy.is_none()
+                    || manifest.series.last().map(|series| series.logical_time) <= time
+            })
+    }
+}

@@ -1,0 +1,142 @@
+//! Reads what one group's log adds to its series, and moves the cursor that holds the rest.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use twinlog_proto::v1::{CommitCursorReply, CommitCursorRequest, EntryEpoch, ReadEntriesReply, SealReply, SealRequest};
+use twinlog_state_machine::{Command, CommandEncoder};
+
+use super::cluster::{GroupClient, get_generation};
+use super::file_budget::FileBudget;
+use crate::item::{Item, Payload};
+use crate::manifest::Series;
+
+/// What the next file adds to a series.
+pub(super) struct SeriesPart {
+    /// The state after `items`.
+    pub series: Series,
+    pub items: Vec<Item>,
+    /// The page without entries with which the round has started.
+    pub status: ReadEntriesReply,
+    /// The reads of this round end at this index.
+    end_index: u64,
+}
+
+impl SeriesPart {
+    /// Returns whether entries with two copies are left for a further file.
+    pub fn has_backlog(&self) -> bool {
+        self.series.last_index < self.end_index
+    }
+
+    /// Returns whether the series has every entry that was committed at the start of the round.
+    pub fn is_current(&self) -> bool {
+        self.series.last_index >= self.status.commit_index
+    }
+}
+
+pub(super) struct SeriesReader {
+    client: GroupClient,
+    cursor_name: String,
+    /// The generation and the offset of this process's last commit of the cursor.
+    cursor_position: Option<(u64, u64)>,
+}
+
+impl SeriesReader {
+    pub fn new(client: GroupClient, cursor_name: String) -> Self {
+        Self { client, cursor_name, cursor_position: None }
+    }
+
+    /// Returns an empty part of the `stored` series, or of a new one if the log does not continue that.
+    pub async fn start_part(&mut self, stored: Series) -> Result<SeriesPart> {
+        let status = self.client.read_status(stored.last_index).await?;
+        let mut series = Series { generation: get_generation(&status), ..stored };
+        let is_new = stored.number == 0 || !continues_series(&stored, &status);
+        if is_new {
+            series = Series {
+                number: stored.number + 1,
+                first_unix_ms: status.unix_ms,
+                compacted_index: status.compacted_index,
+                last_index: status.compacted_index,
+                generation: series.generation,
+                next_offset: status.compacted_offset,
+                min_snapshot_time: status.min_snapshot_time,
+                ..Series::default()
+            };
+        }
+        self.commit_cursor(&series, is_new).await?;
+        Ok(SeriesPart { series, items: Vec::new(), end_index: status.protected_index, status })
+    }
+
+    /// Extends `part` within `budget`. What precedes a failure is kept.
+    pub async fn read_pages(&self, part: &mut SeriesPart, budget: &FileBudget) -> Result<()> {
+        while part.has_backlog() && !budget.is_exhausted() {
+            let page = self.client.read_page(part.series.last_index).await?;
+            let is_unchanged = get_generation(&page) == part.series.generation && continues_series(&part.series, &page);
+            ensure!(is_unchanged, "a forced recovery or a trim has interrupted the copy");
+            part.end_index = part.end_index.min(page.protected_index);
+            let (series, items) = convert_page(part.series, page)?;
+            budget.charge_items(&items);
+            part.series = series;
+            part.items.extend(items);
+        }
+        Ok(())
+    }
+
+    /// Makes the group log an entry after `logical_time`, which the next [`Self::read_pages`] then reads.
+    pub async fn seal_group(&self, part: &mut SeriesPart, logical_time: u64) -> Result<()> {
+        // The present time also covers the changes that the rounds of other partitions have not seen yet.
+        let logical_time = logical_time.max(part.status.logical_time).max(part.status.unix_ms);
+        let (group, generation) = (self.client.group, part.series.generation);
+        let _: SealReply =
+            self.client.send_request(SealRequest { group, logical_time, generation, no_forward: false }).await?;
+        part.end_index = u64::MAX;
+        Ok(())
+    }
+
+    /// Holds the records after `series`, whose entries must be durable in the store, and releases those before.
+    pub async fn commit_cursor(&mut self, series: &Series, rewind: bool) -> Result<()> {
+        let (generation, offset) = (series.generation, series.next_offset);
+        if rewind || self.cursor_position != Some((generation, offset)) {
+            let (group, name) = (self.client.group, self.cursor_name.clone());
+            let request =
+                CommitCursorRequest { group, name, offset, generation, holding: true, rewind, ..Default::default() };
+            let _: CommitCursorReply = self.client.send_request(request).await.context("cannot move the cursor")?;
+            self.cursor_position = Some((generation, offset));
+        }
+        Ok(())
+    }
+}
+
+fn convert_epoch(epoch: EntryEpoch) -> [u64; 3] {
+    [epoch.generation, epoch.term, epoch.subterm]
+}
+
+/// Returns whether the log that `page` comes from starts with the entries of `series`, and has every record after them.
+fn continues_series(series: &Series, page: &ReadEntriesReply) -> bool {
+    let has_last_entry = series.last_epoch.is_some() && page.previous_epoch.map(convert_epoch) == series.last_epoch;
+    (get_generation(page) == series.generation || has_last_entry)
+        && series.last_index <= page.commit_index
+        && (page.compacted_index <= series.last_index || page.compacted_offset <= series.next_offset)
+}
+
+/// Returns the items of `page`, and `series` after them.
+fn convert_page(mut series: Series, page: ReadEntriesReply) -> Result<(Series, Vec<Item>)> {
+    let dropped_trim = recreate_dropped_trim(&series, &page);
+    let mut entries = Vec::from_iter(page.indexes.into_iter().zip(page.commands).chain(dropped_trim));
+    entries.sort_by_key(|(index, _)| *index);
+    let mut items = Vec::with_capacity(entries.len());
+    for (index, command) in entries {
+        series.add_command(index, &Command::verify(&command)?)?;
+        series.byte_count += command.len() as u64;
+        items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
+    }
+    (series.last_index, series.last_epoch) = (page.last_index, page.last_epoch.map(convert_epoch));
+    Ok((series, items))
+}
+
+/// A cursor holds only records. After a trim up to the cursor, compaction can thus drop the entry of that trim.
+fn recreate_dropped_trim(series: &Series, page: &ReadEntriesReply) -> Option<(u64, Bytes)> {
+    let mut compacted_indexes = series.last_index + 1..=page.compacted_index.min(page.last_index);
+    let index = compacted_indexes.rfind(|index| page.indexes.binary_search(index).is_err())?;
+    (page.compacted_offset > series.start_offset)
+        .then(|| (index, CommandEncoder::default().encode_trim(page.compacted_offset)))
+}

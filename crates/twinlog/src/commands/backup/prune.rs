@@ -1,0 +1,29 @@
+//! `twinlog backup prune`.
+
+use super::common::{StoreArguments, create_check_progress, parse_time_or_age};
+use crate::arguments::OutputArguments;
+use crate::output::{print_json, print_line};
+
+/// Permanently delete the files that only snapshots before a time need. Needs no cluster
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// The earliest snapshot to keep: a UTC time such as 2027-01-31T12:00:00Z, or an age such as 30d
+    #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
+    before: u64,
+    #[command(flatten)]
+    store: StoreArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub async fn run(Arguments { from, before, store, output }: Arguments) -> anyhow::Result<()> {
+    let summary = store.open_backup(&from).await?.prune_files(before, &create_check_progress()).await?;
+    if output.json {
+        print_json(&summary)
+    } else {
+        print_line(format_args!("deleted {} files", summary.deleted_file_count))
+    }
+}

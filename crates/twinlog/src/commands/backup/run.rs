@@ -1,0 +1,100 @@
+//! `twinlog backup run`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use serde_json::json;
+use twinlog_backup::{
+    Backup, BackupStore, Copier, CopierOptions, CopierStatus, CreationOptions, StoreOptions, format_logical_time,
+};
+use twinlog_net::{LogOptions, initialize_logging, listen_for_server_signals};
+
+use super::common::StoreArguments;
+use super::monitor::Monitor;
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::commands::witness::listen_for_monitoring;
+use crate::output::{print_json, print_line};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Copy all groups continuously. From the first run on, retention keeps the records that the backup lacks
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory. AWS_ variables configure S3
+    #[arg(long, value_name = "URL")]
+    to: String,
+    /// Exit once the backup can restore everything that is committed now
+    #[arg(long)]
+    once: bool,
+    /// With --once, how long to wait for an unavailable group, a second copy or a failing store
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// The time between two files of the same 500 groups. The lag is up to twice this
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_interval)]
+    interval: Duration,
+    /// The time between two copies of the live keys, at which a restore can start
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_interval)]
+    base_interval: Duration,
+    /// Serve /metrics on this address
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "once")]
+    metrics_address: Option<String>,
+    /// Allow listening beyond loopback without TLS
+    #[arg(long)]
+    insecure: bool,
+    #[command(flatten)]
+    store: StoreArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    log: LogOptions,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+fn parse_interval(text: &str) -> anyhow::Result<Duration> {
+    let interval = humantime::parse_duration(text)?;
+    ensure!((MIN_INTERVAL..Duration::from_secs(u32::MAX.into())).contains(&interval), "expected 100ms to 100y");
+    Ok(interval)
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { to, once, timeout, interval, base_interval, metrics_address, insecure, .. } = arguments;
+    initialize_logging(&arguments.log)?;
+    let network = arguments.cluster.create_network()?.with_insecure(insecure);
+    let listener = listen_for_monitoring(&network, metrics_address).await?;
+    let client = arguments.cluster.connect_client(CONNECT_TIMEOUT).await?;
+    let store = BackupStore::open(&to, StoreOptions { creates_directory: true, ..arguments.store.get_options() })?;
+    let backup = Backup::open_or_create(store, &client.get_metadata(), CreationOptions::default()).await?;
+    let cursor = backup.get_cursor_name();
+    let copier = Copier::new(Arc::new(client), backup, CopierOptions { interval, base_interval, ..Default::default() });
+    if once {
+        return print_result(&copier.run_once(timeout).await?, &cursor, arguments.output);
+    }
+    let termination = listen_for_server_signals()?;
+    tracing::info!(url = to, cursor, "the backup is running");
+    let monitor = Monitor::new(copier.clone());
+    tokio::select! {
+        _ = termination => Ok(()),
+        error = copier.run_continuously() => Err(error),
+        Err(error) = monitor.serve_metrics(listener) => Err(error),
+        Err(error) = monitor.print_status_lines(), if arguments.output.json => Err(error),
+    }
+}
+
+fn print_result(status: &CopierStatus, cursor: &str, output: OutputArguments) -> anyhow::Result<()> {
+    let CopierStatus { file_count, byte_count, restorable_time, .. } = *status;
+    if output.json {
+        return print_json(
+            &json!({ "file_count": file_count, "byte_count": byte_count, "restorable_time": restorable_time, "cursor": cursor }),
+        );
+    }
+    print_line(format_args!(
+        "stored {file_count} files with {}: the backup can restore the snapshot at {}\n\
+         retention keeps all later records until the next run, or until `twinlog cursor delete {cursor} --holding`",
+        ByteSize(byte_count),
+        format_logical_time(restorable_time.unwrap_or(0)),
+    ))
+}

@@ -1,0 +1,38 @@
+//! `twinlog backup verify`.
+
+use bytesize::ByteSize;
+use twinlog_backup::format_time_ranges;
+
+use super::common::{StoreArguments, create_check_progress};
+use crate::arguments::OutputArguments;
+use crate::output::{print_json, print_line};
+
+/// Read a whole backup, and fail if a file is missing or altered, or no snapshot is complete. Needs no cluster
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory
+    #[arg(long, value_name = "URL")]
+    from: String,
+    #[command(flatten)]
+    store: StoreArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub async fn run(Arguments { from, store, output }: Arguments) -> anyhow::Result<()> {
+    let backup = store.open_backup(&from).await?;
+    let summary = backup.verify_all_files(&create_check_progress()).await?;
+    if output.json {
+        return print_json(&summary);
+    }
+    let descriptor = backup.get_descriptor();
+    print_line(format_args!(
+        "the backup of cluster {:016x} is intact: {} groups, {} records, {} files, {}\nit can restore {}",
+        descriptor.cluster_id,
+        descriptor.group_count,
+        summary.record_count,
+        summary.file_count,
+        ByteSize(summary.byte_count),
+        format_time_ranges(&summary.restorable_times)
+    ))
+}
