@@ -86,7 +86,9 @@ pub async fn execute_repair(
     let (channels, skipped_channels): (Vec<_>, Vec<_>) =
         plan.channels.iter().partition(|channel| channel.is_complete || accepts_incomplete);
     let corrections = stream::iter(channels).map(|channel| correct_channel(caller, channel));
-    let logical_times: Vec<_> = corrections.buffer_unordered(CONCURRENT_CALL_COUNT).try_collect().await?;
+    // The failure of one channel, such as the conflict of a repeated call with itself, does not end the others.
+    let results: Vec<_> = corrections.buffer_unordered(CONCURRENT_CALL_COUNT).collect().await;
+    let logical_times = results.into_iter().collect::<Result<Vec<_>, _>>()?;
     if !plan.unavailable_groups.is_empty() {
         return Ok(());
     }

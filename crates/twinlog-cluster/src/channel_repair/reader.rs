@@ -236,13 +236,22 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
         let request = api::ListCreditsRequest { group, from_sequence: u64::MAX, no_forward: false };
         let mut end_offset = self.call_group::<api::ListCreditsReply>(group, request).await?.end_offset;
         let (mut record_count, mut max_record_count) = (FIRST_PAGE_RECORDS, MAX_READ_RECORDS as u64);
+        let mut start_offset = 0;
         while end_offset > 0 {
-            record_count = record_count.min(end_offset).min(max_record_count);
+            record_count = record_count.min(end_offset.saturating_sub(start_offset)).min(max_record_count);
             if record_count == 0 {
                 return Ok(false);
             }
             match self.read_records(group, end_offset - record_count, record_count).await {
-                Err(error) if is_lost(&error) || error.code() == ErrorCode::OffsetOutOfRange => {
+                Err(error) if error.code() == ErrorCode::OffsetOutOfRange => {
+                    let request =
+                        api::ReadRequest { group, from_offset: end_offset, max_records: 1, ..Default::default() };
+                    start_offset = match self.call_group::<api::ReadReply>(group, request).await {
+                        Err(error) if is_lost(&error) || error.code() == ErrorCode::OffsetOutOfRange => end_offset,
+                        reply => reply?.start_offset.max(end_offset - record_count + 1),
+                    };
+                }
+                Err(error) if is_lost(&error) => {
                     max_record_count = record_count / 2;
                 }
                 records => {

@@ -1,5 +1,6 @@
 //! `twinlog credits repair`, which also ends `twinlog cluster recover`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -13,6 +14,9 @@ use crate::output::{escape_text, print_json, print_line};
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long conflicts are retried. It includes the time in which every node learns of a new generation.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The action and the sequence of each correction in all plans so far, by source and destination.
+type Report = BTreeMap<(u32, u32), BTreeSet<(&'static str, u64)>>;
 
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct RepairOptions {
@@ -45,13 +49,15 @@ pub async fn repair_channels(
 ) -> anyhow::Result<()> {
     let caller = async |_, request| client.execute(request, client.get_config().timeout).await;
     let scope = if options.all { RepairScope::AllGroups } else { RepairScope::UncheckedGroups };
-    let mut first_conflict_time = None;
+    let (mut first_conflict_time, mut report) = (None, Report::new());
     let plan = loop {
         let mut result = plan_repair(&caller, client.get_metadata().groups.len() as u32, scope).await;
         if let Ok(plan) = &result {
+            // After a conflict, the next plan has the rest of a channel that is reported already.
+            let mut new_channels = plan.channels.iter().filter(|channel| add_to_report(&mut report, channel, options));
             match &mut json_channels {
-                Some(channels) => channels.extend(plan.channels.iter().map(convert_channel_to_json)),
-                None => plan.channels.iter().try_for_each(print_channel)?,
+                Some(channels) => channels.extend(new_channels.map(convert_channel_to_json)),
+                None => new_channels.try_for_each(print_channel)?,
             }
             if !options.dry_run {
                 result = execute_repair(&caller, plan, options.accept_incomplete).await.and(result);
@@ -68,7 +74,7 @@ pub async fn repair_channels(
         }
     };
     if json_channels.is_none() {
-        print_summary(&plan, options)?;
+        print_summary(&plan, &report, options)?;
     }
     check_agreement(&plan, options)
 }
@@ -90,14 +96,23 @@ fn check_agreement(plan: &RepairPlan, options: RepairOptions) -> anyhow::Result<
     Ok(())
 }
 
-fn print_summary(plan: &RepairPlan, options: RepairOptions) -> anyhow::Result<()> {
-    let channels = plan.channels.iter().filter(|channel| channel.is_complete || options.accept_incomplete);
+/// Returns whether `channel`, or one of its corrections, is new in `report`.
+fn add_to_report(report: &mut Report, channel: &ChannelRepair, options: RepairOptions) -> bool {
+    let id = (channel.source_group, channel.destination_group);
+    let previous_count = report.get(&id).map(BTreeSet::len);
+    let corrections = iterate_corrections(channel).filter(|_| channel.is_complete || options.accept_incomplete);
+    report.entry(id).or_default().extend(corrections.map(|(action, sequence, ..)| (action, sequence)));
+    previous_count != Some(report[&id].len())
+}
+
+fn print_summary(plan: &RepairPlan, report: &Report, options: RepairOptions) -> anyhow::Result<()> {
+    let count_actions = |expected| report.values().flatten().filter(|(action, _)| *action == expected).count();
     print_line(format_args!(
         "{} of {} compared channels disagreed: {} credits {verb} reversed, and {} {verb} replayed",
-        plan.channels.len(),
+        report.len(),
         plan.compared_channel_count,
-        channels.clone().map(|channel| channel.reversals.len()).sum::<usize>(),
-        channels.map(|channel| channel.replays.len()).sum::<usize>(),
+        count_actions("reverse"),
+        count_actions("replay"),
         verb = if options.dry_run { "would be" } else { "were" },
     ))
 }
