@@ -140,13 +140,17 @@ async fn read_debits(
         }
         ControlFlow::Continue(())
     };
-    let is_complete = reader.visit_log_backward(group, visit_record).await?;
-    let is_log_empty = is_complete && first_read_offset == u64::MAX;
-    for window in windows.into_values() {
+    let unread_time = reader.visit_log_backward(group, visit_record).await?;
+    let is_log_empty = unread_time.is_none() && first_read_offset == u64::MAX;
+    for (destination, window) in windows {
         let unacknowledged_start = window.acknowledged.map(|position| position.sequence.saturating_add(1));
         let starts = [unacknowledged_start, window.first_pending_sequence, is_log_empty.then_some(0)];
         window.start_sequence = starts.into_iter().flatten().fold(first_read_offset, u64::min);
-        window.has_all_debits = is_complete;
+        // Only a destination with a loss needs the debits that the source has settled.
+        let is_destination_intact =
+            reader.get_groups()[&destination].recovery.is_none() && window.loss_logical_time > 0;
+        window.has_all_debits = (is_destination_intact && window.acknowledged.is_some())
+            || unread_time.is_none_or(|time| time < window.loss_logical_time && first_read_offset <= start_offset);
     }
     Ok(())
 }
@@ -161,9 +165,7 @@ async fn read_outcomes(
         window.debits.values().next().map_or(u64::MAX, |debit| debit.logical_time).min(window.loss_logical_time)
     };
     let start_time = windows.values().map(compute_start_time).min().unwrap_or(0);
-    let mut unread_logical_time = u64::MAX;
     let visit_record = |record: &api::Record| {
-        unread_logical_time = record.logical_time;
         if record.logical_time < start_time || windows.is_empty() {
             return ControlFlow::Break(());
         }
@@ -176,10 +178,11 @@ async fn read_outcomes(
         }
         ControlFlow::Continue(())
     };
-    let is_complete = reader.visit_log_backward(group, visit_record).await?;
+    let unread_time = reader.visit_log_backward(group, visit_record).await?;
     for window in windows.into_values() {
         let is_unused = window.received.position == Some(Position::default());
-        (window.has_all_outcomes, window.unread_logical_time) = (is_complete || is_unused, unread_logical_time);
+        window.has_all_outcomes = is_unused || unread_time.is_none_or(|time| time < compute_start_time(&window));
+        window.unread_logical_time = unread_time.unwrap_or(0);
     }
     Ok(())
 }

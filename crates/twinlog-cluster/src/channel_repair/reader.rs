@@ -226,21 +226,28 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
         Ok(rows)
     }
 
-    /// Visits the records of `group` from the last one backward, until `visit` breaks. Returns false if it has met a
-    /// trimmed or lost record before that.
+    /// Visits the records of `group` from the last one backward, until `visit` breaks. If it meets a trimmed or lost
+    /// record before that, it returns a bound on the logical times of the remaining records of transfers.
     pub async fn visit_log_backward(
         &self,
         group: u32,
         mut visit: impl FnMut(&api::Record) -> ControlFlow<()>,
-    ) -> Result<bool, api::Error> {
+    ) -> Result<Option<u64>, api::Error> {
         let request = api::ListCreditsRequest { group, from_sequence: u64::MAX, no_forward: false };
         let mut end_offset = self.call_group::<api::ListCreditsReply>(group, request).await?.end_offset;
         let (mut record_count, mut max_record_count) = (FIRST_PAGE_RECORDS, MAX_READ_RECORDS as u64);
         let mut start_offset = 0;
+        let mut unread_logical_time = u64::MAX;
         while end_offset > 0 {
             record_count = record_count.min(end_offset.saturating_sub(start_offset)).min(max_record_count);
             if record_count == 0 {
-                return Ok(false);
+                let trim_logical_time =
+                    self.call_group::<api::ListCreditsReply>(group, request).await?.trim_logical_time;
+                return Ok(Some(unread_logical_time.min(if end_offset <= start_offset {
+                    trim_logical_time
+                } else {
+                    u64::MAX
+                })));
             }
             match self.read_records(group, end_offset - record_count, record_count).await {
                 Err(error) if error.code() == ErrorCode::OffsetOutOfRange => {
@@ -255,7 +262,9 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
                     max_record_count = record_count / 2;
                 }
                 records => {
-                    if records?.iter().rev().try_for_each(&mut visit).is_break() {
+                    let records = records?;
+                    unread_logical_time = records[0].logical_time;
+                    if records.iter().rev().try_for_each(&mut visit).is_break() {
                         break;
                     }
                     end_offset -= record_count;
@@ -263,7 +272,7 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
                 }
             }
         }
-        Ok(true)
+        Ok(None)
     }
 
     async fn read_records(

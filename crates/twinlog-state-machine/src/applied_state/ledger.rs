@@ -88,6 +88,7 @@ pub struct LedgerState {
     /// Without rejected credits.
     open_hold_count: u64,
     rejected_ranges: Vec<RejectedRange>,
+    pub(super) trim_logical_time: u64,
 }
 
 impl LedgerState {
@@ -99,6 +100,7 @@ impl LedgerState {
             hold_clock: HoldClock { time_ms: 0, timestamp_ms: 0, step_offset: 0 },
             open_hold_count: 0,
             rejected_ranges: Vec::new(),
+            trim_logical_time: 0,
         }
     }
 
@@ -151,6 +153,11 @@ impl LedgerState {
     /// Returns the offset below which timers must be started again at `hold_time_ms`.
     pub(crate) fn get_clock_step_offset(&self, hold_time_ms: u64) -> u64 {
         if hold_time_ms < self.hold_clock.time_ms { u64::MAX } else { self.hold_clock.step_offset }
+    }
+
+    /// Returns a bound on the logical times of the trimmed records of transfers.
+    pub fn get_trim_logical_time(&self) -> u64 {
+        self.trim_logical_time
     }
 
     pub fn get_open_hold_count(&self) -> u64 {
@@ -280,6 +287,7 @@ impl LedgerState {
             let HoldClock { time_ms, timestamp_ms, step_offset } = self.hold_clock;
             [time_ms, timestamp_ms, step_offset].into_iter().for_each(|field| put_varint(output, field));
         }
+        put_varint(output, self.trim_logical_time);
         put_varint(output, self.open_hold_count);
         put_varint(output, self.rejected_ranges.len() as u64);
         for range in &self.rejected_ranges {
@@ -321,6 +329,7 @@ impl LedgerState {
                 step_offset: decoder.read_varint()?,
             };
         }
+        state.trim_logical_time = decoder.read_varint()?;
         state.open_hold_count = decoder.read_varint()?;
         for _ in 0..decoder.read_varint()? {
             state.rejected_ranges.push(RejectedRange {

@@ -100,6 +100,8 @@ impl AppliedState {
             Command::Trim { before_offset } => {
                 let start_offset = &mut self.trim_point.start_offset;
                 *start_offset = self.next_offset.min(*before_offset).max(*start_offset);
+                let logical_time = self.get_logical_time();
+                self.ledger.iter_mut().for_each(|ledger| ledger.trim_logical_time = logical_time);
             }
             Command::ExpireProducers(producer_ids) => {
                 self.expired_producer_count += producer_ids.count() as u64;

@@ -375,3 +375,16 @@ fn outboxes_of_followers_stay_within_the_memory_of_their_node() -> TestResult {
     faults.into_iter().for_each(|fault| simulation.end_fault(fault));
     simulation.finish()
 }
+
+#[test]
+fn idle_channels_whose_only_credits_are_lost_are_repaired_although_the_logs_are_trimmed() -> TestResult {
+    let (mut simulation, _) = lose_entries_of_group(true, |simulation, other| {
+        for (source, destination) in [(0, other), (other, 0)] {
+            assert_eq!(execute_transfer(simulation, source, destination)?, Ok(CreditState::Applied));
+        }
+        Ok(())
+    })?;
+    simulation.finish()?;
+    assert_eq!(take_repair_counts(&mut simulation), [1, 1, 0]);
+    Ok(())
+}

@@ -70,6 +70,7 @@ impl Group {
                 .values()
                 .fold(0, |sum, generation| sum.saturating_add(*generation)),
             has_transfers: state.has_ledger(),
+            trim_logical_time: state.get_ledger().get_trim_logical_time(),
             ..Default::default()
         };
         let mut size = ReplySize::default();
