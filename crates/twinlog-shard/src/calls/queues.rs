@@ -124,6 +124,12 @@ impl RequestQueues {
         self.has_hedged_call() && self.awaiting_leader.back().is_some_and(|call| call.request.is_leader_query())
     }
 
+    /// Returns whether the oldest or the newest call that waits for a leader is an append.
+    pub fn has_queued_append(&self) -> bool {
+        let calls = [self.awaiting_leader.front(), self.awaiting_leader.back()];
+        calls.into_iter().flatten().any(|call| matches!(call.request, Request::Append(_)))
+    }
+
     pub fn is_newest_call_redirectable(&self) -> bool {
         self.awaiting_leader.back().is_some_and(|call| call.caller.is_redirectable)
     }

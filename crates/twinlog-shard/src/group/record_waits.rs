@@ -29,6 +29,6 @@ impl Group {
     /// Returns whether the leader may log a call. Otherwise the group is resumed after the next confirmation.
     pub fn check_record_progress(&self, context: &mut ShardContext) -> bool {
         let (now, memory_budget_bytes) = (context.now.monotonic, context.storage.get_memory_budget_bytes());
-        !self.is_solo() || context.witness.get_waits_mut().require_capacity(now, memory_budget_bytes, self.id)
+        !self.is_solo() || context.witness.require_capacity(now, memory_budget_bytes, self.id)
     }
 }

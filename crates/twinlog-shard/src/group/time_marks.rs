@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinlog_consensus::CommitMode;
 use twinlog_state_machine::{AgeLimit, AppliedState, TimeMark, TimeMarkCommand};
 
 use super::Group;
@@ -68,15 +69,30 @@ impl Group {
                 || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
         };
         // The first command of a tail epoch would keep the peer from taking over if this node fails (T5).
-        let log = self.replica.get_log();
-        let is_tail_epoch_empty = self.replica.get_holder().is_some()
-            && log.get_runs().last().is_some_and(|run| run.first_index == log.get_last_index());
-        if is_tail_epoch_empty || (interval_ms > 0 && is_last_entry && lacks_space()) {
+        if self.is_tail_epoch_empty() || (interval_ms > 0 && is_last_entry && lacks_space()) {
             interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
         if is_last_committed && self.get_time_since_mark_ms(context) >= interval_ms {
             self.log_time_mark(context);
         }
+    }
+
+    /// Logs a mark as the first command of a tail if a write waits for the fence. The holder then writes its record (T9) in
+    /// parallel with the fence.
+    pub(super) fn log_first_tail_command(&mut self, context: &mut ShardContext) {
+        if self.replica.get_commit_mode() == Some(CommitMode::Fencing)
+            && self.is_tail_epoch_empty()
+            && self.calls.has_queued_append()
+            && !context.storage.is_free_space_nearly_used()
+        {
+            self.log_time_mark(context);
+        }
+    }
+
+    fn is_tail_epoch_empty(&self) -> bool {
+        let log = self.replica.get_log();
+        self.replica.get_holder().is_some()
+            && log.get_runs().last().is_some_and(|run| run.first_index == log.get_last_index())
     }
 
     fn log_time_mark(&mut self, context: &mut ShardContext) {

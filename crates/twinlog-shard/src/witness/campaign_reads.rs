@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinlog_consensus::{GroupId, RegisterReply};
+use twinlog_consensus::{GroupId, RegisterReply, ReplicaId, ReplicationSet};
 use twinlog_witness_scheduler::Priority;
 
 /// The reads that the scheduler has not received yet. `T` is the recipient of a reply.
@@ -16,6 +16,9 @@ pub(super) struct CampaignReads<T> {
     voting_groups: BTreeSet<GroupId>,
     /// Set from a successful vote until no read is queued.
     is_unlimited: bool,
+    /// The reads that were answered since the queue was last empty, and the replicas whose fences they have shown.
+    reply_count: usize,
+    fencing_replicas: BTreeSet<ReplicaId>,
 }
 
 impl<T> CampaignReads<T> {
@@ -25,6 +28,8 @@ impl<T> CampaignReads<T> {
             groups_in_flight: BTreeSet::new(),
             voting_groups: BTreeSet::new(),
             is_unlimited: false,
+            reply_count: 0,
+            fencing_replicas: BTreeSet::new(),
         }
     }
 
@@ -51,21 +56,41 @@ impl<T> CampaignReads<T> {
 
     /// A successful vote shows a leader that has not fenced, so the queued reads can win too.
     pub fn record_reply(&mut self, group_id: GroupId, reply: &RegisterReply) {
-        self.groups_in_flight.remove(&group_id);
+        if self.groups_in_flight.remove(&group_id)
+            && !self.queued_reads.is_empty()
+            && let RegisterReply::Value(value) = reply
+        {
+            self.reply_count += 1;
+            if let ReplicationSet::Alone(replica_id) = value.register.replication_set {
+                self.fencing_replicas.insert(replica_id);
+            }
+        }
         if self.voting_groups.remove(&group_id) && matches!(reply, RegisterReply::Written(_)) {
             self.is_unlimited = !self.queued_reads.is_empty();
         }
     }
 
-    /// Removes the reads of the most urgent group, unless `max_group_count` groups have one in flight. A follower that holds
-    /// more than leader queries is exempt, because only the read lets it serve or redirect those calls.
+    /// Returns whether calls wait for a queued read of `group_id`, while other reads show that `peer` fences. The follower then
+    /// redirects those calls without the read.
+    pub fn is_probably_fenced(&self, group_id: GroupId, peer: ReplicaId) -> bool {
+        !self.is_unlimited
+            && self.fencing_replicas.contains(&peer)
+            && self.queued_reads.contains_key(&(Reverse(Priority::ClientsWaiting), group_id))
+    }
+
+    /// Removes the reads of the most urgent group, unless `max_group_count` groups have one in flight. For followers that hold
+    /// more than leader queries, the limit starts at twice that, and grows with each reply.
     pub fn pop_reads(&mut self, max_group_count: usize) -> Option<(GroupId, Priority, Vec<T>)> {
-        let is_exempt = self.queued_reads.first_key_value()?.0.0 == Reverse(Priority::ClientsWaiting);
-        if !is_exempt && !self.is_unlimited && self.groups_in_flight.len() >= max_group_count {
+        let is_urgent = self.queued_reads.first_key_value()?.0.0 == Reverse(Priority::ClientsWaiting);
+        let max_group_count = if is_urgent { self.reply_count.max(2 * max_group_count) } else { max_group_count };
+        if !self.is_unlimited && self.groups_in_flight.len() >= max_group_count {
             return None;
         }
         let ((Reverse(priority), group_id), callers) = self.queued_reads.pop_first()?;
-        self.is_unlimited &= !self.queued_reads.is_empty();
+        if self.queued_reads.is_empty() {
+            (self.is_unlimited, self.reply_count) = (false, 0);
+            self.fencing_replicas.clear();
+        }
         self.groups_in_flight.insert(group_id);
         Some((group_id, priority, callers))
     }
@@ -96,6 +121,8 @@ mod tests {
         reads.queue_read(GroupId(6), (), Priority::Idle);
         assert!(pop_group_ids(&mut reads).is_empty());
         reads.raise_priority(GroupId(6), Priority::ClientsWaiting);
+        assert!(pop_group_ids(&mut reads).is_empty(), "four reads are in flight");
+        reads.record_reply(GroupId(1), &RegisterReply::Missing);
         assert_eq!(pop_group_ids(&mut reads), [6]);
     }
 }

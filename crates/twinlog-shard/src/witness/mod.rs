@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use twinlog_consensus::{
     CounterCallId, GroupId, MonotonicTime, RecordReading, RecordRound, RegisterReply, RegisterRequest, RegisterTrust,
-    RollbackGuard, WriteRequestId,
+    ReplicaId, RollbackGuard, WriteRequestId,
 };
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness_scheduler::{BatchResult, Priority, ProbeId, ProbeScheduler, ProbeSequence, RegisterScheduler};
@@ -103,6 +103,17 @@ impl WitnessDriver {
     pub fn raise_priority(&mut self, group_id: GroupId, priority: Priority) {
         self.campaign_reads.raise_priority(group_id, priority);
         self.registers.raise_priority(group_id, priority);
+    }
+
+    /// See [`CampaignReads::is_probably_fenced`].
+    pub fn is_probably_fenced(&self, group_id: GroupId, peer: ReplicaId) -> bool {
+        self.campaign_reads.is_probably_fenced(group_id, peer)
+    }
+
+    /// Returns whether a solo leader may log a call. Otherwise `group_id` is resumed after the next confirmation.
+    pub fn require_capacity(&mut self, now: MonotonicTime, memory_budget_bytes: u64, group_id: GroupId) -> bool {
+        let round_trip = self.rollback.get_guard().get_slow_round_trip();
+        self.waits.require_capacity(now, round_trip, memory_budget_bytes, group_id)
     }
 
     /// See [`ProbeScheduler::request_contact`].

@@ -10,6 +10,7 @@ use super::interface::WitnessEvent;
 use crate::replica_handle::ReplicaHandle;
 
 /// Solo leaders log no further call after this time without a confirmation, because uncommitted entries stay in memory.
+/// The round trip of a slow store is added.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nor do they log while unconfirmed commands take this fraction of the memory budget. Paired groups need the rest of the
 /// quarter that uncommitted entries may take.
@@ -132,11 +133,17 @@ impl RecordWaits {
         self.logged_bytes += byte_count as u64;
     }
 
-    /// Returns whether a solo leader may log a call. Otherwise `group_id` is resumed after the next confirmation.
-    pub fn require_capacity(&mut self, now: MonotonicTime, memory_budget_bytes: u64, group_id: GroupId) -> bool {
+    /// See [`super::WitnessDriver::require_capacity`].
+    pub(super) fn require_capacity(
+        &mut self,
+        now: MonotonicTime,
+        round_trip: Duration,
+        memory_budget_bytes: u64,
+        group_id: GroupId,
+    ) -> bool {
         let confirmed_bytes =
             self.requested_bytes.min(self.writes.get_start_bytes()).min(self.probes.get_start_bytes());
-        let must_wait = self.is_confirmation_overdue(now, CONFIRMATION_TIMEOUT)
+        let must_wait = self.is_confirmation_overdue(now, CONFIRMATION_TIMEOUT + round_trip)
             || self.logged_bytes - confirmed_bytes >= memory_budget_bytes / MEMORY_BUDGET_DIVISOR;
         if must_wait {
             self.waiting_groups.insert(group_id);

@@ -61,6 +61,9 @@ impl Group {
         let monitored_peer = peer.or(status.leader.filter(|_| self.replica.is_in_move_epoch()));
         if monitored_peer.is_none_or(|peer| self.needs_witness_vote(context, peer)) {
             self.step_replica(context, |replica, step_context| replica.campaign(step_context, PeerHealth::Failed));
+            if peer.is_some_and(|peer| context.witness.is_probably_fenced(self.id, peer)) {
+                self.refuse_parked_calls(context);
+            }
             return matches!(status.blocked_reason, Some(BlockedReason::Fenced { .. }));
         }
         if let Some(peer) = peer.filter(|peer| context.peers.find_healthy_peer(*peer).is_some()) {

@@ -163,6 +163,7 @@ impl Group {
         let is_peer_healthy = peer.is_some_and(|peer| !context.peers.is_suspected(peer));
         self.log_lost_trim(context);
         self.fence_failed_peer(context);
+        self.log_first_tail_command(context);
         self.cancel_stalled_move(context);
 
         let target_node_id = find_second_node(context, placement);
