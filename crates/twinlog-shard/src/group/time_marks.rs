@@ -73,7 +73,11 @@ impl Group {
             interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
         if is_last_committed && self.get_time_since_mark_ms(context) >= interval_ms {
+            let previous_index = self.replica.get_log().get_last_index();
             self.log_time_mark(context);
+            if self.replica.get_log().get_last_index() > previous_index {
+                self.replica.declare_time_mark();
+            }
         }
     }
 

@@ -162,7 +162,7 @@ impl RecordWaits {
             guard.request_write(now);
         }
         let start_bytes = mem::replace(&mut self.requested_bytes, self.logged_bytes);
-        self.writes.submit_positions(now, start_bytes, || guard.request_pipelined_write(now));
+        self.writes.submit_positions(now, start_bytes, || guard.request_write_for_commit(now));
         self.probes.submit_positions(now, start_bytes, || {
             let round = guard.get_next_round();
             guard.request_round(round);

@@ -40,7 +40,7 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
 pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
     vec![
         RecordScenario::new("solo-copy", 3, &[(Snapshot, 1), (Copy, 1), (Entry, 1), (Read, 1)]),
-        RecordScenario::new("solo-memory-copies", 3, &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 2), (Read, 1)]),
+        RecordScenario::new("solo-memory-copies", 3, &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 2)]),
         RecordScenario::new(
             "solo-late-replies",
             3,

@@ -51,7 +51,7 @@ impl RollbackGuard {
     }
 
     /// Does the same for entries whose commit waits for the write. On a slow store, probes then wait for it too.
-    pub fn request_pipelined_write(&mut self, now: MonotonicTime) -> WriteRequestId {
+    pub fn request_write_for_commit(&mut self, now: MonotonicTime) -> WriteRequestId {
         let request_id = self.request_write(now);
         self.requests.min_commit_counter = self.requests.min_counter;
         request_id

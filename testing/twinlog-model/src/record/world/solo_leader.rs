@@ -27,7 +27,7 @@ impl RecordWorld {
         self.entry_count += 1;
         let machine = self.get_machine(index);
         machine.write_disk(|disk| disk.history.entries = disk.history.entries.map(|entries| entries | entry));
-        let proof = Proof::Write { request_id: machine.writer.request_pipelined_write(NOW), entry };
+        let proof = Proof::Write { request_id: machine.writer.request_write_for_commit(NOW), entry };
         machine.solo_calls.push(SoloCall { proof, required_entries });
     }
 
