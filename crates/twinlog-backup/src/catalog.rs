@@ -1,6 +1,5 @@
 //! The identity of a backup, and the snapshots that it contains.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,14 +10,13 @@ use serde::{Deserialize, Serialize};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
-use crate::chain::{Chain, ChainState, read_document};
+use crate::chain::{Chain, ChainState, PruneMarker, read_document};
 use crate::checksum::encode_document;
 use crate::manifest::{Base, ChainKind, Manifest, Series};
 use crate::store::BackupStore;
 
 const FORMAT_VERSION: u32 = 1;
 const DESCRIPTOR_NAME: &str = "backup.json";
-pub(crate) const PRUNE_MARKER_NAME: &str = "pruned.json";
 /// The name of a backup's holding cursor is this, followed by its ID.
 pub const CURSOR_PREFIX: &str = "backup-";
 /// Bounds the files that one operation has in memory.
@@ -45,28 +43,6 @@ pub struct CreationOptions {
 impl Default for CreationOptions {
     fn default() -> Self {
         Self { backup_id: rand::random(), groups_per_partition: 500 }
-    }
-}
-
-/// What `prune` has released.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PruneMarker {
-    pub first_logical_time: u64,
-    /// By the directory of the chain.
-    pub chains: BTreeMap<String, PrunedChain>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct PrunedChain {
-    pub first_needed_file: u64,
-    /// It is lower while the deletion is unfinished.
-    pub first_stored_file: u64,
-}
-
-impl PruneMarker {
-    pub fn get_chain(&self, chain: &Chain) -> PrunedChain {
-        let complete_chain = PrunedChain { first_needed_file: 1, first_stored_file: 1 };
-        self.chains.get(&chain.get_directory()).copied().unwrap_or(complete_chain)
     }
 }
 
@@ -166,11 +142,7 @@ impl Backup {
             anyhow::Ok(PartitionState { log, bases })
         };
         let partitions = stream::iter(0..self.count_partitions()).map(load_partition).buffered(CONCURRENT_FILE_COUNT);
-        Ok(Catalog { pruned: self.read_prune_marker().await?, partitions: partitions.try_collect().await? })
-    }
-
-    pub(crate) async fn read_prune_marker(&self) -> Result<PruneMarker> {
-        Ok(read_document(&self.store, PRUNE_MARKER_NAME).await?.unwrap_or_default())
+        Ok(Catalog { pruned: PruneMarker::read_from(&self.store).await?, partitions: partitions.try_collect().await? })
     }
 }
 

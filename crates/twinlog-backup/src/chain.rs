@@ -3,6 +3,7 @@
 //! A file is created only if its number is unused, and names the checksum of its predecessor. So one request commits
 //! its rows and its manifest, whatever other writers do. `head.json` names a recent file, which shows the loss of the last ones.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -15,12 +16,39 @@ use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
 use crate::store::BackupStore;
 
+pub(crate) const PRUNE_MARKER_NAME: &str = "pruned.json";
 const MAX_INLINE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
     last_file: u64,
     last_file_checksum: String,
+}
+
+/// What `prune` has released.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PruneMarker {
+    pub first_logical_time: u64,
+    /// By the directory of the chain.
+    pub chains: BTreeMap<String, PrunedChain>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PrunedChain {
+    pub first_needed_file: u64,
+    /// It is lower while the deletion is unfinished.
+    pub first_stored_file: u64,
+}
+
+impl PruneMarker {
+    pub async fn read_from(store: &BackupStore) -> Result<Self> {
+        Ok(read_document(store, PRUNE_MARKER_NAME).await?.unwrap_or_default())
+    }
+
+    pub fn get_chain(&self, chain: &Chain) -> PrunedChain {
+        let complete_chain = PrunedChain { first_needed_file: 1, first_stored_file: 1 };
+        self.chains.get(&chain.get_directory()).copied().unwrap_or(complete_chain)
+    }
 }
 
 /// The state of a chain after one of its files.
@@ -121,19 +149,30 @@ impl Chain {
     /// Returns the state after the last file, and whether the head names that. `cached` saves the read of its file.
     pub async fn load_state(&self, cached: Option<ChainState>) -> Result<(ChainState, bool)> {
         let head = self.read_head().await?;
+        // A failed or late write can leave the head at a file that is pruned.
+        let first_needed_file = self.read_first_needed_file().await?;
+        let is_head_pruned = head.last_file.max(1) < first_needed_file;
         let mut state = match cached {
+            _ if is_head_pruned => self.read_file(first_needed_file).await?.into(),
             Some(state) if state.checksum == head.last_file_checksum => state,
             _ if head.last_file == 0 => self.create_empty_state(),
             _ => self.read_file(head.last_file).await?.into(),
         };
         let url = self.get_file_url(head.last_file);
-        ensure!(state.checksum == head.last_file_checksum, "{url} is not the file that head.json names");
+        ensure!(
+            is_head_pruned || state.checksum == head.last_file_checksum,
+            "{url} is not the file that head.json names"
+        );
         while let Some(file) = self.find_file(state.get_file_number() + 1).await? {
             self.check_predecessor(&state, &file.manifest)?;
             state = file.into();
         }
         let is_head_current = state.get_file_number() == head.last_file;
         Ok((state, is_head_current))
+    }
+
+    async fn read_first_needed_file(&self) -> Result<u64> {
+        Ok(PruneMarker::read_from(&self.store).await?.get_chain(self).first_needed_file)
     }
 
     pub fn check_predecessor(&self, previous: &ChainState, manifest: &Manifest) -> Result<()> {
@@ -177,7 +216,14 @@ impl Chain {
         let ((contents, checksum), manifest) =
             run_computation(item_bytes, || encode_data_file(&manifest, items).map(|file| (file, manifest))).await??;
         let byte_count = contents.len() as u64;
-        Ok(self.store.create_object(&name, contents).await?.then_some((ChainState { manifest, checksum }, byte_count)))
+        if !self.store.create_object(&name, contents).await? {
+            return Ok(None);
+        }
+        // While this process was paused, the number may have been used and pruned.
+        if manifest.file_id.number < self.read_first_needed_file().await? {
+            return self.store.delete_object(&name).await.map(|()| None);
+        }
+        Ok(Some((ChainState { manifest, checksum }, byte_count)))
     }
 
     pub async fn delete_file(&self, number: u64) -> Result<()> {

@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::catalog::{Backup, Catalog, PRUNE_MARKER_NAME, PrunedChain, format_logical_time};
+use crate::catalog::{Backup, Catalog, format_logical_time};
+use crate::chain::{PRUNE_MARKER_NAME, PruneMarker, PrunedChain};
 use crate::checksum::encode_document;
 use crate::manifest::{ChainKind, Manifest};
 use crate::plan::{GroupPlan, search_files};
@@ -43,7 +44,8 @@ impl Backup {
             return Ok(PruneSummary { deleted_file_count });
         }
         self.verify_plan(&self.plan_restore(&catalog, Some(logical_time)).await?, progress).await?;
-        let is_unchanged = self.read_prune_marker().await?.first_logical_time == catalog.pruned.first_logical_time;
+        let is_unchanged =
+            PruneMarker::read_from(&self.store).await?.first_logical_time == catalog.pruned.first_logical_time;
         ensure!(is_unchanged, "another process has pruned the backup meanwhile");
         self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
         for (numbers, chain) in deletions {
@@ -69,7 +71,9 @@ impl Backup {
             }));
         }
         let pending_bases = state.bases.manifest.groups.iter().filter_map(|group| group.pending_base);
-        let bases = plans.iter().filter_map(|(_, plan)| plan.base).chain(pending_bases);
+        let later_bases =
+            state.iterate_groups().flat_map(|(_, _, bases)| bases).filter(|base| base.logical_time > logical_time);
+        let bases = plans.iter().filter_map(|(_, plan)| plan.base).chain(later_bases.copied()).chain(pending_bases);
         let first_base_file = bases.map(|base| base.first_file).fold(state.bases.get_file_number(), u64::min);
         let chain = self.get_chain(ChainKind::Log, partition);
         let numbers = catalog.pruned.get_chain(&chain).first_needed_file..=state.log.get_file_number();

@@ -81,6 +81,7 @@ impl Simulation {
         if !self.has_full_disk()? {
             return Ok(false);
         }
+        self.release_backup_cursors()?;
         if self.config.seed.is_multiple_of(2) {
             self.statistics.add_count("full_disk_trims", 1);
             self.trim_all_groups()?;

@@ -58,6 +58,7 @@ impl Simulation {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
             IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))
         })?;
+        self.release_stopped_backup()?;
         self.check_deletions()
     }
 

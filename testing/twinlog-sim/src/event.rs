@@ -93,6 +93,7 @@ pub(crate) enum Event {
     Library(LibraryEvent),
     EndFault(FaultId),
     RunController,
+    StepBackup,
 }
 
 /// Events of the same time keep the order in which they were added.

@@ -4,6 +4,7 @@
 //! store and disk. One thread executes one event at a time, and one seed determines every choice.
 //! [`run_seed`] runs a random fault schedule, and a [`Simulation`] runs a scripted one.
 
+mod backup;
 mod capacity;
 mod channel_repair;
 mod checker;
@@ -36,6 +37,6 @@ mod workload;
 pub use config::SimulationConfig;
 pub use fault::{Fault, FaultId};
 pub use network::Target;
-pub use schedule::{RunSummary, run_seed, run_transfer_seed};
+pub use schedule::{RunSummary, run_backup_seed, run_seed, run_transfer_seed};
 pub use simulation::{Simulation, Statistics};
 pub use violation::{Property, Violation};

@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use tracing::Level;
-use twinlog_sim::{Statistics, run_seed, run_transfer_seed};
+use twinlog_sim::{Statistics, run_backup_seed, run_seed, run_transfer_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +32,9 @@ struct Arguments {
     /// Add transfers, holds and seals to the load
     #[arg(long)]
     transfers: bool,
+    /// Back up the cluster, and check the snapshots of the backup
+    #[arg(long, conflicts_with = "transfers")]
+    backup: bool,
     /// The number of seeds that run in parallel [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -79,7 +82,13 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
         && index < arguments.count
     {
         let seed = arguments.seed.wrapping_add(index);
-        let result = if arguments.transfers { run_transfer_seed(seed) } else { run_seed(seed) };
+        let result = if arguments.backup {
+            run_backup_seed(seed)
+        } else if arguments.transfers {
+            run_transfer_seed(seed)
+        } else {
+            run_seed(seed)
+        };
         let mut totals = totals.lock().expect("no thread panics while it holds the totals");
         totals.seed_count += 1;
         match result {

@@ -88,12 +88,19 @@ const ACTION_PERCENTAGES: [(Action, u32); 23] = [
 
 /// Runs the cluster and the fault schedule that `seed` determines. A panic is a violation too.
 pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
-    catch_panic(|| run_schedule(seed, |_| {}))
+    catch_panic(|| run_schedule(seed, |_| {}, false))
 }
 
 /// Like [`run_seed`], with transfers, holds and seals among at least two groups.
 pub fn run_transfer_seed(seed: u64) -> Result<RunSummary, Violation> {
-    catch_panic(|| run_schedule(seed, SimulationConfig::draw_transfer_load))
+    catch_panic(|| run_schedule(seed, SimulationConfig::draw_transfer_load, false))
+}
+
+/// Like [`run_seed`], or in two of three seeds like [`run_transfer_seed`], with a backup that starts under load.
+pub fn run_backup_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_panic(|| {
+        run_schedule(seed, if seed / 12 % 3 == 0 { |_| {} } else { SimulationConfig::draw_transfer_load }, true)
+    })
 }
 
 fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
@@ -103,7 +110,7 @@ fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<Ru
     })
 }
 
-fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig)) -> Result<RunSummary, Violation> {
+fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig), has_backup: bool) -> Result<RunSummary, Violation> {
     // The schedule has its own generator, so that a change to the product leaves a seed's faults as they are.
     let mut random = SmallRng::seed_from_u64(!seed);
     let mut config = SimulationConfig::draw(seed, &mut random);
@@ -113,6 +120,9 @@ fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig)) -> Result<Run
     tracing::info!(?config, ?actions, "the simulation starts");
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
     let mut schedule = Schedule { simulation: Simulation::start(config)?, random, time_scale };
+    if has_backup {
+        schedule.simulation.start_backup(time_scale * (seed % 5) as u32);
+    }
     let max_action_count = choose(&mut schedule.random, &[8, 20, 20, 50]);
     let action_count = schedule.random.random_range(3..max_action_count);
     // A third of the clusters that start at the oldest version stay there.
@@ -147,7 +157,7 @@ fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig)) -> Result<Run
     if random.random() {
         simulation.set_request_rate(0.0);
     }
-    simulation.finish()?;
+    if has_backup { simulation.finish_with_backup() } else { simulation.finish() }?;
     simulation.check_formats()?;
     let (simulated_time, digest) = (simulation.now, simulation.digest.digest());
     Ok(RunSummary { simulated_time, statistics: simulation.take_statistics(), digest })

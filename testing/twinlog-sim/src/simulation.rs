@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Fault, FaultId, SimulationConfig, Target, Violation,
+    backup::SimulatedBackup,
     checker::Checker,
     client::Clients,
     copy::NodeCopy,
@@ -41,6 +42,7 @@ pub struct Simulation {
     pub(crate) clients: Clients,
     pub(crate) library: LibraryClients,
     pub(crate) operator: Operator,
+    pub(crate) backup: Option<Box<SimulatedBackup>>,
     pub(crate) checker: Checker,
     /// Every version of the metadata. A node's disk holds only the number of its version.
     pub(crate) metadata_versions: BTreeMap<u64, Arc<ClusterMetadata>>,
@@ -90,6 +92,7 @@ impl Simulation {
             clients: Clients::new(&config),
             library: LibraryClients::default(),
             operator: Operator::default(),
+            backup: None,
             checker: Checker::new(config.group_count as usize),
             metadata_versions: BTreeMap::new(),
             faults: BTreeMap::new(),
@@ -215,10 +218,14 @@ impl Simulation {
             Event::CreateOperation => self.create_operations()?,
             Event::RetryOperation { operation_id, attempt_count } => self.retry_operation(operation_id, attempt_count),
             Event::DeliverCall { operation_id, node_id } => self.deliver_call(operation_id, node_id),
-            Event::DeliverReply { operation_id, node_id, result } => self.handle_reply(operation_id, node_id, *result),
+            Event::DeliverReply { operation_id, node_id, result } => {
+                self.handle_backup_reply(operation_id, &result);
+                self.handle_reply(operation_id, node_id, *result)
+            }
             Event::DeliverChannelMessage { node_id, message } => self.deliver_channel_message(node_id, message),
             Event::Library(event) => self.handle_library_event(event)?,
             Event::EndFault(fault_id) => self.end_fault(fault_id),
+            Event::StepBackup => self.step_backup()?,
             Event::RunController => self.run_controller()?,
         }
         Ok(true)

@@ -17,6 +17,8 @@ pub enum Property {
     Conservation,
     /// The groups are inconsistent at a logical time, or a sealed snapshot has changed.
     Snapshot,
+    /// A backup has a gap or a wrong file, or one of its snapshots differs from the committed log.
+    Backup,
     /// Something was deleted before its age.
     Retention,
     /// A call stayed unanswered, or the cluster did not recover after the faults.

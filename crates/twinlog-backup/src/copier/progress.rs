@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::catalog::{Backup, Catalog, PartitionState, PruneMarker};
-use crate::chain::{Chain, ChainState};
+use crate::catalog::{Backup, Catalog, PartitionState};
+use crate::chain::{Chain, ChainState, PruneMarker};
 use crate::manifest::{ChainKind, FileId, Series};
 
 /// The outcome of a round in which the store has not failed.

@@ -125,6 +125,12 @@ impl Checker {
         self.groups[group].get_newest_history()
     }
 
+    /// Returns the committed entries of each generation of the group, from old to new.
+    pub fn list_committed_logs(&self, group: usize) -> Vec<Vec<&Entry>> {
+        let GroupModel { histories, proposals, .. } = &self.groups[group];
+        histories.values().map(|history| history.entry_ids.iter().map(|id| &proposals[id].entry).collect()).collect()
+    }
+
     /// Registers a request. An append gets the operation's ID as a prefix of its first record's
     /// value, by which the checker recognizes it in the log.
     pub fn add_operation(&mut self, group: usize, mut request: Request) -> OperationId {

@@ -151,6 +151,10 @@ fn check_success(
             Ok(())
         }
         (Request::Seal(_), CallResult::Seal(_)) | (Request::Reconcile(_), CallResult::Reconcile(_)) => Ok(()),
+        // The checks of the backup's snapshots cover these.
+        (Request::ReadEntries(_), CallResult::ReadEntries(_))
+        | (Request::CommitCursor(_), CallResult::CommitCursor(_))
+        | (Request::DeleteCursor(_), CallResult::DeleteCursor(_)) => Ok(()),
         (Request::ListCredits(_), CallResult::ListCredits(reply)) => check_end_offset(reply.end_offset),
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;

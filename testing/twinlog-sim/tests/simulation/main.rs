@@ -1,5 +1,6 @@
 //! Scripted and random simulations. Every one also checks all five promises at every step.
 
+mod backups;
 mod cancelled_fences;
 mod capacity;
 mod clocks;
