@@ -52,7 +52,8 @@ impl Cluster for SimulatedCluster {
                 let (sender, receiver) = oneshot::channel();
                 let call = QueuedCall { group, attempt_count, request: request.clone(), sender };
                 self.calls.send(call).expect("the simulation outlives its copiers");
-                match tokio::time::timeout(timeout * (1 + attempt_count as u32) / 4, receiver).await {
+                let end_time = deadline.min(tokio::time::Instant::now() + timeout * (1 + attempt_count as u32) / 4);
+                match tokio::time::timeout_at(end_time, receiver).await {
                     Ok(Ok(CallResult::Error(error)))
                         if matches!(error.code(), ErrorCode::NotLeader | ErrorCode::Unavailable) =>
                     {
