@@ -99,7 +99,11 @@ pub fn run_transfer_seed(seed: u64) -> Result<RunSummary, Violation> {
 /// Like [`run_seed`], or in two of three seeds like [`run_transfer_seed`], with a backup that starts under load.
 pub fn run_backup_seed(seed: u64) -> Result<RunSummary, Violation> {
     catch_panic(|| {
-        run_schedule(seed, if seed / 12 % 3 == 0 { |_| {} } else { SimulationConfig::draw_transfer_load }, true)
+        run_schedule(
+            seed,
+            if (seed / 12).is_multiple_of(3) { |_| {} } else { SimulationConfig::draw_transfer_load },
+            true,
+        )
     })
 }
 
