@@ -121,6 +121,7 @@ mod tests {
         reads.queue_read(GroupId(6), (), Priority::Idle);
         assert!(pop_group_ids(&mut reads).is_empty());
         reads.raise_priority(GroupId(6), Priority::ClientsWaiting);
+        reads.record_reply(GroupId(2), &RegisterReply::Missing);
         assert!(pop_group_ids(&mut reads).is_empty(), "four reads are in flight");
         reads.record_reply(GroupId(1), &RegisterReply::Missing);
         assert_eq!(pop_group_ids(&mut reads), [6]);
