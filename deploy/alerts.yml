@@ -210,3 +210,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Two groups disagree about the credits between them. Run `twinlog credits repair`."
+
+      - alert: TwinlogBackupBehind
+        expr: twinlog_backup_lag_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup of {{ $labels.instance }} is {{ $value }} s behind. Its log names the cause."
+
+      # Raise the limit if backups run on a schedule with --once.
+      - alert: TwinlogBackupStalled
+        expr: max by (cluster, cursor) (twinlog_cursor_lag_seconds{cursor=~"backup-.*",holding="true"}) > 120
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cursor }} lacks records from {{ $value }} s ago, and retention keeps them. Start `twinlog backup run`."

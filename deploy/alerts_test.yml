@@ -122,3 +122,18 @@ tests:
       - expr: count by (instance) (ALERTS{alertname=~"TwinlogCredits.*|TwinlogChannelStopped"})
         eval_time: 1m
         exp_samples: [{labels: '{instance="a"}', value: 3}]
+
+  - name: a slow backup and a dead one alert
+    interval: 15s
+    input_series:
+      - {series: 'twinlog_backup_lag_seconds{cluster="slow"}', values: 61x10}
+      - {series: 'twinlog_cursor_lag_seconds{cluster="dead",cursor="backup-1",holding="true"}', values: 121x10}
+      - {series: 'twinlog_backup_lag_seconds{cluster="healthy"}', values: 20x10}
+      - {series: 'twinlog_cursor_lag_seconds{cluster="healthy",cursor="backup-1",holding="true"}', values: 20x10}
+      - {series: 'twinlog_cursor_lag_seconds{cluster="healthy",cursor="fraud",holding="true"}', values: 121x10}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing",alertname=~"TwinlogBackup.*"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TwinlogBackupBehind",cluster="slow"}', value: 1}
+          - {labels: '{alertname="TwinlogBackupStalled",cluster="dead"}', value: 1}

@@ -34,3 +34,9 @@ scrape_configs:
     static_configs:
       - targets: []  # Such as relay-0.example.net:7512, if the cluster has relays.
         labels: {cluster: payments}
+
+  - job_name: twinlog-backup
+    scrape_interval: 15s
+    static_configs:
+      - targets: []  # The --metrics-address of `twinlog backup run`.
+        labels: {cluster: payments}

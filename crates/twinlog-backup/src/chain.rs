@@ -21,6 +21,8 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
+    /// That of the chain. Otherwise an empty head could replace any other.
+    directory: String,
     last_file: u64,
     last_file_checksum: String,
 }
@@ -130,18 +132,26 @@ impl Chain {
 
     /// Creates the head unless it exists. Returns whether it names no file.
     pub async fn create_head(&self) -> Result<bool> {
-        let is_created = self.store.create_object(&self.get_head_name(), encode_document(&Head::default())).await?;
+        let head = Head { directory: self.get_directory(), ..Head::default() };
+        let is_created = self.store.create_object(&self.get_head_name(), encode_document(&head)).await?;
         Ok(is_created || self.read_head().await?.last_file == 0)
     }
 
     async fn read_head(&self) -> Result<Head> {
         let name = self.get_head_name();
-        read_document(&self.store, &name).await?.with_context(|| format!("{} is missing", self.store.get_url(&name)))
+        let url = self.store.get_url(&name);
+        let head: Head = read_document(&self.store, &name).await?.with_context(|| format!("{url} is missing"))?;
+        ensure!(head.directory == self.get_directory(), "{url} belongs to {}", head.directory);
+        Ok(head)
     }
 
     /// Makes the last file of `state` durable, which another process may have created, and names it in the head.
     pub async fn write_head(&self, state: &ChainState) -> Result<()> {
-        let head = Head { last_file: state.get_file_number(), last_file_checksum: state.checksum.clone() };
+        let head = Head {
+            directory: self.get_directory(),
+            last_file: state.get_file_number(),
+            last_file_checksum: state.checksum.clone(),
+        };
         self.store.flush_name(&self.get_file_name(head.last_file)).await?;
         self.store.replace_object(&self.get_head_name(), encode_document(&head)).await
     }

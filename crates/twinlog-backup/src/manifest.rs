@@ -64,7 +64,7 @@ pub(crate) struct Series {
     pub logical_time: u64,
     /// The value of `logical_time` at the last entry that changes what clients can read.
     pub changed_logical_time: u64,
-    /// No earlier snapshot is offered, because the group was restored or trimmed before the copy.
+    /// No earlier snapshot is offered: an earlier series has it, or the group was restored or trimmed before the copy.
     pub min_snapshot_time: u64,
     /// The size of the commands.
     pub byte_count: u64,

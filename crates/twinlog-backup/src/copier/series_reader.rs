@@ -50,26 +50,33 @@ impl SeriesReader {
         let status = self.client.read_status(stored.last_index).await?;
         let series = Series { generation: get_generation(&status), ..stored };
         if stored.number == 0 || !continues_series(&stored, &status) {
-            return self.start_series(stored.number + 1, &status).await;
+            return self.start_series(&stored, &status).await;
         }
         self.commit_cursor(&series, false).await?;
         Ok(SeriesPart { series, items: Vec::new(), end_index: status.protected_index, status })
     }
 
-    async fn start_series(&mut self, number: u32, status: &ReadEntriesReply) -> Result<SeriesPart> {
+    async fn start_series(&mut self, previous: &Series, status: &ReadEntriesReply) -> Result<SeriesPart> {
         let generation = get_generation(status);
-        let series = Series { number, generation, next_offset: status.compacted_offset, ..Series::default() };
+        let series = Series {
+            number: previous.number + 1,
+            generation,
+            next_offset: status.compacted_offset,
+            ..Series::default()
+        };
         self.commit_cursor(&series, true).await?;
         let status = self.client.read_status(0).await?;
         ensure!(get_generation(&status) == generation, "a forced recovery has interrupted the copy");
         // The cursor does not hold trimmed records. If compaction drops them first, earlier snapshots would precede a gap.
         let first_held_time = if status.start_offset > 0 { status.logical_time } else { 0 };
+        // A forced recovery can lower the logical time, but each snapshot belongs to one series.
+        let first_new_time = previous.logical_time.max(previous.min_snapshot_time);
         let series = Series {
             first_unix_ms: status.unix_ms,
             compacted_index: status.compacted_index,
             last_index: status.compacted_index,
             next_offset: status.compacted_offset,
-            min_snapshot_time: status.min_snapshot_time.max(first_held_time),
+            min_snapshot_time: status.min_snapshot_time.max(first_held_time).max(first_new_time),
             ..series
         };
         Ok(SeriesPart { series, items: Vec::new(), end_index: status.protected_index, status })

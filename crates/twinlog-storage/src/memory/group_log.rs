@@ -191,6 +191,11 @@ impl GroupLog {
         self.memtable.get_start().index
     }
 
+    /// Returns the last index that compaction has changed. The compacted index of the summary can be higher.
+    pub fn get_last_sparse_index(&self) -> LogIndex {
+        self.stored.layout.compacted_index
+    }
+
     /// Returns the encoded state at the checkpoint index.
     pub fn get_checkpoint_state(&self) -> &Bytes {
         &self.stored.checkpoint.state

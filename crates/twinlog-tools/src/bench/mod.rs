@@ -1,5 +1,6 @@
 //! One benchmark run: the load and the faults, then the collection of the logs, the check and the report.
 
+mod backup;
 mod cold_cache;
 mod collector;
 mod progress;
@@ -10,7 +11,7 @@ mod snapshots;
 
 use std::{path::Path, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use twinlog_client::{Client, ClientConfig};
 use twinlog_cluster::AdminClient;
 use twinlog_net::Network;
@@ -18,7 +19,7 @@ use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::{Witness, WitnessConfig};
 
 pub use self::schedule::FaultDriver;
-use self::{collector::Collector, run::Run};
+use self::{backup::BackupProcess, collector::Collector, run::Run};
 use crate::{
     fleet::LoadPlacement,
     history::History,
@@ -52,6 +53,8 @@ pub struct BenchOptions {
     /// Sends direct calls to both replicas at all times, for faults that the workload does not list.
     pub is_always_direct: bool,
     pub placement: LoadPlacement,
+    /// Makes [`run_benchmark`] run a backup to this URL beside the load.
+    pub backup_url: Option<String>,
 }
 
 /// What a run produced.
@@ -116,6 +119,11 @@ pub async fn run_on_new_cluster(
 
 /// Runs `workload` on `target`, and checks the history. Needs a multi-threaded Tokio runtime.
 pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: BenchOptions) -> Result<BenchOutcome> {
+    let start_backup = |url| {
+        let program = options.placement.program.as_ref().context("a backup needs the path of the twinlog binary")?;
+        BackupProcess::start(program, &target.endpoints, url)
+    };
+    let backup = options.backup_url.as_deref().map(start_backup).transpose()?;
     let mut run = Run::prepare_run(workload, target, options).await?;
     let (plan, clock) = (run.planned_faults.clone(), run.context.clock);
     let run_schedule = async |driver: &FaultDriver<'_>| {
@@ -124,7 +132,10 @@ pub async fn run_benchmark(workload: &Workload, target: &Target<'_>, options: Be
         Ok(())
     };
     let streams = run.offer_load(run_schedule).await?;
-    run.finish_run(streams).await
+    let backup = backup.map(|process| process.finish_backup(workload.duration_s)).transpose()?;
+    let mut outcome = run.finish_run(streams).await?;
+    outcome.report.backup = backup;
+    Ok(outcome)
 }
 
 /// Like [`run_benchmark`], but `script` injects the faults, and the load ends when it returns.

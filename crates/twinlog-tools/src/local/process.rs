@@ -84,6 +84,11 @@ impl ChildProcesses {
     pub fn start_command(&mut self, command: Command) -> Result<()> {
         spawn_command(command, true).map(|child| self.0.push(child))
     }
+
+    /// Returns false if a process has exited.
+    pub fn are_all_running(&mut self) -> Result<bool> {
+        self.0.iter_mut().try_fold(true, |are_running, child| Ok(are_running && child.try_wait()?.is_none()))
+    }
 }
 
 impl Drop for ChildProcesses {

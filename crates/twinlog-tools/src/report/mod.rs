@@ -1,5 +1,6 @@
 //! The report of a run, as JSON, text or HTML. docs/benchmark.md defines each key.
 
+mod backup;
 mod comparison;
 mod html;
 mod latency;
@@ -13,6 +14,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::Serialize;
 
+pub use self::backup::BackupReport;
 pub use self::comparison::ComparisonReport;
 pub use self::latency::{LatencyRecorder, LatencySummary};
 use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, Phases, SecondTotals, Totals, find_longest_stall};
@@ -69,6 +71,8 @@ pub struct Report {
     pub transfers: Option<TransferReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub floor: Option<ComparisonReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backup: Option<BackupReport>,
 }
 
 /// The appends and payments of one load machine.
@@ -231,6 +235,7 @@ impl Report {
             errors: totals.error_counts,
             transfers,
             floor: None,
+            backup: None,
             faults: history
                 .faults
                 .iter()

@@ -34,6 +34,9 @@ impl fmt::Display for Report {
         for (name, summary) in self.phases.iter().filter(|_| !self.faults.is_empty()) {
             writeln!(formatter, "append, {name:12}{summary}")?;
         }
+        if let Some(backup) = &self.backup {
+            writeln!(formatter, "{:20}{backup}", "backup")?;
+        }
         if let Some(floor) = &self.floor {
             let name = ["append", "payment"]
                 .into_iter()

@@ -41,7 +41,7 @@ impl Group {
         let (log, header) = (context.get_log(self.id), self.create_header(context));
         let [tombstone_index, full_compaction_offset] = log.get_tombstone_compaction_state();
         let compaction_fields = [header.leader_node_id.into(), header.term, tombstone_index, full_compaction_offset];
-        let compacted_index = log.get_summary().get_compacted_index();
+        let compacted_index = log.get_last_sparse_index();
         Box::new(api::ReadEntriesReply {
             header: Some(header),
             last_index: after_index.0,

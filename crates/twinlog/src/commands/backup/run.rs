@@ -9,7 +9,7 @@ use serde_json::json;
 use twinlog_backup::{
     Backup, BackupStore, Copier, CopierOptions, CopierStatus, CreationOptions, StoreOptions, format_logical_time,
 };
-use twinlog_net::{LogOptions, initialize_logging, listen_for_server_signals};
+use twinlog_net::{LogOptions, Network, TlsOptions, initialize_logging, listen_for_server_signals};
 
 use super::common::StoreArguments;
 use super::monitor::Monitor;
@@ -38,10 +38,10 @@ pub struct Arguments {
     /// The time between two copies of the live keys, at which a restore can start
     #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_interval)]
     base_interval: Duration,
-    /// Serve /metrics on this address
+    /// Serve /metrics on this address, without TLS
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "once")]
     metrics_address: Option<String>,
-    /// Allow listening beyond loopback without TLS
+    /// Allow a --metrics-address beyond loopback
     #[arg(long)]
     insecure: bool,
     #[command(flatten)]
@@ -63,7 +63,8 @@ fn parse_interval(text: &str) -> anyhow::Result<Duration> {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { to, once, timeout, interval, base_interval, metrics_address, insecure, .. } = arguments;
     initialize_logging(&arguments.log)?;
-    let network = arguments.cluster.create_network()?.with_insecure(insecure);
+    // An operator's certificate is not valid for a server.
+    let network = Network::new(&TlsOptions::default())?.with_insecure(insecure);
     let listener = listen_for_monitoring(&network, metrics_address).await?;
     let client = arguments.cluster.connect_client(CONNECT_TIMEOUT).await?;
     let store = BackupStore::open(&to, StoreOptions { creates_directory: true, ..arguments.store.get_options() })?;

@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Afterwards, measure the bare relay at the same rate on this machine
     #[arg(long, conflicts_with = "endpoints")]
     floor: bool,
+    /// Run `twinlog backup run --to URL` beside the load, and report its lag. A cluster that stays keeps its holding cursor
+    #[arg(long, value_name = "URL")]
+    backup_to: Option<String>,
     /// Show no progress
     #[arg(long)]
     quiet: bool,
@@ -107,6 +110,7 @@ fn describe_write_error(path: &Path) -> String {
 async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Result<BenchOutcome> {
     let mut options = BenchOptions {
         shows_progress: !arguments.quiet,
+        backup_url: arguments.backup_to.clone(),
         is_always_direct: arguments.always_direct,
         placement: arguments.placement.clone(),
     };
