@@ -222,7 +222,19 @@ async fn check_ledger_fixture(format_version: u32) {
     fixture.cluster.restart_node(1, Current).await;
     load.stop().await;
     verify_contents().await;
+    assert_backup_is_exact(&fixture);
     fixture.cluster.assert_no_decoding_failure();
+}
+
+/// The check of a backup encodes each command from its rows, and compares the result with the original checksum.
+fn assert_backup_is_exact(fixture: &Fixture) {
+    let (directory, endpoints) = (tempfile::tempdir().unwrap(), fixture.cluster.list_endpoints().join(","));
+    let url = directory.path().to_str().unwrap();
+    let run_arguments = ["backup", "run", "--once", "--timeout", "2m", "--to", url, "--endpoints", &endpoints];
+    for arguments in [&run_arguments[..], &["backup", "verify", "--from", url]] {
+        let output = crate::support::run_program(arguments);
+        assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -280,4 +292,5 @@ async fn group_of_format_1_whose_producer_state_exceeds_a_frame_gets_its_second_
     let client = fixture.connect_client().await;
     assert!(client.append(small_request).await.unwrap().deduplicated);
     assert_eq!(client.append(create_batch(1)).await.unwrap_err().code(), ErrorCode::ProducerExpired);
+    assert_backup_is_exact(&fixture);
 }
