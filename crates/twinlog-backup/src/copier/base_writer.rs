@@ -22,6 +22,8 @@ pub(super) struct BaseWriter {
     skipped_times: Vec<u64>,
     /// The groups that have failed in the last round come last.
     failed_groups: Vec<u32>,
+    /// Limits each group to one periodic base, since such a run waits for all that it starts.
+    is_single_run: bool,
 }
 
 /// One group in one round.
@@ -29,6 +31,8 @@ struct GroupRound<'a> {
     group: u32,
     /// As the log files have it.
     series: Series,
+    /// The logical time of the last change of any group.
+    changed_time: u64,
     manifest: &'a mut GroupManifest,
     skipped_time: &'a mut u64,
     items: Vec<Item>,
@@ -36,31 +40,42 @@ struct GroupRound<'a> {
 }
 
 impl BaseWriter {
-    pub fn new(context: Arc<CopierContext>, chain: Chain) -> Self {
-        Self { skipped_times: vec![0; chain.groups.len()], context, chain, failed_groups: Vec::new() }
+    pub fn new(context: Arc<CopierContext>, chain: Chain, is_single_run: bool) -> Self {
+        Self { skipped_times: vec![0; chain.groups.len()], context, chain, failed_groups: Vec::new(), is_single_run }
     }
 
     /// Stores up to one file. Fails only if the store does.
     pub async fn run_round(&mut self) -> Result<RoundResult> {
-        let Self { context, chain, skipped_times, failed_groups } = self;
+        let Self { context, chain, skipped_times, failed_groups, is_single_run } = self;
         let _permit = context.file_permits.acquire().await?;
         let previous = context.load_chain(chain).await?;
         // This process's view of the log could be older than the one from which another has started a base.
         let log = context.load_chain(&Chain { kind: ChainKind::Log, ..chain.clone() }).await?.manifest;
         let mut manifest = previous.create_next_manifest();
         let (file_number, budget) = (manifest.file_id.number, FileBudget::new(context.options.max_file_bytes));
-        let mut groups = Vec::new();
+        let (mut groups, changed_time) = (Vec::new(), context.progress.borrow().get_changed_time());
         for (((group, log), manifest), skipped_time) in
             log.iterate_groups().zip(&mut manifest.groups).zip(skipped_times)
         {
             let Some(&series) = log.series.last() else { continue };
-            groups.push(GroupRound { group, series, manifest, skipped_time, items: Vec::new(), failure: None });
+            groups.push(GroupRound {
+                group,
+                series,
+                changed_time,
+                manifest,
+                skipped_time,
+                items: Vec::new(),
+                failure: None,
+            });
         }
         groups.sort_by_key(|round| (failed_groups.contains(&round.group), round.manifest.pending_base.is_none()));
         let copies = Vec::from_iter(groups.iter_mut().map(|round| round.run_step(context, file_number, &budget)));
         stream::iter(copies).buffer_unordered(CONCURRENT_GROUP_COUNT).count().await;
         let (mut result, mut items) = (RoundResult::default(), GroupItems::new());
         for round in groups {
+            if *is_single_run && !round.items.is_empty() {
+                *round.skipped_time = u64::MAX;
+            }
             result.has_backlog |= !round.items.is_empty();
             result.failures.extend(round.failure.map(|error| (round.group, error.context("cannot copy its base"))));
             items.insert(round.group, round.items);
@@ -88,8 +103,10 @@ impl GroupRound<'_> {
         let (client, series) = (context.create_client(self.group), self.series);
         let previous = series.select_bases(&self.manifest.bases).next_back();
         let previous_time = previous.map_or(series.first_unix_ms, |base| base.logical_time).max(*self.skipped_time);
+        // The seals that a base causes must not make the next one due.
+        let logical_time = series.logical_time.min(self.changed_time);
         let is_due =
-            u128::from(series.logical_time.saturating_sub(previous_time)) >= context.options.base_interval.as_millis();
+            u128::from(logical_time.saturating_sub(previous_time)) >= context.options.base_interval.as_millis();
         if self.manifest.pending_base.is_none() && (is_due || (series.compacted_index > 0 && previous.is_none())) {
             self.manifest.pending_base = start_base(&client, &series, previous, file_number).await?;
             if self.manifest.pending_base.is_none() {

@@ -86,14 +86,17 @@ impl Copier {
     async fn run_tasks(&self, create_schedule: impl Fn(u32) -> Schedule) -> Error {
         let (mut tasks, base_permits) = (JoinSet::new(), Arc::new(Semaphore::new(CONCURRENT_BASE_ROUND_COUNT)));
         for chain in self.backup.iterate_chains() {
-            let context = self.context.clone();
+            let (context, schedule) = (self.context.clone(), create_schedule(chain.partition));
+            let is_single_run = matches!(schedule, Schedule::Single { .. });
             let writer = match chain.kind {
                 ChainKind::Log => {
                     Writer::Log(LogWriter::new(context.clone(), chain.clone(), &self.backup.get_cursor_name()))
                 }
-                ChainKind::Base => Writer::Base(BaseWriter::new(context.clone(), chain.clone()), base_permits.clone()),
+                ChainKind::Base => {
+                    Writer::Base(BaseWriter::new(context.clone(), chain.clone(), is_single_run), base_permits.clone())
+                }
             };
-            tasks.spawn(ChainTask { schedule: create_schedule(chain.partition), context, chain, writer }.run_rounds());
+            tasks.spawn(ChainTask { schedule, context, chain, writer }.run_rounds());
         }
         tasks.join_next().await.expect("a backup has a partition").unwrap_or_else(Error::from)
     }

@@ -123,11 +123,13 @@ impl Progress {
 
     /// Returns the time of the earliest snapshot that has every stored change, and allows the latest bases.
     pub fn get_required_time(&self) -> u64 {
+        self.get_changed_time().max(self.get_base_time())
+    }
+
+    /// Returns the time of the earliest snapshot that has every stored change.
+    pub fn get_changed_time(&self) -> u64 {
         let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
-        groups
-            .filter_map(|group| group.series.last())
-            .map(Series::get_required_time)
-            .fold(self.get_base_time(), u64::max)
+        groups.filter_map(|group| group.series.last()).map(Series::get_required_time).fold(0, u64::max)
     }
 
     fn get_base_time(&self) -> u64 {
