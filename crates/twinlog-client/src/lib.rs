@@ -60,21 +60,26 @@
 
 mod client;
 mod config;
+#[doc(hidden)]
+pub mod consumer;
 // Public only for the simulator, which drives it without sockets.
 #[doc(hidden)]
 pub mod dispatcher;
 mod driver;
 
-pub use client::{Client, GroupSnapshot, RecordFilter, Snapshot, Subscription, TrialBalance};
+pub use client::{
+    Client, Consumer, CursorCommitter, GroupSnapshot, RecordFilter, Snapshot, Subscription, TrialBalance,
+};
 pub use config::ClientConfig;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
     AppendReply, AppendRequest, BalanceChange, ChannelPosition, ClusterMetadata, CommitCursorReply,
-    CommitCursorRequest, Condition, Credit, CreditState, Cursor, DeleteCursorReply, DeleteCursorRequest, Error,
-    ErrorCode, GetLeaderReply, GetLeaderRequest, GetReply, GetRequest, Header, Hold, KeyResult, ListCreditsReply,
-    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer,
-    ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, ScanCursor, ScanReply, ScanRequest,
-    ScanScope, SealReply, SealRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer, TrimReply,
-    TrimRequest, call::Request, call_reply::Result as CallResult, system_record::Row as SystemRow, transfer::Funding,
+    CommitCursorRequest, Condition, ConsumeReply, ConsumeRequest, Credit, CreditState, Cursor, DeleteCursorReply,
+    DeleteCursorRequest, Error, ErrorCode, GetLeaderReply, GetLeaderRequest, GetReply, GetRequest, GroupPosition,
+    Header, Hold, KeyResult, ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewHold,
+    NewRecord, OutboxCredit, Outcome, Payer, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
+    ReplyHeader, ScanCursor, ScanReply, ScanRequest, ScanScope, SealReply, SealRequest, StoppedChannel,
+    SubscribeRequest, SystemRecord, Transfer, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
+    system_record::Row as SystemRow, transfer::Funding,
 };

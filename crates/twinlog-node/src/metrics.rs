@@ -34,6 +34,7 @@ pub(crate) enum CallKind {
     CommitCursor,
     ListCursors,
     DeleteCursor,
+    Fetch,
     Scan,
     GetLeader,
     Seal,
@@ -53,6 +54,7 @@ impl CallKind {
             Request::CommitCursor(_) => Self::CommitCursor,
             Request::ListCursors(_) => Self::ListCursors,
             Request::DeleteCursor(_) => Self::DeleteCursor,
+            Request::Fetch(_) => Self::Fetch,
             Request::Scan(_) => Self::Scan,
             Request::GetLeader(_) => Self::GetLeader,
             Request::Seal(_) => Self::Seal,
@@ -65,7 +67,7 @@ impl CallKind {
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 14] = [
+const CALL_KIND_NAMES: [&str; 15] = [
     "append",
     "get",
     "read",
@@ -73,6 +75,7 @@ const CALL_KIND_NAMES: [&str; 14] = [
     "commit_cursor",
     "list_cursors",
     "delete_cursor",
+    "fetch",
     "scan",
     "get_leader",
     "seal",

@@ -1,5 +1,6 @@
 //! The gRPC API of twinlog: generated code, and the rules that clients and nodes share.
 
+mod consumers;
 mod error;
 pub mod format;
 #[cfg(feature = "grpc")]

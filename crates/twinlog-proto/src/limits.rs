@@ -57,6 +57,12 @@ pub const MAX_CURSOR_NAME_BYTES: usize = 64;
 pub const MAX_PLAIN_CURSORS: usize = 64;
 /// The most holding cursors of one group. They have their own limit, so that readers cannot exclude a backup.
 pub const MAX_HOLDING_CURSORS: usize = 8;
+/// The most watches in one `Fetch`.
+pub const MAX_FETCH_WATCHES: usize = 1024;
+/// A larger `max_bytes` of a `Fetch` is reduced to this.
+pub const MAX_FETCH_BYTES: usize = 256 << 10;
+/// A longer `wait_ms` of a `Fetch` is reduced to this.
+pub const MAX_FETCH_WAIT_MS: u32 = 1000;
 /// The most calls in one `BatchRequest`.
 pub const MAX_BATCH_CALLS: usize = 4096;
 /// The largest encoded gRPC message.

@@ -8,11 +8,11 @@ use crate::format::ClusterVersion;
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
     AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
-    Condition, DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, GetLeaderReply,
-    GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion, ListCreditsReply,
-    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord, ReadEntriesReply, ReadEntriesRequest,
-    ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RetentionPolicy, ScanReply,
-    ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
+    Condition, DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, FetchReply,
+    FetchRequest, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion,
+    ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord, ReadEntriesReply,
+    ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RetentionPolicy,
+    ScanReply, ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -187,6 +187,7 @@ impl Request {
             Self::Scan(scan) => (scan.scope != 0).then_some("scope"),
             Self::GetLeader(_) => Some("GetLeader"),
             Self::Seal(_) => Some("Seal"),
+            Self::Fetch(_) => Some("fetch"),
             Self::CommitCursor(_) => Some("CommitCursor"),
             Self::ListCursors(_) => Some("ListCursors"),
             Self::DeleteCursor(_) => Some("DeleteCursor"),
@@ -257,6 +258,7 @@ impl Request {
                     + size_of_val(&get.destination_groups[..])
             }
             Self::Scan(scan) => scan.prefix.len(),
+            Self::Fetch(fetch) => size_of_val(&fetch.watches[..]),
             Self::CommitCursor(CommitCursorRequest { name, .. })
             | Self::ListCursors(ListCursorsRequest { name, .. })
             | Self::DeleteCursor(DeleteCursorRequest { name, .. }) => name.len(),
@@ -288,7 +290,7 @@ impl Request {
             Self::ListCredits(request) => request.no_forward,
             Self::ReadEntries(request) => request.no_forward,
             Self::Reconcile(request) => request.no_forward,
-            Self::Deliver(_) => true,
+            Self::Deliver(_) | Self::Fetch(_) => true,
         }
     }
 
@@ -308,7 +310,7 @@ impl Request {
             Self::ListCredits(request) => request.no_forward = no_forward,
             Self::ReadEntries(request) => request.no_forward = no_forward,
             Self::Reconcile(request) => request.no_forward = no_forward,
-            Self::Deliver(_) => {}
+            Self::Deliver(_) | Self::Fetch(_) => {}
         }
     }
 }
@@ -339,7 +341,7 @@ impl call_reply::Result {
             Self::ListCredits(reply) => reply.header,
             Self::ReadEntries(reply) => reply.header,
             Self::Reconcile(reply) => reply.header,
-            Self::Deliver(_) => None,
+            Self::Deliver(_) | Self::Fetch(_) => None,
         }
     }
 
@@ -360,7 +362,7 @@ impl call_reply::Result {
             Self::ListCredits(reply) => reply.header.as_mut(),
             Self::ReadEntries(reply) => reply.header.as_mut(),
             Self::Reconcile(reply) => reply.header.as_mut(),
-            Self::Deliver(_) => None,
+            Self::Deliver(_) | Self::Fetch(_) => None,
         }
     }
 }
@@ -398,6 +400,7 @@ implement_conversions!(Append, AppendRequest, AppendReply);
 implement_conversions!(Get, GetRequest, GetReply);
 implement_conversions!(Read, ReadRequest, ReadReply);
 implement_conversions!(Trim, TrimRequest, TrimReply);
+implement_conversions!(Fetch, FetchRequest, FetchReply);
 implement_conversions!(CommitCursor, CommitCursorRequest, CommitCursorReply);
 implement_conversions!(ListCursors, ListCursorsRequest, ListCursorsReply, |reply: Box<ListCursorsReply>| *reply);
 implement_conversions!(DeleteCursor, DeleteCursorRequest, DeleteCursorReply);

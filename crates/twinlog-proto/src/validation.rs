@@ -45,6 +45,7 @@ impl Request {
                 validate_reconcile(reconcile, metadata)?;
                 reconcile.group
             }
+            Self::Fetch(_) => return Err(Error::invalid_argument("fetch is addressed to a node, not to a group")),
             Self::Deliver(_) => return Err(Error::invalid_argument("deliver is addressed to a node, not to a group")),
         };
         check_group_exists("", group, metadata).map(|()| group)
@@ -52,7 +53,7 @@ impl Request {
 }
 
 #[inline]
-fn check_group_exists(prefix: impl Display, group: u32, metadata: &ClusterMetadata) -> Result<(), Error> {
+pub(crate) fn check_group_exists(prefix: impl Display, group: u32, metadata: &ClusterMetadata) -> Result<(), Error> {
     let group_count = metadata.get_group_count();
     if group as usize >= group_count {
         let message =
@@ -72,7 +73,7 @@ macro_rules! require {
 }
 
 #[inline]
-fn check_limit(name: impl Display, value: usize, limit: usize) -> Result<(), Error> {
+pub(crate) fn check_limit(name: impl Display, value: usize, limit: usize) -> Result<(), Error> {
     require!(value <= limit, "{name} is {value}, which exceeds the limit of {limit}");
     Ok(())
 }
@@ -259,7 +260,7 @@ fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
     check_limit("the prefix size in bytes", scan.prefix.len(), MAX_KEY_BYTES)
 }
 
-fn validate_cursor_name(name: &str) -> Result<(), Error> {
+pub(crate) fn validate_cursor_name(name: &str) -> Result<(), Error> {
     check_limit("the size of the cursor's name in bytes", name.len(), MAX_CURSOR_NAME_BYTES)?;
     let is_valid = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-/".contains(&byte));
     require!(

@@ -1,16 +1,17 @@
 //! The reply to a read, which the driver builds on another thread than the shard's.
 
 use twinlog_proto::v1 as api;
+use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_state_machine::{RecordPage, ReplySize};
 
-pub struct UnbuiltReadReply {
+pub(crate) struct UnbuiltPage {
     request: api::ReadRequest,
     /// Without its records.
     reply: api::ReadReply,
     page: RecordPage,
 }
 
-impl UnbuiltReadReply {
+impl UnbuiltPage {
     pub(super) fn new(request: api::ReadRequest, reply: api::ReadReply, page: RecordPage) -> Self {
         Self { request, reply, page }
     }
@@ -32,10 +33,37 @@ impl UnbuiltReadReply {
             reply.incomplete = !record.attributes.is_last_in_append;
             reply.records.push(record.into());
         }
+        let first_offset = (page.get_next_offset() - page.len() as u64).min(reply.end_offset);
+        reply.next_offset = reply.records.last().map_or(first_offset, |record| record.offset + 1);
         reply
+    }
+}
+
+/// The reply to a `Read` or a `Fetch`.
+pub struct UnbuiltReadReply(UnbuiltResult);
+
+enum UnbuiltResult {
+    Read(Box<UnbuiltPage>),
+    Fetch(api::FetchReply, Vec<UnbuiltPage>),
+}
+
+impl UnbuiltReadReply {
+    pub(super) fn from_page(page: UnbuiltPage) -> Self {
+        Self(UnbuiltResult::Read(page.into()))
+    }
+
+    pub(super) fn from_fetch(reply: api::FetchReply, pages: Vec<UnbuiltPage>) -> Self {
+        Self(UnbuiltResult::Fetch(reply, pages))
     }
 
     pub fn build_call_reply(self, call_id: u64) -> api::CallReply {
-        api::CallReply { id: call_id, result: Some(api::call_reply::Result::Read(self.build_reply())) }
+        let result = match self.0 {
+            UnbuiltResult::Read(page) => Reply::Read(page.build_reply()),
+            UnbuiltResult::Fetch(reply, pages) => Reply::Fetch(api::FetchReply {
+                pages: pages.into_iter().map(UnbuiltPage::build_reply).collect(),
+                ..reply
+            }),
+        };
+        api::CallReply { id: call_id, result: Some(result) }
     }
 }

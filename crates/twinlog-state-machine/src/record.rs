@@ -109,7 +109,7 @@ impl Record {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReplySize {
     content_bytes: usize,
-    max_encoded_bytes: usize,
+    pub(crate) max_encoded_bytes: usize,
 }
 
 impl ReplySize {

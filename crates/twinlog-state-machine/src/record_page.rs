@@ -30,6 +30,11 @@ impl RecordPage {
         self.record_count == 0
     }
 
+    /// Returns an upper bound on the encoding of the records.
+    pub fn get_max_encoded_bytes(&self) -> usize {
+        self.size.max_encoded_bytes
+    }
+
     pub fn get_next_offset(&self) -> u64 {
         self.next_offset
     }

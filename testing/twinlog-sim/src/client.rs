@@ -347,6 +347,7 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Read(_) => "reads",
         CallResult::Scan(_) => "scans",
         CallResult::Trim(_) => "trims",
+        CallResult::Fetch(_) => "fetches",
         CallResult::CommitCursor(_) | CallResult::DeleteCursor(_) => "cursor_changes",
         CallResult::ListCursors(_) => "cursor_lists",
         CallResult::GetLeader(_) => "leader_queries",

@@ -1,5 +1,6 @@
 //! The public handle.
 
+mod consumer;
 mod snapshot;
 mod subscription;
 mod transfers;
@@ -12,13 +13,14 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
+pub use self::consumer::{Consumer, CursorCommitter};
 pub use self::snapshot::{GroupSnapshot, RecordFilter, Snapshot, TrialBalance};
 pub use self::subscription::Subscription;
 use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata};
 use crate::{
     AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
-    DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, ListCursorsReply,
+    ConsumeRequest, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, ListCursorsReply,
     ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest, TrimReply,
     TrimRequest,
 };
@@ -72,6 +74,14 @@ impl Client {
     /// Panics outside a Tokio runtime.
     pub fn with_metadata(metadata: Arc<ClusterMetadata>, config: ClientConfig) -> Self {
         Self::from_driver(Driver::start(metadata, Vec::new(), config))
+    }
+
+    /// Like [`Self::with_metadata`], for the consumers that a node runs.
+    #[doc(hidden)]
+    pub fn for_node(metadata: Arc<ClusterMetadata>, config: ClientConfig) -> Self {
+        let client = Self::with_metadata(metadata, config);
+        client.owner.0.update_dispatcher(|dispatcher| dispatcher.is_in_node = true);
+        client
     }
 
     /// Returns the client's settings.
@@ -180,6 +190,13 @@ impl Client {
         let two_copy_offset = driver
             .update_dispatcher(|dispatcher| dispatcher.get_scanned_two_copy_offset(request.group, request.from_offset));
         Subscription::new(self.get_page_client().clone(), request, two_copy_offset)
+    }
+
+    /// Follows the committed records of many groups, across failovers. Needs format version 5.
+    pub fn consume(&self, request: ConsumeRequest) -> Result<Consumer, Error> {
+        let is_in_node = self.owner.0.update_dispatcher(|dispatcher| dispatcher.is_in_node);
+        let client = if is_in_node { self } else { self.get_page_client() };
+        Consumer::new(client.clone(), self.owner.0.runtime.clone(), request, is_in_node)
     }
 
     fn get_page_client(&self) -> &Self {

@@ -174,7 +174,10 @@ impl Dispatcher {
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
         let timeout_ms = (3 * (self.now_ms - hedge.start_time_ms)).clamp(PROBE_TIMEOUT_MS, MAX_PROBE_TIMEOUT_MS);
-        let query = Request::create_leader_query(group, &self.metadata);
+        let mut query = Request::create_leader_query(group, &self.metadata);
+        if let Request::GetLeader(request) = &mut query {
+            request.from_node = self.is_in_node;
+        }
         let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);
         self.submit_single_attempt(node_id, call);
     }

@@ -69,6 +69,8 @@ pub struct Effects {
 
 /// The calls, groups and links of a client.
 pub struct Dispatcher {
+    /// Set in a node, whose leader queries do not show that clients reach its rack.
+    pub is_in_node: bool,
     metadata: Arc<ClusterMetadata>,
     endpoints: Vec<String>,
     /// A node that has reported newer metadata.
@@ -107,6 +109,7 @@ impl Dispatcher {
         let mut random = SmallRng::from_seed(seed);
         let mut dispatcher = Self {
             metadata,
+            is_in_node: false,
             endpoints: Vec::new(),
             metadata_source: None,
             has_stalled_group: false,

@@ -33,7 +33,7 @@ pub struct Driver {
     connections: Mutex<HashMap<u32, Arc<Connection>>>,
     /// The origin of the dispatcher's clock.
     start_time: Instant,
-    runtime: Handle,
+    pub runtime: Handle,
     timer_changed: Notify,
     metadata_requested: Notify,
     metadata_changed: watch::Sender<()>,

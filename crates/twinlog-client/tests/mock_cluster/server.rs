@@ -135,6 +135,12 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    type ConsumeStream = BoxStream<'static, Result<ConsumeReply, Status>>;
+
+    async fn consume(&self, _: tonic::Request<ConsumeRequest>) -> CallOutcome<Self::ConsumeStream> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn scan(&self, _: tonic::Request<ScanRequest>) -> CallOutcome<ScanReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

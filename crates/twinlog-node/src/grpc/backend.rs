@@ -10,7 +10,7 @@ use twinlog_net::Network;
 use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request, call_reply::Result as CallResult};
 use twinlog_witness::Witness;
 
-use super::{delivery::ChannelTransport, forwarding::Forwarder};
+use super::{consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder};
 use crate::{
     NodeConfig,
     budget::ClientBudgets,
@@ -68,6 +68,7 @@ pub(crate) struct LogBackend {
     /// For the bytes that HTTP/2 holds for streams that wait for `budgets`.
     pub(super) unread_budgets: ClientBudgets,
     pub(super) page_permits: PagePermits,
+    pub(super) consumer_host: ConsumerHost,
     pub(super) spawner: ClientSpawner,
     pub(super) metrics: Arc<NodeMetrics>,
     witness: Witness,
@@ -84,6 +85,7 @@ impl LogBackend {
         spawner: ClientSpawner,
     ) -> Self {
         let create_budgets = || ClientBudgets::new(&config.limits, config.plan_memory());
+        let consumer_host = ConsumerHost::new(network.clone());
         let forwarder =
             Arc::new(Forwarder::new(metadata.get_node_id(), network, config.shard.fence_timeout, spawner.clone()));
         Self {
@@ -92,6 +94,7 @@ impl LogBackend {
             budgets: Arc::new(create_budgets()),
             unread_budgets: create_budgets(),
             page_permits: PagePermits::default(),
+            consumer_host,
             metadata,
             shard,
             spawner,

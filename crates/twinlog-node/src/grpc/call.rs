@@ -57,7 +57,7 @@ pub(super) fn submit_call(
         }
         CallKind::Trim | CallKind::Seal | CallKind::ReadEntries | CallKind::Reconcile => Permission::Trim,
         CallKind::CommitCursor | CallKind::DeleteCursor if request.changes_holding_cursor() => Permission::Trim,
-        CallKind::CommitCursor | CallKind::ListCursors | CallKind::DeleteCursor => Permission::Read,
+        CallKind::Fetch | CallKind::CommitCursor | CallKind::ListCursors | CallKind::DeleteCursor => Permission::Read,
         CallKind::Deliver => Permission::Replicate,
     };
     let mut admit_request = || {
@@ -131,6 +131,7 @@ pub(super) fn create_cancellation_error() -> Error {
 /// it. The result of a write is never replaced: it is smaller than the charge of its call.
 pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, mut result: CallResult) -> CallResult {
     if let CallResult::Get(_)
+    | CallResult::Fetch(_)
     | CallResult::Read(_)
     | CallResult::Scan(_)
     | CallResult::ListCredits(_)

@@ -14,6 +14,7 @@ use super::{
     batch::serve_batch,
     call::{create_cancellation_error, execute_call, finish_call, submit_call},
     caller::{CallStream, ClientConnection},
+    consumer::spawn_consumer,
     decoding::decode_request,
     framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
     origin::Origin,
@@ -94,6 +95,7 @@ fn serve_unscheduled_method(method: &str, headers: &HeaderMap, mut stream: CallS
     let spawner = stream.caller.get_backend().spawner.clone();
     match method {
         "Subscribe" => spawner.spawn_task(serve_subscription(stream)),
+        "Consume" => spawn_consumer(stream),
         "Batch" => {
             let origin = Origin::from_request(headers, stream.caller.get_connection_info().role);
             spawner.spawn_task(serve_batch(stream, origin, headers.contains_key(twinlog_net::PROGRESS_HEADER)))

@@ -8,6 +8,8 @@ mod call_batches;
 mod call_scheduler;
 mod caller;
 mod connection;
+mod consumer;
+mod consumer_host;
 mod decoding;
 mod delivery;
 mod forwarding;

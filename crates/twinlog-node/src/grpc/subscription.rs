@@ -19,7 +19,7 @@ use super::{
     decoding::decode_request,
     framing::encode_message,
     origin::Origin,
-    writer::{MessageWriter, StreamClosed, refuse_request},
+    writer::{MessageWriter, StreamClosed, StreamEnd, refuse_request},
 };
 use crate::{budget::Priority, metrics::CallKind, shard_handle::create_stopping_error};
 
@@ -31,18 +31,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 struct Subscription<'a> {
     caller: &'a Caller,
     writer: MessageWriter,
-}
-
-/// Why a subscription ends.
-enum End {
-    Closed,
-    Failed(Error),
-}
-
-impl From<StreamClosed> for End {
-    fn from(StreamClosed: StreamClosed) -> Self {
-        Self::Closed
-    }
 }
 
 pub(super) async fn serve_subscription(stream: CallStream) -> Result<(), StreamClosed> {
@@ -57,15 +45,13 @@ pub(super) async fn serve_subscription(stream: CallStream) -> Result<(), StreamC
     let Ok((_permit, request)) = admission else { return Ok(()) };
     let writer = MessageWriter::start_response(&mut response, caller.get_budget().clone())?;
     let mut subscription = Subscription { caller: &caller, writer };
-    match subscription.send_replies(request).await {
-        Err(End::Closed) => Err(StreamClosed),
-        Err(End::Failed(error)) => subscription.writer.send_status(Err(error)),
-    }
+    let Err(end) = subscription.send_replies(request).await;
+    subscription.writer.end_stream(end)
 }
 
 impl Subscription<'_> {
     /// The first reply is sent at once, even if it has no records.
-    async fn send_replies(&mut self, request: SubscribeRequest) -> Result<std::convert::Infallible, End> {
+    async fn send_replies(&mut self, request: SubscribeRequest) -> Result<std::convert::Infallible, StreamEnd> {
         let SubscribeRequest { group, from_offset, generation, no_forward } = request;
         let max_records = MAX_APPEND_RECORDS as u32;
         let mut read = ReadRequest { group, from_offset, max_records, generation, no_forward, ..Default::default() };
@@ -83,7 +69,7 @@ impl Subscription<'_> {
         }
     }
 
-    async fn send_reply(&mut self, read: ReadRequest, mut reply: ReadReply) -> Result<(), End> {
+    async fn send_reply(&mut self, read: ReadRequest, mut reply: ReadReply) -> Result<(), StreamEnd> {
         let bytes = encode_message(&reply, self.caller.get_budget());
         let encoded_bytes = bytes.len();
         let read = ReadRequest { max_records: std::mem::take(&mut reply.records).len() as u32, ..read };
@@ -105,7 +91,7 @@ impl Subscription<'_> {
         mut read: ReadRequest,
         mut reply: ReadReply,
         encoded_bytes: usize,
-    ) -> Result<Bytes, End> {
+    ) -> Result<Bytes, StreamEnd> {
         let from_offset = read.from_offset;
         while read.max_records > 0 {
             let records = self.read_reply(read).await?.records;
@@ -117,13 +103,13 @@ impl Subscription<'_> {
         if bytes.len() != encoded_bytes {
             // A leader of another release fills other fields of a record.
             let message = format!("the records from offset {from_offset} changed their encoding; subscribe again");
-            return Err(End::Failed(Error::not_applied(ErrorCode::Unavailable, message)));
+            return Err(StreamEnd::Failed(Error::not_applied(ErrorCode::Unavailable, message)));
         }
         Ok(bytes)
     }
 
     /// Returns the reply to `read`, which starts once the subscriber can receive some of it.
-    async fn read_reply(&mut self, read: ReadRequest) -> Result<ReadReply, End> {
+    async fn read_reply(&mut self, read: ReadRequest) -> Result<ReadReply, StreamEnd> {
         self.writer.wait_for_window(1).await?;
         let reply = self
             .caller
@@ -132,7 +118,7 @@ impl Subscription<'_> {
             .get_draining_token()
             .run_until_cancelled(Box::pin(repeat_read(self.caller, read)));
         let reply = self.writer.run_until_closed(reply).await?;
-        reply.unwrap_or_else(|| Err(create_stopping_error())).map_err(End::Failed)
+        reply.unwrap_or_else(|| Err(create_stopping_error())).map_err(StreamEnd::Failed)
     }
 }
 

@@ -64,6 +64,14 @@ impl MessageWriter {
         self.unsent.push_back(bytes);
     }
 
+    /// Sends the error of `end`, unless the stream is closed.
+    pub fn end_stream(self, end: StreamEnd) -> Result<(), StreamClosed> {
+        match end {
+            StreamEnd::Closed => Err(StreamClosed),
+            StreamEnd::Failed(error) => self.send_status(Err(error)),
+        }
+    }
+
     pub fn has_unsent_bytes(&self) -> bool {
         !self.unsent.is_empty()
     }
@@ -132,5 +140,23 @@ impl MessageWriter {
         self.unsent.clear();
         self.stream.send_reset(Reason::ENHANCE_YOUR_CALM);
         StreamClosed
+    }
+}
+
+/// Why a stream of replies ends.
+pub(super) enum StreamEnd {
+    Closed,
+    Failed(Error),
+}
+
+impl From<StreamClosed> for StreamEnd {
+    fn from(StreamClosed: StreamClosed) -> Self {
+        Self::Closed
+    }
+}
+
+impl From<Error> for StreamEnd {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
     }
 }

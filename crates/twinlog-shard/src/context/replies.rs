@@ -12,7 +12,7 @@ use twinlog_storage::{RecordPage, StorageError};
 use super::ShardContext;
 use crate::calls::{Call, Caller, KeyLookupResult, convert_storage_error};
 use crate::interface::{AdminReply, ClientId, Output};
-use crate::read_reply::UnbuiltReadReply;
+use crate::read_reply::{UnbuiltPage, UnbuiltReadReply};
 
 impl ShardContext {
     /// Returns the refusal of a call for a group of which this node has no replica.
@@ -97,7 +97,7 @@ impl ShardContext {
         result: Result<RecordPage, StorageError>,
     ) {
         let reply = match result {
-            Ok(page) => UnbuiltReadReply::new(request, reply, page),
+            Ok(page) => UnbuiltPage::new(request, reply, page),
             Err(error) => {
                 return self.refuse_call(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
             }
@@ -106,6 +106,10 @@ impl ShardContext {
             return self.send_reply(caller, Reply::Read(reply.build_reply()));
         };
         self.calls.release_memory(caller);
-        self.outputs.push(Output::ReadReply { client_id, call_id: caller.call_id, reply: Box::new(reply) });
+        self.outputs.push(Output::ReadReply {
+            client_id,
+            call_id: caller.call_id,
+            reply: UnbuiltReadReply::from_page(reply).into(),
+        });
     }
 }

@@ -63,6 +63,9 @@ impl Shard {
             self.context.send_reply(caller, api::call_reply::Result::Deliver(api::DeliverReply {}));
             return Ok(());
         }
+        if let Request::Fetch(fetch) = request {
+            return self.feeds.handle_fetch(context, caller, fetch);
+        }
         let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
         caller.is_redirectable = !request.get_no_forward();

@@ -7,6 +7,7 @@ mod catch_up;
 mod channels;
 mod damage;
 mod disk_reads;
+mod feeds;
 mod frames;
 mod generations;
 mod maintenance;
@@ -36,6 +37,7 @@ use twinlog_consensus::{GroupId, MonotonicTime, ProcessId, Replica, ReplicaId, R
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Event, Storage, WriteSequence};
 
+use self::feeds::FeedTable;
 use self::generations::GenerationCheck;
 use self::maintenance::MaintenanceState;
 use self::status_requests::StatusRequest;
@@ -52,6 +54,7 @@ use crate::lifecycle::Lifecycle;
 pub struct Shard {
     context: ShardContext,
     groups: GroupTable,
+    feeds: FeedTable,
     next_tick_at: MonotonicTime,
     /// No later than the next tick and the next deadline of a failure detector.
     detection_deadline: MonotonicTime,
@@ -129,7 +132,7 @@ impl Shard {
         let context = &self.context;
         let deadlines = [
             context.scheduler.get_next_deadline(context.now.monotonic),
-            (!self.status_requests.is_empty()).then_some(context.now.monotonic),
+            (!self.status_requests.is_empty() || self.feeds.has_due_sessions()).then_some(context.now.monotonic),
             context.storage.get_next_deadline(),
             context.channels.get_next_deadline(),
             context.calls.credit_waits.get_next_deadline(),
@@ -213,12 +216,14 @@ impl Shard {
         let awaited_probe = self.get_awaited_probe();
         self.step_witness(|witness, io| witness.output_calls(io, awaited_probe));
         self.context.calls.output_replies(&mut self.context.outputs);
+        self.feeds.answer_polls(&mut self.context, &self.groups);
         self.schedule_detection();
     }
 
     fn handle_tick(&mut self) {
         self.check_links();
         self.expire_calls();
+        self.feeds.handle_tick(&mut self.context);
         self.advance_damage_tracking();
         self.reconcile_unconverged_groups();
         self.check_generations();
@@ -235,6 +240,7 @@ impl Shard {
         while let Some(group_id) = self.context.scheduler.pop_ready_group() {
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.process_changes(&mut self.context);
+                self.feeds.record_change(group_id);
             }
         }
     }

@@ -108,6 +108,7 @@ impl Shard {
             are_links_open: false,
             maintenance: Default::default(),
             generation_check: Default::default(),
+            feeds: Default::default(),
             status_requests: Vec::new(),
             durable_admin_replies: Default::default(),
         };

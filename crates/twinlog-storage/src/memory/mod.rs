@@ -5,6 +5,7 @@ pub(crate) mod checkpoint_watch;
 mod group_log;
 pub(crate) mod key_table;
 pub(crate) mod memtable;
+mod recent_records;
 mod replica_table;
 mod retention_estimate;
 

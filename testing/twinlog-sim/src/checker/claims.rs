@@ -28,7 +28,7 @@ impl Checker {
             Request::ListCredits(list) => Some(list.group),
             Request::ReadEntries(list) => Some(list.group),
             Request::Reconcile(reconcile) => Some(reconcile.group),
-            Request::Deliver(_) => None,
+            Request::Deliver(_) | Request::Fetch(_) => None,
         };
         let group =
             group.ok_or_else(|| violation!(RequestOutcome, "a dispatcher sends {request:?} without a group"))?;

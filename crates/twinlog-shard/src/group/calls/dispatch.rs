@@ -49,7 +49,7 @@ impl Group {
             Request::DeleteCursor(request) => self.delete_cursor(context, Call { caller, request }),
             Request::Seal(request) => self.start_seal(context, Call { caller, request }),
             Request::Reconcile(request) => self.start_reconciliation(context, Call { caller, request }),
-            Request::Deliver(_) => unreachable!("a delivery has no group"),
+            Request::Deliver(_) | Request::Fetch(_) => unreachable!("the call has no group"),
             Request::Get(_)
             | Request::ListCursors(_)
             | Request::Read(_)

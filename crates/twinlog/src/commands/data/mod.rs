@@ -1,6 +1,7 @@
 //! The commands that write and read records.
 
 pub mod append;
+mod consume;
 pub mod credits;
 pub mod cursor;
 pub mod export;

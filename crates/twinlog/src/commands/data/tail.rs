@@ -2,21 +2,30 @@
 
 use std::io::Write;
 
-use twinlog_client::SubscribeRequest;
+use anyhow::ensure;
+use clap::builder::NonEmptyStringValueParser;
+use twinlog_client::{ConsumeRequest, GroupPosition, SubscribeRequest};
 use twinlog_net::{LogOptions, initialize_logging};
 
-use super::record_format::{
-    RecordSource, warn_of_partial_end, warn_of_partial_start, write_json_line, write_text_line,
-};
+use super::consume::{PagePrinter, print_consumed_records};
 use super::{CommonArguments, retry_after_trims};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
-/// Print the records of a group as they are committed, across failovers
+/// Print the records of groups as they are committed, across failovers
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The group
-    #[arg(long, value_name = "G")]
-    group: u32,
+    /// The groups. With several, each line starts with its group
+    #[arg(long, value_name = "G,...", value_delimiter = ',', required_unless_present = "all")]
+    group: Vec<u32>,
+    /// Follow every group
+    #[arg(long, conflicts_with = "group")]
+    all: bool,
+    /// Start at this stored cursor, or without one at the oldest record, and commit it each second
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new(), conflicts_with_all = ["from", "last"])]
+    cursor: Option<String>,
+    /// Print a record only once it is on both replicas
+    #[arg(long)]
+    two_copies: bool,
     /// Start at this offset
     #[arg(long, value_name = "OFFSET", conflicts_with = "last")]
     from: Option<u64>,
@@ -36,7 +45,17 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // The subscription logs a warning while its group is unavailable.
     initialize_logging(&LogOptions::default())?;
-    let Arguments { group, generation, .. } = arguments;
+    let (generation, shows_group) = (arguments.generation, arguments.group.len() != 1);
+    let remaining_count = arguments.count.unwrap_or(usize::MAX);
+    let mut printer = PagePrinter { is_json: arguments.common.output.json, shows_group, remaining_count };
+    // A subscription also works below format version 5.
+    if shows_group || arguments.cursor.is_some() || arguments.two_copies {
+        let request = create_consume_request(&arguments)?;
+        return arguments
+            .common
+            .run_with_client(async |client| print_consumed_records(&client, request, printer).await);
+    }
+    let group = arguments.group[0];
     arguments.common.run_with_client(async |client| {
         let start_subscription = async || {
             let from_offset = match arguments.from {
@@ -53,34 +72,36 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 Some(0) => None,
                 _ => subscription.receive_records().await.transpose()?,
             };
-            Ok((subscription, from_offset, first_page))
+            Ok((subscription, first_page))
         };
-        let (mut subscription, from_offset, mut next_page) =
+        let (mut subscription, mut next_page) =
             retry_after_trims(&client, || arguments.from.is_none(), start_subscription).await?;
         let mut stdout = open_buffered_stdout();
-        let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
         while let Some(page) = next_page.take() {
-            let source = RecordSource::new(&client, page.header.unwrap_or_default());
-            let records = &page.records[..page.records.len().min(remaining_count)];
-            if page.starts_inside_append {
-                warn_of_partial_start(from_offset);
-            }
-            let result = records.iter().try_for_each(|record| match arguments.common.output.json {
-                true => write_json_line(&mut stdout, &source, record),
-                false => write_text_line(&mut stdout, record),
-            });
-            result.and_then(|()| stdout.flush()).map_err(convert_stdout_error)?;
-            remaining_count -= records.len();
-            if let Some(last) = records.last()
-                && records.len() < page.records.len()
-                && !last.last_in_append
-            {
-                warn_of_partial_end(last.offset);
-            }
-            if remaining_count > 0 {
+            printer.write_page(&mut stdout, &client, &page)?;
+            stdout.flush().map_err(convert_stdout_error)?;
+            if printer.remaining_count > 0 {
                 next_page = subscription.receive_records().await.transpose()?;
             }
         }
         Ok(())
+    })
+}
+
+fn create_consume_request(arguments: &Arguments) -> anyhow::Result<ConsumeRequest> {
+    let Arguments { from, generation, two_copies, .. } = *arguments;
+    ensure!(from.is_none() || arguments.group.len() == 1, "--from needs exactly one group");
+    ensure!(
+        generation.is_none() || from.is_some(),
+        "--generation needs --from, unless it is the only option of one group"
+    );
+    let create_position =
+        |offset| GroupPosition { group: arguments.group[0], offset, generation: generation.unwrap_or(0) };
+    Ok(ConsumeRequest {
+        groups: arguments.group.clone(),
+        positions: from.map(create_position).into_iter().collect(),
+        cursor: arguments.cursor.clone().unwrap_or_default(),
+        last_records: arguments.cursor.is_none().then_some(arguments.last),
+        two_copies,
     })
 }

@@ -4,6 +4,7 @@ mod backups;
 mod calls;
 mod clocks;
 mod commands;
+mod consumers;
 mod cursors;
 mod damage;
 mod exports;

@@ -1,0 +1,202 @@
+//! Runs a [`ConsumerState`] on a client, and commits its cursor.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use futures::stream::{self, StreamExt};
+use prost::Message;
+use tokio::runtime::Handle;
+use tokio::task::{JoinError, JoinSet};
+use twinlog_proto::limits::MAX_REPLY_BYTES;
+
+use crate::consumer::{CallId, ConsumerCall, ConsumerState};
+use crate::{CallResult, Client, CommitCursorRequest, ConsumeRequest, Error, ErrorCode, GroupPosition, ReadReply};
+
+const MAX_CONCURRENT_READS: usize = 16;
+/// A node charges the memory of these reads to the budget of one stream.
+const MAX_CONCURRENT_READS_IN_NODE: usize = 4;
+/// Keeps the commit of thousands of groups from delaying payments.
+const MAX_CONCURRENT_COMMITS: usize = 256;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The committed records of a set of groups. Those of one group come in offset order, without gaps or repeats.
+///
+/// It requests records only as far as it is polled. It waits through any outage, and an unavailable group does not stop
+/// the others. It ends with a permanent error, such as `OFFSET_OUT_OF_RANGE` or `GENERATION_MISMATCH`.
+///
+/// ```no_run
+/// # use twinlog_client::*;
+/// # async fn run_example(client: Client) -> Result<(), Error> {
+/// let mut consumer = client.consume(ConsumeRequest { cursor: "billing".into(), ..ConsumeRequest::default() })?;
+/// let mut commit_time = std::time::Instant::now();
+/// loop {
+///     for page in consumer.receive_pages().await? {
+///         println!("group {}: {} records", page.get_next_position().group, page.records.len());
+///     }
+///     if commit_time.elapsed().as_secs() >= 1 {
+///         consumer.commit_cursor().await?;
+///         commit_time = std::time::Instant::now();
+///     }
+/// }
+/// # }
+/// ```
+pub struct Consumer {
+    client: Client,
+    runtime: Handle,
+    state: ConsumerState,
+    calls: JoinSet<(CallId, CallResult)>,
+    error: Option<Error>,
+    cursor: CursorCommitter,
+    next_warning_time: Instant,
+}
+
+impl Consumer {
+    pub(super) fn new(
+        client: Client,
+        runtime: Handle,
+        request: ConsumeRequest,
+        is_in_node: bool,
+    ) -> Result<Self, Error> {
+        let cursor = CursorCommitter::new(client.clone(), &request.cursor);
+        let read_count = if is_in_node { MAX_CONCURRENT_READS_IN_NODE } else { MAX_CONCURRENT_READS };
+        let state = ConsumerState::new(request, &client.get_metadata(), read_count, rand::random())?;
+        Ok(Self {
+            client,
+            runtime,
+            state,
+            calls: JoinSet::new(),
+            error: None,
+            cursor,
+            next_warning_time: Instant::now(),
+        })
+    }
+
+    /// Waits for the next pages, each of which ends with a whole append. Every group gets a first page, even without
+    /// records. If this future is dropped, the next call continues without a gap.
+    pub async fn receive_pages(&mut self) -> Result<Vec<ReadReply>, Error> {
+        while self.state.get_pages_mut().is_empty() {
+            self.error.clone().map_or(Ok(()), Err)?;
+            self.start_calls();
+            let result = self.calls.join_next().await.expect("every group has a call or a feed");
+            self.handle_result(result);
+            while let Some(result) = self.calls.try_join_next() {
+                self.handle_result(result);
+            }
+            self.warn_of_stall();
+        }
+        self.start_calls();
+        // The pages must fit into one gRPC message.
+        let (queue, mut byte_count) = (self.state.get_pages_mut(), 0);
+        let fits_reply = |page: &&ReadReply| {
+            byte_count += page.encoded_len();
+            byte_count <= MAX_REPLY_BYTES
+        };
+        let page_count = queue.iter().take_while(fits_reply).count().max(1);
+        let pages: Vec<_> = queue.drain(..page_count).collect();
+        self.cursor.record_positions(pages.iter().map(ReadReply::get_next_position));
+        Ok(pages)
+    }
+
+    /// Moves the request's `cursor` past every page that was returned before this call. See [`CursorCommitter::commit_positions`].
+    pub fn commit_cursor(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.cursor.commit_positions()
+    }
+
+    /// Returns the groups whose leader has not answered for a second, with the cause.
+    pub fn get_stalled_groups(&self) -> &BTreeMap<u32, Error> {
+        self.state.get_failures()
+    }
+
+    /// Returns about how much memory the consumer takes while it is behind.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.state.estimate_memory_bytes()
+    }
+
+    fn start_calls(&mut self) {
+        if self.error.is_some() {
+            return;
+        }
+        for ConsumerCall { id, node_id, request, delay, timeout } in self.state.take_calls() {
+            let client = self.client.clone();
+            let call = async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                (id, Box::pin(client.execute_request(node_id, request, timeout)).await)
+            };
+            self.calls.spawn_on(call, &self.runtime);
+        }
+    }
+
+    fn handle_result(&mut self, result: Result<(CallId, CallResult), JoinError>) {
+        let result = result.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error.to_string()));
+        if let Err(error) = result.and_then(|(id, result)| self.state.handle_result(id, result)) {
+            (self.error, self.calls) = (Some(error), JoinSet::new());
+        }
+    }
+
+    fn warn_of_stall(&mut self) {
+        let failures = self.state.get_failures();
+        if let Some((group, error)) = failures.first_key_value()
+            && Instant::now() >= self.next_warning_time
+        {
+            self.next_warning_time = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(group_count = failures.len(), group, %error, "a consumer is waiting for groups");
+        }
+    }
+}
+
+/// Collects the positions that a program has processed, and commits them to a plain cursor. Clones share them.
+///
+/// A program that processes pages later than it receives them uses its own, instead of [`Consumer::commit_cursor`].
+#[derive(Clone)]
+pub struct CursorCommitter {
+    client: Client,
+    name: Arc<str>,
+    uncommitted_positions: Arc<Mutex<HashMap<u32, GroupPosition>>>,
+}
+
+impl CursorCommitter {
+    /// Creates a committer for the cursor `name`.
+    pub fn new(client: Client, name: &str) -> Self {
+        Self { client, name: name.into(), uncommitted_positions: Arc::default() }
+    }
+
+    /// Records that the records before `positions` are processed.
+    pub fn record_positions(&self, positions: impl IntoIterator<Item = GroupPosition>) {
+        if !self.name.is_empty() {
+            self.lock_positions().extend(positions.into_iter().map(|position| (position.group, position)));
+        }
+    }
+
+    /// Commits the positions that were recorded before this call: one write in each group that has advanced. The future
+    /// can run while the program receives further pages. After an error, the next call repeats the writes that have failed.
+    pub fn commit_positions(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        let (committer, positions) = (self.clone(), Vec::from_iter(self.lock_positions().values().copied()));
+        async move {
+            if committer.name.is_empty() {
+                return Err(Error::invalid_argument("the consumer's request has no cursor"));
+            }
+            let commits = stream::iter(positions).map(|position| committer.commit_position(position));
+            commits.buffer_unordered(MAX_CONCURRENT_COMMITS).collect::<Vec<_>>().await.into_iter().collect()
+        }
+    }
+
+    async fn commit_position(&self, position: GroupPosition) -> Result<(), Error> {
+        let (GroupPosition { group, offset, generation }, name) = (position, self.name.to_string());
+        self.client
+            .commit_cursor(CommitCursorRequest { group, name, offset, generation, ..Default::default() })
+            .await?;
+        let mut positions = self.lock_positions();
+        if positions.get(&group) == Some(&position) {
+            positions.remove(&group);
+        }
+        Ok(())
+    }
+
+    fn lock_positions(&self) -> MutexGuard<'_, HashMap<u32, GroupPosition>> {
+        self.uncommitted_positions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,309 @@
+//! The state machine of a consumer, without I/O or clock reads.
+//!
+//! Each group has exactly one source at a time, so pages never race. `ListCursors` finds its leader and its offsets. The
+//! leader's [`Feed`] then delivers it from memory. `Read` delivers what the feed cannot, also through another node.
+//! Only these two linearizable calls can end the consumer with an error.
+
+mod feed;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use twinlog_core::Backoff;
+use twinlog_proto::limits::{DEFAULT_READ_BYTES, MAX_FETCH_BYTES, MAX_READ_RECORDS};
+use twinlog_proto::v1::{FetchReply, FetchRequest};
+
+use self::feed::{Feed, FetchId};
+use crate::{
+    CallResult, ClusterMetadata, ConsumeRequest, Error, ErrorCode, GroupPosition, ListCursorsReply, ListCursorsRequest,
+    ReadReply, ReadRequest, Request,
+};
+
+/// The timeout of a group's call. After the first one, the group counts as stalled.
+const CALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time between the status calls of many groups, which would otherwise delay commits.
+const STATUS_SPACING: Duration = Duration::from_micros(50);
+/// Without a feed, a group is polled after this time for each group of the consumer, or else [`RETRY_DELAY`].
+const POLL_SPACING: Duration = Duration::from_micros(250);
+/// The sum of the `max_bytes` of all feeds, unless that leaves one less than [`MIN_FETCH_BYTES`].
+const TOTAL_FETCH_BYTES: usize = 2 << 20;
+const MIN_FETCH_BYTES: usize = 4 << 10;
+/// A group's state, and its call while it has no watch.
+const GROUP_BYTES: usize = 1 << 10;
+
+/// Identifies a call of a consumer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallId {
+    Status { group: u32 },
+    Page { group: u32 },
+    Fetch(FetchId),
+}
+
+/// A call that the driver starts after `delay`, and whose result it passes to [`ConsumerState::handle_result`].
+pub struct ConsumerCall {
+    pub id: CallId,
+    /// `None` for a call that is routed to its group's leader.
+    pub node_id: Option<u32>,
+    pub request: Request,
+    pub delay: Duration,
+    pub timeout: Duration,
+}
+
+#[derive(Default)]
+struct GroupState {
+    /// After the last queued page. It is tentative until the first one.
+    position: GroupPosition,
+    has_first_page: bool,
+    /// The calls that have failed since the last success.
+    failure_count: u32,
+}
+
+/// The positions of a consumer, and the pages that it has not returned yet.
+pub struct ConsumerState {
+    request: ConsumeRequest,
+    given_positions: HashMap<u32, GroupPosition>,
+    groups: HashMap<u32, GroupState>,
+    failures: BTreeMap<u32, Error>,
+    /// The groups that wait for a `Read`.
+    read_queue: VecDeque<u32>,
+    unused_read_count: usize,
+    feeds: BTreeMap<u32, Feed>,
+    changed_node_ids: BTreeSet<u32>,
+    fetch_template: FetchRequest,
+    last_session_id: u64,
+    memory_bytes: usize,
+    calls: Vec<ConsumerCall>,
+    pages: VecDeque<ReadReply>,
+}
+
+impl ConsumerState {
+    /// `seed` must be random, because consumers can share a connection.
+    pub fn new(
+        request: ConsumeRequest,
+        metadata: &ClusterMetadata,
+        max_concurrent_reads: usize,
+        seed: u64,
+    ) -> Result<Self, Error> {
+        let groups = request.validate_and_list_groups(metadata)?;
+        let feed_count = metadata.nodes.len().min(groups.len()).max(1);
+        let max_bytes = (TOTAL_FETCH_BYTES / feed_count).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES);
+        let read_bytes = groups.len().min(max_concurrent_reads) * DEFAULT_READ_BYTES;
+        let mut state = Self {
+            given_positions: request.positions.iter().map(|position| (position.group, *position)).collect(),
+            groups: groups.iter().map(|group| (*group, GroupState::default())).collect(),
+            failures: BTreeMap::new(),
+            read_queue: VecDeque::new(),
+            unused_read_count: max_concurrent_reads,
+            feeds: BTreeMap::new(),
+            changed_node_ids: BTreeSet::new(),
+            fetch_template: FetchRequest {
+                two_copies: request.two_copies,
+                max_bytes: max_bytes as u32,
+                ..Default::default()
+            },
+            last_session_id: seed,
+            memory_bytes: groups.len() * GROUP_BYTES + feed_count * 2 * max_bytes + read_bytes,
+            calls: Vec::new(),
+            pages: VecDeque::new(),
+            request,
+        };
+        state.request_statuses(groups);
+        Ok(state)
+    }
+
+    /// Returns about how much memory the consumer takes while it is behind.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Returns the errors of the groups whose last call has failed.
+    pub fn get_failures(&self) -> &BTreeMap<u32, Error> {
+        &self.failures
+    }
+
+    /// Returns the queued pages. To bound them, the driver handles results only after it has removed all.
+    pub fn get_pages_mut(&mut self) -> &mut VecDeque<ReadReply> {
+        &mut self.pages
+    }
+
+    /// Returns the calls that the results so far have made due.
+    pub fn take_calls(&mut self) -> Vec<ConsumerCall> {
+        while self.unused_read_count > 0
+            && let Some(group) = self.read_queue.pop_front()
+        {
+            self.unused_read_count -= 1;
+            let GroupPosition { offset: from_offset, generation, .. } = self.groups[&group].position;
+            // Neither this limit nor the default of `max_bytes` cuts an append.
+            let max_records = MAX_READ_RECORDS as u32 / 4;
+            let request = ReadRequest { group, from_offset, generation, max_records, ..Default::default() };
+            self.add_group_call(CallId::Page { group }, group, request.into(), Duration::ZERO);
+        }
+        while let Some(node_id) = self.changed_node_ids.pop_first() {
+            let feed = self.feeds.entry(node_id).or_default();
+            while let Some((request, delay)) = feed.take_request(&self.fetch_template, &mut self.last_session_id) {
+                let id =
+                    CallId::Fetch(FetchId { node_id, session_id: request.session_id, is_poll: request.wait_ms > 0 });
+                let (request, timeout) = (request.into(), feed.get_timeout());
+                self.calls.push(ConsumerCall { id, node_id: Some(node_id), request, delay, timeout });
+            }
+        }
+        std::mem::take(&mut self.calls)
+    }
+
+    /// Applies the result of a call. An error ends the consumer. The pages that were queued before it stay valid.
+    pub fn handle_result(&mut self, id: CallId, result: CallResult) -> Result<(), Error> {
+        let (group, result) = match id {
+            CallId::Fetch(id) => {
+                self.handle_fetch_result(id, result.try_into());
+                return Ok(());
+            }
+            CallId::Status { group } => (group, result.try_into().and_then(|reply| self.handle_status(group, reply))),
+            CallId::Page { group } => {
+                self.unused_read_count += 1;
+                (group, result.try_into().map(|page| self.handle_read_page(group, page)))
+            }
+        };
+        let state = self.groups.get_mut(&group).expect("the consumer has the group");
+        let Err(error) = result else {
+            state.failure_count = 0;
+            self.failures.remove(&group);
+            return Ok(());
+        };
+        if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) {
+            // The status decides whether the trim has passed a position, or only a tentative start.
+            self.request_status(group, Duration::ZERO);
+        } else if is_transient(&error) {
+            state.failure_count = state.failure_count.saturating_add(1);
+            self.failures.insert(group, error);
+            self.request_status(group, RETRY_DELAY);
+        } else {
+            return Err(Error { message: format!("group {group}: {}", error.message), ..error });
+        }
+        Ok(())
+    }
+
+    fn add_group_call(&mut self, id: CallId, group: u32, request: Request, delay: Duration) {
+        let timeout = CALL_TIMEOUT.with_failure_count(self.groups[&group].failure_count.saturating_add(1)).get_delay();
+        self.calls.push(ConsumerCall { id, node_id: None, request, delay, timeout });
+    }
+
+    fn request_status(&mut self, group: u32, delay: Duration) {
+        let request = ListCursorsRequest { group, name: self.request.cursor.clone(), ..Default::default() };
+        self.add_group_call(CallId::Status { group }, group, request.into(), delay);
+    }
+
+    fn request_statuses(&mut self, groups: impl IntoIterator<Item = u32>) {
+        (0..).zip(groups).for_each(|(index, group)| self.request_status(group, STATUS_SPACING * index));
+    }
+
+    /// Returns the position that the group must continue from, if it has one.
+    fn find_required_position(&self, group: u32, status: &ListCursorsReply) -> Result<Option<GroupPosition>, Error> {
+        let (state, header) = (&self.groups[&group], status.header.unwrap_or_default());
+        let generation = header.generation;
+        let cursor = status.cursors.iter().find(|cursor| cursor.name == self.request.cursor);
+        let (position, advice) = match (self.given_positions.get(&group), cursor) {
+            _ if state.has_first_page => (state.position, String::new()),
+            (Some(given), _) if given.generation == 0 => (GroupPosition { generation, ..*given }, String::new()),
+            (Some(given), _) => (*given, String::new()),
+            (None, Some(cursor)) => (
+                GroupPosition { group, offset: cursor.offset, generation: cursor.generation },
+                format!("; `twinlog cursor set {} --to stored` accepts that", cursor.name),
+            ),
+            (None, None) => return Ok(None),
+        };
+        let (offset, offsets) = (position.offset, status.start_offset..=status.end_offset);
+        let (code, message) = if position.generation != generation {
+            let message = format!(
+                "offset {offset} is of generation {}, but the group is in generation {generation}, which may lack \
+                 records that were delivered{advice}",
+                position.generation
+            );
+            (ErrorCode::GenerationMismatch, message)
+        } else if !offsets.contains(&offset) {
+            (ErrorCode::OffsetOutOfRange, format!("offset {offset} is outside the retained range {offsets:?}"))
+        } else {
+            return Ok(Some(position));
+        };
+        Err(Error::not_applied(code, message).with_header(header))
+    }
+
+    fn handle_status(&mut self, group: u32, status: ListCursorsReply) -> Result<(), Error> {
+        let required_position = self.find_required_position(group, &status)?;
+        let ListCursorsReply { header, start_offset, end_offset, two_copy_offset, .. } = status;
+        let position = required_position.unwrap_or_else(|| {
+            let offset = end_offset.saturating_sub(self.request.last_records.unwrap_or(u64::MAX)).max(start_offset);
+            GroupPosition { group, offset, generation: header.unwrap_or_default().generation }
+        });
+        self.groups.entry(group).or_default().position = position;
+        if required_position.is_none() && position.offset < end_offset {
+            self.read_queue.push_back(group);
+            return Ok(());
+        }
+        let next_offset = position.offset;
+        let page = ReadReply { header, start_offset, end_offset, two_copy_offset, next_offset, ..Default::default() };
+        let has_more = self.queue_page(page);
+        self.watch_group(group, header.unwrap_or_default().leader_node_id, has_more);
+        Ok(())
+    }
+
+    fn handle_read_page(&mut self, group: u32, page: ReadReply) {
+        let leader_node_id = page.header.unwrap_or_default().leader_node_id;
+        if self.queue_page(page) {
+            self.read_queue.push_back(group);
+        } else {
+            self.watch_group(group, leader_node_id, false);
+        }
+    }
+
+    /// Queues the part of `page` that may be delivered, and advances its group. Returns whether the group has more.
+    fn queue_page(&mut self, mut page: ReadReply) -> bool {
+        let Some(state) = self.groups.get_mut(&page.header.unwrap_or_default().group) else { return false };
+        let limit_offset = if self.request.two_copies { page.two_copy_offset } else { page.end_offset };
+        if page.next_offset > limit_offset {
+            page.next_offset = limit_offset.max(state.position.offset);
+            page.records.retain(|record| record.offset < limit_offset);
+        }
+        let has_advanced = std::mem::replace(&mut state.position.offset, page.next_offset) < page.next_offset;
+        let has_more = page.next_offset < limit_offset;
+        if !std::mem::replace(&mut state.has_first_page, true) || has_advanced {
+            self.pages.push_back(page);
+        }
+        has_more
+    }
+
+    fn watch_group(&mut self, group: u32, leader_node_id: u32, has_more: bool) {
+        self.changed_node_ids.insert(leader_node_id);
+        if self.feeds.entry(leader_node_id).or_default().add_watch(self.groups[&group].position) {
+            return;
+        }
+        if has_more {
+            self.read_queue.push_back(group);
+        } else {
+            self.request_status(group, RETRY_DELAY.max(POLL_SPACING * self.groups.len() as u32));
+        }
+    }
+
+    fn handle_fetch_result(&mut self, id: FetchId, result: Result<FetchReply, Error>) {
+        let Some(feed) = self.feeds.get_mut(&id.node_id).filter(|feed| feed.expects_result(id)) else { return };
+        let Ok(FetchReply { pages, mut lost_groups, mut lagging_groups }) = result else {
+            let groups = feed.record_failure();
+            return self.request_statuses(groups);
+        };
+        feed.record_success(id);
+        self.changed_node_ids.insert(id.node_id);
+        lost_groups.retain(|group| feed.remove_watch(*group));
+        lagging_groups.retain(|group| feed.remove_watch(*group));
+        for page in pages {
+            self.queue_page(page);
+        }
+        self.request_statuses(lost_groups);
+        self.read_queue.extend(lagging_groups);
+    }
+}
+
+fn is_transient(error: &Error) -> bool {
+    error.repair_pending
+        || matches!(error.code(), ErrorCode::DeadlineExceeded | ErrorCode::Overloaded | ErrorCode::Unavailable)
+}

@@ -1,0 +1,106 @@
+//! `Consume`: runs the Rust client's consumer for a gRPC caller.
+//!
+//! The consumer is polled only after the previous reply has been sent, so a slow caller holds one reservation.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+use twinlog_client::{Client, Consumer};
+use twinlog_core::ClusterVersion;
+use twinlog_proto::v1::{ClusterMetadata, ConsumeReply, Error, ErrorCode, StalledGroup};
+
+use super::{
+    Caller,
+    caller::CallStream,
+    decoding::decode_request,
+    framing::encode_message,
+    writer::{MessageWriter, StreamClosed, StreamEnd, refuse_request},
+};
+use crate::{budget::Priority, shard_handle::create_stopping_error};
+
+/// One reply in this interval lists the stalled groups, also on an idle stream.
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps that reply within the size of a gRPC message.
+const MAX_STALLED_GROUPS: usize = 8192;
+
+/// Serves `stream` on the thread for consumers.
+pub(super) fn spawn_consumer(mut stream: CallStream) {
+    let backend = stream.caller.get_backend();
+    match backend.consumer_host.get_client(&backend.metadata) {
+        Ok((client, runtime)) => drop(runtime.spawn(serve_consumer(stream, client))),
+        Err(error) => refuse_request(&mut stream.response, error),
+    }
+}
+
+async fn serve_consumer(stream: CallStream, client: Client) -> Result<(), StreamClosed> {
+    let CallStream { caller, mut reader, mut response } = stream;
+    let admission = async {
+        if !caller.get_backend().metadata.get_usable()?.allows_format_version(ClusterVersion::V5) {
+            return Err(Error::upgrade_not_finalized("Consume", ClusterVersion::V5));
+        }
+        let permit = caller.admit_long_call()?;
+        let consumer = client.consume(decode_request(reader.read_only_message().await?)?)?;
+        caller.check_budget(Priority::NewSubscription, consumer.estimate_memory_bytes())?;
+        Ok((permit, caller.get_budget().force_charge(consumer.estimate_memory_bytes()), consumer))
+    };
+    let admission = admission.await.map_err(|error| refuse_request(&mut response, error));
+    let Ok((_permit, _charge, consumer)) = admission else { return Ok(()) };
+    let mut writer = MessageWriter::start_response(&mut response, caller.get_budget().clone())?;
+    let Err(end) = send_replies(&caller, &client, consumer, &mut writer).await;
+    writer.end_stream(end)
+}
+
+async fn send_replies(
+    caller: &Caller,
+    client: &Client,
+    mut consumer: Consumer,
+    writer: &mut MessageWriter,
+) -> Result<Infallible, StreamEnd> {
+    let draining = caller.get_backend().shard.get_draining_token();
+    let mut status_time = Instant::now() + STATUS_INTERVAL;
+    loop {
+        let reply = if Instant::now() >= status_time {
+            status_time = Instant::now() + STATUS_INTERVAL;
+            create_status_reply(caller, client, &consumer)?
+        } else {
+            let pages = draining.run_until_cancelled(timeout_at(status_time, consumer.receive_pages()));
+            let Ok(pages) = writer.run_until_closed(pages).await?.ok_or_else(create_stopping_error)? else { continue };
+            ConsumeReply { pages: pages?, stalled_groups: Vec::new() }
+        };
+        send_reply(caller, writer, reply).await?;
+    }
+}
+
+/// Every record of the stream passes through here. It was read with the node's certificate.
+async fn send_reply(caller: &Caller, writer: &mut MessageWriter, reply: ConsumeReply) -> Result<(), StreamEnd> {
+    writer.queue_bytes(encode_message(&reply, caller.get_budget()));
+    drop(reply);
+    while writer.has_unsent_bytes() {
+        caller.send_chunk_or_reset(writer).await?;
+    }
+    Ok(())
+}
+
+/// Fails if groups stall because this node is cut off, so that the caller continues at another one.
+fn create_status_reply(caller: &Caller, client: &Client, consumer: &Consumer) -> Result<ConsumeReply, Error> {
+    let (backend, stalled_groups) = (caller.get_backend(), consumer.get_stalled_groups());
+    let metadata = backend.metadata.get_usable()?;
+    client.update_metadata(metadata.clone());
+    let describe_stall = |group: &u32| describe_stall(&metadata, backend.metadata.get_node_id(), *group);
+    let stalled_groups: Vec<_> = stalled_groups.keys().take(MAX_STALLED_GROUPS).map(describe_stall).collect();
+    if let (Some(stall), Some(reason)) = (stalled_groups.first(), *backend.shard.subscribe_to_unready_reason().borrow())
+    {
+        let error = Error::not_applied(ErrorCode::Unavailable, reason.to_string());
+        return Err(Error { leader_address: stall.leader_address.clone(), leader_unreachable: true, ..error });
+    }
+    Ok(ConsumeReply { pages: Vec::new(), stalled_groups })
+}
+
+fn describe_stall(metadata: &ClusterMetadata, own_node_id: u32, group: u32) -> StalledGroup {
+    let own_rack = metadata.find_node(own_node_id).map(|node| &node.rack);
+    let node_ids = metadata.find_placement(group).into_iter().flat_map(|placement| placement.list_node_ids());
+    let remote_node =
+        node_ids.filter_map(|node_id| metadata.find_node(node_id)).find(|node| Some(&node.rack) != own_rack);
+    StalledGroup { group, leader_address: remote_node.map(|node| node.client_address.clone()).unwrap_or_default() }
+}
