@@ -28,6 +28,7 @@ CHECKS = {
     "walks": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "random_walks"],
     "simulation": ["-p", "twinlog-sim", "--tests"],
     "transfers": ["-p", "twinlog-sim", "--test", "simulation", "transfers::"],
+    "consumers": ["-p", "twinlog-sim", "--test", "simulation", "consumers::"],
     "storage": ["-p", "twinlog-storage", "--tests"],
     "cas service": ["-p", "twinlog-cas-server", "--tests"],
     "processes": ["-p", "twinlog", "--test", "process", "faults::", "--", "--skip", "tools::"],
@@ -65,6 +66,8 @@ class Mutation:
             return ["cas service"]
         if self.uses_real_processes:
             return ["processes"]
+        if self.rule == "consumers":
+            return ["consumers"]
         if self.rule.startswith("X"):
             return ["transfers"]
         if self.file.startswith("twinlog-storage/"):

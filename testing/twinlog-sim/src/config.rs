@@ -31,6 +31,8 @@ pub struct SimulationConfig {
     pub has_client_trims: bool,
     /// Whether one append in five requires two copies.
     pub has_two_copy_appends: bool,
+    /// Whether two consumers follow all groups. They need the newest format version.
+    pub has_consumers: bool,
     pub client_count: usize,
     /// New requests per second, over all clients.
     pub request_rate: f64,
@@ -75,6 +77,7 @@ impl SimulationConfig {
             disk_capacities: Vec::new(),
             has_client_trims: true,
             has_two_copy_appends: true,
+            has_consumers: false,
             client_count: 3,
             request_rate: 100.0,
             library_share: 0.0,

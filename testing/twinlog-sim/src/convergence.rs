@@ -54,6 +54,8 @@ impl Simulation {
             // Those requests may have filled a disk again.
             self.wait_until_converged()?;
         }
+        self.verify_consumers()?;
+        self.stop_consumers()?;
         self.run_until("the nodes release every call and repair all damage", CONVERGENCE_TIMEOUT, |simulation| {
             simulation.run_for(IDLE_POLL_INTERVAL)?;
             IDLE_GAUGES.iter().try_fold(true, |is_idle, name| Ok(is_idle && simulation.sum_metric(name)? == 0))

@@ -94,6 +94,7 @@ pub(crate) enum Event {
     EndFault(FaultId),
     RunController,
     StepBackup,
+    StepConsumers,
 }
 
 /// Events of the same time keep the order in which they were added.

@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use tracing::Level;
-use twinlog_sim::{Statistics, run_backup_seed, run_seed, run_transfer_seed};
+use twinlog_sim::{Statistics, run_backup_seed, run_consumer_seed, run_seed, run_transfer_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +35,9 @@ struct Arguments {
     /// Back up the cluster, and check the snapshots of the backup
     #[arg(long, conflicts_with = "transfers")]
     backup: bool,
+    /// Add consumers and their cursors to the load
+    #[arg(long, conflicts_with = "transfers")]
+    consumers: bool,
     /// The number of seeds that run in parallel [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -86,6 +89,8 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
             run_backup_seed(seed)
         } else if arguments.transfers {
             run_transfer_seed(seed)
+        } else if arguments.consumers {
+            run_consumer_seed(seed)
         } else {
             run_seed(seed)
         };

@@ -19,6 +19,7 @@ use crate::{
     Fault, Simulation, Target, Violation,
     checker::{Attempt, Contact, NodeView, OperationId},
     clock::convert_to_unix_ms,
+    consumers::CONSUMER_CLIENT_ID,
     event::{Event, ProcessKey},
     link::ConnectionId,
     records::{DiskBackup, RecordProgress},
@@ -391,6 +392,12 @@ impl Simulation {
         let node_id = key.node_id;
         let Some(process) = self.find_process(key) else { return Ok(()) };
         match output {
+            Output::ReadReply { client_id: CONSUMER_CLIENT_ID, call_id, reply } => {
+                self.consumers.record_reply(reply.build_call_reply(call_id))
+            }
+            Output::Replies { client_id: CONSUMER_CLIENT_ID, replies } => {
+                replies.into_iter().for_each(|reply| self.consumers.record_reply(reply))
+            }
             Output::ReadReply { call_id, reply, .. } => self.send_reply(key, reply.build_call_reply(call_id))?,
             Output::Replies { client_id: CHANNEL_CLIENT_ID, replies } => check_delivery_replies(&replies)?,
             Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,

@@ -107,6 +107,11 @@ pub fn run_backup_seed(seed: u64) -> Result<RunSummary, Violation> {
     })
 }
 
+/// Like [`run_seed`], with consumers and their cursors.
+pub fn run_consumer_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_panic(|| run_schedule(seed, SimulationConfig::add_consumers, false))
+}
+
 fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());

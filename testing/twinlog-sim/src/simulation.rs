@@ -13,6 +13,7 @@ use crate::{
     backup::SimulatedBackup,
     checker::Checker,
     client::Clients,
+    consumers::Consumers,
     copy::NodeCopy,
     event::{Event, EventQueue},
     library_client::LibraryClients,
@@ -41,6 +42,7 @@ pub struct Simulation {
     pub(crate) store: Store,
     pub(crate) clients: Clients,
     pub(crate) library: LibraryClients,
+    pub(crate) consumers: Consumers,
     pub(crate) operator: Operator,
     pub(crate) backup: Option<Box<SimulatedBackup>>,
     pub(crate) checker: Checker,
@@ -91,6 +93,7 @@ impl Simulation {
             store: Store::default(),
             clients: Clients::new(&config),
             library: LibraryClients::default(),
+            consumers: Consumers::default(),
             operator: Operator::default(),
             backup: None,
             checker: Checker::new(config.group_count as usize),
@@ -109,6 +112,7 @@ impl Simulation {
             simulation.set_disk_capacity(node_id, capacity_bytes);
         }
         simulation.create_library_clients();
+        simulation.start_consumers();
         simulation.schedule(Duration::ZERO, Event::CreateOperation);
         Ok(simulation)
     }
@@ -226,6 +230,7 @@ impl Simulation {
             Event::Library(event) => self.handle_library_event(event)?,
             Event::EndFault(fault_id) => self.end_fault(fault_id),
             Event::StepBackup => self.step_backup()?,
+            Event::StepConsumers => self.step_consumers()?,
             Event::RunController => self.run_controller()?,
         }
         Ok(true)

@@ -48,6 +48,7 @@ pub(crate) struct History {
     confirmed_sequences: BTreeMap<ProducerId, u64>,
     expired_producers: BTreeSet<ProducerId>,
     pub has_forgotten_producers: bool,
+    holding_cursors: BTreeMap<String, twinlog_state_machine::Cursor>,
 }
 
 /// What decides the latest records of keys at one point of a history.
@@ -237,12 +238,21 @@ impl History {
             Command::Renewal { header, outcome_index, .. } => {
                 self.idempotency_keys.renew_key(index, &header, outcome_index)?
             }
-            Command::TimeMark(_) | Command::SetCursor { .. } | Command::RecoveryMark(_) | Command::Seal { .. } => {}
+            Command::TimeMark(_) | Command::RecoveryMark(_) | Command::Seal { .. } => {}
+            Command::SetCursor { name, cursor } => match cursor.filter(|cursor| cursor.is_holding) {
+                Some(cursor) => drop(self.holding_cursors.insert(name.to_owned(), cursor)),
+                None => drop(self.holding_cursors.remove(name)),
+            },
             // Their outcomes stay here, so none of their sequences may be logged again.
             Command::ForgetProducers(_) => self.has_forgotten_producers = true,
             Command::Trim { before_offset } => {
                 let end_offset = state.end_offset;
                 require!(before_offset <= end_offset, RequestOutcome, "entry {index} trims beyond offset {end_offset}");
+                // A forced recovery logs a trim again that has lost its entry, and with it the commit that allowed it.
+                let generation = self.entry_ids.last().map_or(1, |entry_id| entry_id.generation.0);
+                let mut cursors = self.holding_cursors.values().filter(|cursor| cursor.generation == generation);
+                let passed = cursors.find(|cursor| before_offset > cursor.offset.max(self.start_offset));
+                require!(passed.is_none(), Retention, "entry {index} trims to {before_offset}, beyond {passed:?}");
                 self.start_offset = self.start_offset.max(before_offset);
                 self.trims.push(LogState { start_offset: self.start_offset, end_offset });
             }

@@ -7,6 +7,7 @@
 mod ages;
 mod claims;
 mod commit;
+mod consumers;
 mod history;
 mod idempotency;
 mod ledger;

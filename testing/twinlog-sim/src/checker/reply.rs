@@ -178,7 +178,7 @@ fn check_success(
 }
 
 /// Returns the number of nodes on which the record at `offset` is or was durable.
-fn count_copies(group: &GroupModel, history: &History, offset: u64) -> usize {
+pub(super) fn count_copies(group: &GroupModel, history: &History, offset: u64) -> usize {
     let index = history.append_indexes.range(..=offset).next_back().map(|(_, index)| index.0 as usize);
     index
         .and_then(|index| group.proposals.get(&history.entry_ids[index - 1]))

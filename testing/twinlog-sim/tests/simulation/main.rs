@@ -4,6 +4,7 @@ mod backups;
 mod cancelled_fences;
 mod capacity;
 mod clocks;
+mod consumers;
 mod damage;
 mod failover;
 mod generations;
