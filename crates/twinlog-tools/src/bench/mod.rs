@@ -3,6 +3,7 @@
 mod backup;
 mod cold_cache;
 mod collector;
+mod consumer;
 mod progress;
 mod recovery;
 mod run;
@@ -18,8 +19,8 @@ use twinlog_net::Network;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::{Witness, WitnessConfig};
 
-pub use self::schedule::FaultDriver;
 use self::{backup::BackupProcess, collector::Collector, run::Run};
+pub use self::{consumer::ConsumerKind, schedule::FaultDriver};
 use crate::{
     fleet::LoadPlacement,
     history::History,
@@ -55,6 +56,8 @@ pub struct BenchOptions {
     pub placement: LoadPlacement,
     /// Makes [`run_benchmark`] run a backup to this URL beside the load.
     pub backup_url: Option<String>,
+    /// Adds a consumer of all groups.
+    pub consumer: Option<ConsumerKind>,
 }
 
 /// What a run produced.

@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::{FutureExt, future::LocalBoxFuture};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, OptionFuture},
+};
 use tokio::{sync::watch, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use twinlog_proto::v1::ClusterMetadata;
@@ -17,22 +20,23 @@ use super::{
     BenchOptions, BenchOutcome, FaultDriver, Target,
     cold_cache::evict_until_end,
     collector::{CollectionJob, Collector, read_cursors},
+    consumer::run_consumer,
     progress::ProgressDisplay,
     recovery::{Snapshot, wait_for_recovery, watch_recovery},
     schedule::plan_faults,
     snapshots::{read_periodic_snapshots, read_snapshot, wait_for_settlement},
 };
 use crate::{
-    checker::{ViolationKind, check_history},
+    checker::{ViolationKind, check_deliveries, check_history},
     fleet::Fleet,
-    history::{ClusterSettings, FaultRecord, GroupLog, History, SnapshotRecord, Stream, UnpairedGroup},
+    history::{ClusterSettings, Deliveries, FaultRecord, GroupLog, History, SnapshotRecord, Stream, UnpairedGroup},
     load::{
         GroupCursor, LoadContext, LoadPlan, preload_accounts, preload_ledger, run_followers, run_load,
         run_on_own_thread,
     },
     local::LocalCluster,
     monitor::{Monitor, Samples},
-    report::{Measurements, Report},
+    report::{ConsumerReport, Measurements, Report},
     workload::{Endpoint, Workload},
 };
 
@@ -59,6 +63,7 @@ pub(super) struct Run<'a> {
     monitor_guard: DropGuard,
     followers: LocalBoxFuture<'static, Result<Vec<Stream>>>,
     snapshots: LocalBoxFuture<'static, Result<Vec<Result<SnapshotRecord, String>>>>,
+    deliveries: Option<LocalBoxFuture<'static, Result<Deliveries>>>,
     /// Tells the subscribers where to stop.
     end_offsets: watch::Sender<Option<Vec<u64>>>,
     _load_guard: DropGuard,
@@ -121,6 +126,11 @@ impl<'a> Run<'a> {
             stop: CancellationToken::new(),
         };
         let (end_offsets, end_offset_receiver) = watch::channel(None);
+        let deliveries = options.consumer.map(|kind| {
+            let (context, end_offsets) = (context.clone(), end_offsets.subscribe());
+            let consume_groups = async move || run_consumer(&context, kind, end_offsets).await;
+            run_on_own_thread("load-consume".into(), consume_groups).boxed_local()
+        });
         let follower_context = context.clone();
         let follow_groups = async move || run_followers(&follower_context, end_offset_receiver).await;
         let snapshot_context = context.clone();
@@ -139,6 +149,7 @@ impl<'a> Run<'a> {
             monitor: tokio::spawn(monitor.collect_samples()),
             followers: run_on_own_thread("load-follow".into(), follow_groups).boxed_local(),
             snapshots: run_on_own_thread("load-snapshot".into(), read_snapshots).boxed_local(),
+            deliveries,
             end_offsets,
             _load_guard: context.cancellation.clone().drop_guard(),
             context,
@@ -196,6 +207,7 @@ impl<'a> Run<'a> {
             }
         };
         streams.extend(self.followers.await?);
+        let deliveries = OptionFuture::from(self.deliveries).await.transpose()?;
         drop(self.monitor_guard);
 
         self.display.show_message("checking the history".into());
@@ -225,7 +237,14 @@ impl<'a> Run<'a> {
             samples: self.monitor.await?,
             term_growth: terms.map(|(first_term, last_term)| last_term.saturating_sub(*first_term)).collect(),
         };
-        Ok(BenchOutcome { report: Report::build_report(&history, &measurements, verdict), history })
+        let consumer = deliveries.map(|deliveries| {
+            let verified_records = check_deliveries(&history.groups, &deliveries, &mut verdict);
+            ConsumerReport::build_report(&history, &deliveries, verified_records)
+        });
+        Ok(BenchOutcome {
+            report: Report { consumer, ..Report::build_report(&history, &measurements, verdict) },
+            history,
+        })
     }
 }
 

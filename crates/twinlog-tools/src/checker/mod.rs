@@ -3,6 +3,7 @@
 //! The final log of a group gives the order of its operations, so each check takes linear time, and groups
 //! are checked in parallel.
 
+mod deliveries;
 mod fault_rules;
 mod group;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinlog_proto::v1::ErrorCode;
 
+pub use self::deliveries::check_deliveries;
 pub use self::fault_rules::accepts_unavailability;
 use crate::{
     history::{CreditMatches, History, Operation, Outcome, Stream, StreamRole},

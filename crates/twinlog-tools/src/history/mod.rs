@@ -3,6 +3,7 @@
 //! All times are microseconds since the start of the load.
 
 mod credits;
+mod deliveries;
 mod file;
 mod ledger;
 
@@ -13,6 +14,7 @@ use smallvec::SmallVec;
 
 pub use self::{
     credits::CreditMatches,
+    deliveries::{DeliveredPage, Deliveries},
     ledger::{
         CreditSummary, HoldSummary, LedgerEvent, LedgerRecord, SnapshotRecord, compute_change_digest, extend_ledger,
     },

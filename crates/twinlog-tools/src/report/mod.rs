@@ -2,6 +2,7 @@
 
 mod backup;
 mod comparison;
+mod consumer;
 mod html;
 mod latency;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use serde::Serialize;
 
 pub use self::backup::BackupReport;
 pub use self::comparison::ComparisonReport;
+pub use self::consumer::ConsumerReport;
 pub use self::latency::{LatencyRecorder, LatencySummary};
 use self::totals::{GROUP_CLASS_NAMES, KIND_NAMES, PHASE_NAMES, Phases, SecondTotals, Totals, find_longest_stall};
 pub use self::transfers::{TransferReport, TrialBalanceReport};
@@ -73,6 +75,8 @@ pub struct Report {
     pub floor: Option<ComparisonReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backup: Option<BackupReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub consumer: Option<ConsumerReport>,
 }
 
 /// The appends and payments of one load machine.
@@ -236,6 +240,7 @@ impl Report {
             transfers,
             floor: None,
             backup: None,
+            consumer: None,
             faults: history
                 .faults
                 .iter()

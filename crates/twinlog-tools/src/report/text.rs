@@ -88,6 +88,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "load machine {index}: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, CPU steal {steal}")?;
         }
         self.verdict.fmt(formatter)?;
+        self.consumer.iter().try_for_each(|consumer| write!(formatter, "\n\n{consumer}"))?;
         self.transfers.iter().try_for_each(|transfers| write!(formatter, "\n\n{transfers}"))
     }
 }

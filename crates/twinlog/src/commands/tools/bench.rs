@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use twinlog_net::{listen_for_termination, raise_open_file_limit};
-use twinlog_tools::bench::{BenchOptions, BenchOutcome, Target, run_benchmark, run_on_new_cluster};
+use twinlog_tools::bench::{BenchOptions, BenchOutcome, ConsumerKind, Target, run_benchmark, run_on_new_cluster};
 use twinlog_tools::fleet::{LoadPlacement, join_fleet, join_parent};
 use twinlog_tools::floor::measure_local_floor;
 use twinlog_tools::floor_relay::DEFAULT_FLUSH_THREADS;
@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Send calls straight to both replicas at all times, not only during the workload's faults
     #[arg(long)]
     always_direct: bool,
+    /// Also follow all groups with one consumer, verify its records and report their latency
+    #[arg(long, value_name = "KIND")]
+    consumer: Option<ConsumerKind>,
     /// Afterwards, measure the bare relay at the same rate on this machine
     #[arg(long, conflicts_with = "endpoints")]
     floor: bool,
@@ -112,6 +115,7 @@ async fn run_workload(arguments: &Arguments, workload: &Workload) -> anyhow::Res
         shows_progress: !arguments.quiet,
         backup_url: arguments.backup_to.clone(),
         is_always_direct: arguments.always_direct,
+        consumer: arguments.consumer,
         placement: arguments.placement.clone(),
     };
     let cluster = &arguments.cluster;
