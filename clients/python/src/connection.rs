@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use twinlog_client::{self as api, CallResult, Client, ClientConfig, Network, TlsOptions};
 
 use crate::completion_queue::{Completion, CompletionQueue, Recipient};
+use crate::cursors::{Position, convert_positions};
 use crate::operation::Operation;
 use crate::replies::{Record, convert_error, convert_result};
 use crate::reply_stream::ReplyStream;
@@ -110,6 +111,40 @@ impl Connection {
             Some((result.map_or_else(CallResult::Error, CallResult::Read), subscription))
         });
         Ok(ReplyStream::new(runtime, source))
+    }
+
+    /// After an error the stream repeats that error.
+    #[pyo3(signature = (*, groups=None, positions=Vec::new(), cursor=None, last_records=None, two_copies=false))]
+    fn create_consumer(
+        &self,
+        python: Python<'_>,
+        groups: Option<Vec<u32>>,
+        positions: Vec<Position>,
+        cursor: Option<String>,
+        last_records: Option<u64>,
+        two_copies: bool,
+    ) -> PyResult<ReplyStream> {
+        if groups.as_ref().is_some_and(Vec::is_empty) || cursor.as_ref().is_some_and(String::is_empty) {
+            return Err(PyValueError::new_err("groups or cursor is empty; pass None for all groups, or for no cursor"));
+        }
+        let (client, runtime) = self.client.get_with_runtime()?;
+        let (groups, cursor, positions) =
+            (groups.unwrap_or_default(), cursor.unwrap_or_default(), convert_positions(positions));
+        let consumer = client.consume(api::ConsumeRequest { groups, positions, cursor, last_records, two_copies });
+        let source =
+            stream::unfold(consumer.map_err(|error| convert_error(python, error))?, |mut consumer| async move {
+                let results = match consumer.receive_pages().await {
+                    Ok(pages) => pages.into_iter().map(CallResult::Read).collect(),
+                    Err(error) => vec![CallResult::Error(error)],
+                };
+                Some((results, consumer))
+            });
+        Ok(ReplyStream::from_batches(runtime, source))
+    }
+
+    fn commit_positions(&self, name: &str, positions: Vec<Position>) -> PyResult<Operation> {
+        let commit = |client: Client| client.commit_positions(name, convert_positions(positions));
+        self.create_read(commit, |python, ()| Ok(python.None()))
     }
 
     /// Starts with the page of `request`. After an error the stream repeats the failed page.

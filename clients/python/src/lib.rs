@@ -2,6 +2,7 @@
 
 mod completion_queue;
 mod connection;
+mod cursors;
 mod operation;
 mod pickling;
 mod record_list;
@@ -19,6 +20,7 @@ mod native {
     use crate::{
         completion_queue::CompletionQueue,
         connection::Connection,
+        cursors::{CommitCursorReply, Cursor, ListCursorsReply},
         operation::Operation,
         replies::{AppendReply, GetReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
         reply_stream::ReplyStream,

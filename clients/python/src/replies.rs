@@ -5,6 +5,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use twinlog_client::{self as api, CallResult, SystemRow};
 
+use crate::cursors::{Position, convert_commit, convert_cursor_list};
 use crate::pickling::{define_message_methods, define_reply_class};
 use crate::record_list::{DiscardHandler, RecordList};
 use crate::transfers::{Credit, Hold};
@@ -144,6 +145,7 @@ define_reply_class!(ReadReply {
     two_copy_offset: u64,
     incomplete: bool,
     starts_inside_append: bool,
+    next_position: Position,
 });
 
 #[pyclass(frozen, module = "twinlog_client._native")]
@@ -198,8 +200,11 @@ pub fn convert_result(
         CallResult::Read(reply) => {
             let api::ReadReply { start_offset, end_offset, two_copy_offset, incomplete, starts_inside_append, .. } =
                 reply;
+            let next_position =
+                (group, reply.records.last().map_or(0, |last| last.offset + 1).max(reply.next_offset), generation);
             let records = convert_records(reply.records)?;
             let reply = ReadReply {
+                next_position,
                 group,
                 generation,
                 records,
@@ -219,6 +224,9 @@ pub fn convert_result(
                 ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
             reply.into_py_any(python)
         }
+        CallResult::CommitCursor(reply) => convert_commit(python, reply),
+        CallResult::ListCursors(reply) => convert_cursor_list(python, *reply),
+        CallResult::DeleteCursor(reply) => reply.deleted.into_py_any(python),
         CallResult::Trim(reply) => {
             TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)
         }

@@ -1,4 +1,4 @@
-//! The state of a subscription or a scan. Waiting and taking are separate steps, so a cancelled wait loses no reply.
+//! The state of a subscription, a consumer or a scan. Waiting and taking are separate steps, so a cancelled wait loses no reply.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -18,7 +18,7 @@ use crate::runtime::{ProcessLocal, ProcessRuntime};
 pub struct ReplyStream(ProcessLocal<Arc<SharedStream>>);
 
 struct SharedStream {
-    source: tokio::sync::Mutex<BoxStream<'static, CallResult>>,
+    source: tokio::sync::Mutex<BoxStream<'static, Vec<CallResult>>>,
     buffer: Mutex<ReplyBuffer>,
 }
 
@@ -42,6 +42,10 @@ impl SharedStream {
 
 impl ReplyStream {
     pub fn new(runtime: ProcessRuntime, source: impl Stream<Item = CallResult> + Send + 'static) -> Self {
+        Self::from_batches(runtime, source.map(|result| vec![result]))
+    }
+
+    pub fn from_batches(runtime: ProcessRuntime, source: impl Stream<Item = Vec<CallResult>> + Send + 'static) -> Self {
         let stream = SharedStream { source: source.boxed().into(), buffer: Mutex::default() };
         Self(ProcessLocal::new(runtime, Arc::new(stream)))
     }
@@ -57,7 +61,7 @@ impl ReplyStream {
             let mut source = stream.source.lock().await;
             if stream.needs_result() {
                 match source.next().await {
-                    Some(result) => stream.lock_buffer().results.push_back(result),
+                    Some(results) => stream.lock_buffer().results.extend(results),
                     None => stream.lock_buffer().has_source_ended = true,
                 }
             }

@@ -6,6 +6,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use twinlog_client as api;
 
+use crate::cursors::Position;
 use crate::pickling::define_message_methods;
 use crate::transfers::Transfer;
 use crate::values::{ByteString, Headers, MAX_CALL_SECONDS, convert_headers, convert_seconds};
@@ -149,6 +150,34 @@ impl Request {
         let message =
             api::ScanRequest { group, prefix: prefix.0, max_records, max_bytes, allow_lost_keys, ..Default::default() };
         Self::new(message, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (name, position, *, holding=false, rewind=false, timeout=None))]
+    fn create_cursor_commit(
+        name: String,
+        position: Position,
+        holding: bool,
+        rewind: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        let (group, offset, generation) = position;
+        Self::new(
+            api::CommitCursorRequest { group, name, offset, generation, holding, rewind, no_forward: false },
+            timeout,
+        )
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (group, *, timeout=None))]
+    fn create_cursor_list(group: u32, timeout: Option<f64>) -> PyResult<Self> {
+        Self::new(api::ListCursorsRequest { group, ..Default::default() }, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (name, group, *, holding=false, timeout=None))]
+    fn create_cursor_deletion(name: String, group: u32, holding: bool, timeout: Option<f64>) -> PyResult<Self> {
+        Self::new(api::DeleteCursorRequest { group, name, holding, no_forward: false }, timeout)
     }
 
     #[staticmethod]

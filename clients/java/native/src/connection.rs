@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use twinlog_client::{
-    CallResult, Client, ClientConfig, ClusterMetadata, Error, ErrorCode, Network, ReadReply, Subscription, TlsOptions,
+    CallResult, Client, ClientConfig, ClusterMetadata, Consumer, Error, ErrorCode, Network, Subscription, TlsOptions,
 };
 
 use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
@@ -85,19 +85,33 @@ struct OpenSubscription {
 }
 
 struct ReplySource {
-    subscription: Subscription,
+    stream: RecordStream,
     /// With the number of replies before it.
-    last_reply: Option<(u64, ReadReply)>,
+    last_reply: Option<(u64, Completion)>,
+}
+
+enum RecordStream {
+    Subscription(Subscription),
+    Consumer(Result<Box<Consumer>, Error>),
 }
 
 impl ReplySource {
-    async fn read_reply(&mut self, index: u64) -> Result<ReadReply, Error> {
+    async fn read_reply(&mut self, index: u64) -> Result<Completion, Error> {
         self.last_reply.take_if(|(last_index, _)| *last_index != index);
         if let Some((_, reply)) = &self.last_reply {
             return Ok(reply.clone());
         }
-        self.subscription.clear_error();
-        let reply = self.subscription.receive_records().await.expect("a subscription ends only after an error")?;
+        let reply = match &mut self.stream {
+            RecordStream::Subscription(subscription) => {
+                subscription.clear_error();
+                let page = subscription.receive_records().await.expect("a subscription ends only after an error")?;
+                CallResult::Read(page).into()
+            }
+            RecordStream::Consumer(Ok(consumer)) => {
+                Completion { pages: consumer.receive_pages().await?, ..Completion::default() }
+            }
+            RecordStream::Consumer(Err(error)) => return Err(error.clone()),
+        };
         self.last_reply = Some((index, reply.clone()));
         Ok(reply)
     }
@@ -121,6 +135,10 @@ impl CommandExecutor {
             Kind::ReadSnapshot(key_prefix) => {
                 self.spawn_read(id, &self.cancellation, read_snapshot(self.client.clone(), key_prefix, id, sender));
             }
+            Kind::CommitPositions(request) => {
+                let commit = self.client.commit_positions(&request.cursor, request.positions);
+                self.spawn_read(id, &self.cancellation, async { commit.await.map(|()| Completion::default()) });
+            }
             Kind::ListHolds(command) => {
                 let client = self.client.clone();
                 self.spawn_read(id, &self.cancellation, async move {
@@ -140,15 +158,17 @@ impl CommandExecutor {
     fn request_records(&self, id: u64, command: NextRecords) {
         let mut subscriptions = self.subscriptions.lock().unwrap_or_else(PoisonError::into_inner);
         let subscription = subscriptions.entry(command.subscription_id).or_insert_with(|| {
-            let subscription = self.client.subscribe(command.request.unwrap_or_default());
-            let replies = Arc::new(ReplySource { subscription, last_reply: None }.into());
+            let stream = match command.consume_request {
+                Some(request) => RecordStream::Consumer(self.client.consume(request).map(Box::new)),
+                None => RecordStream::Subscription(self.client.subscribe(command.request.unwrap_or_default())),
+            };
+            let replies = Arc::new(ReplySource { stream, last_reply: None }.into());
             let cancellation = self.cancellation.child_token();
             OpenSubscription { replies, _cancellation_guard: cancellation.clone().drop_guard(), cancellation }
         });
         let replies = subscription.replies.clone();
         self.spawn_read(id, &subscription.cancellation, async move {
-            let reply = replies.lock().await.read_reply(command.reply_count).await?;
-            Ok(CallResult::Read(reply).into())
+            replies.lock().await.read_reply(command.reply_count).await
         });
     }
 

@@ -1,16 +1,18 @@
 import asyncio
 import weakref
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import Self, TypeVar, Unpack
 
 from ._client import BaseClient
 from ._error import TwinlogError
 from ._native import (
     AppendReply,
+    CommitCursorReply,
     CompletionQueue,
     Connection,
     GetReply,
     Hold,
+    ListCursorsReply,
     NewRecord,
     Operation,
     ReadReply,
@@ -22,7 +24,20 @@ from ._native import (
     Transfer,
     TrimReply,
 )
-from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions, WriteOptions
+from ._options import (
+    AppendOptions,
+    CallOptions,
+    CommitOptions,
+    ConnectOptions,
+    ConsumeOptions,
+    CursorOptions,
+    GetOptions,
+    Position,
+    ReadOptions,
+    ScanOptions,
+    TrimOptions,
+    WriteOptions,
+)
 
 Reply = TypeVar("Reply")
 
@@ -90,6 +105,26 @@ class AsyncClient(BaseClient):
     def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> AsyncIterator[ReadReply]:
         """See `Client.subscribe`. After a cancelled wait, the iterator continues without a gap."""
         return _AsyncReplyIterator(self._get_connection().create_subscription(group, from_offset, generation))
+
+    def consume(self, **options: Unpack[ConsumeOptions]) -> AsyncIterator[ReadReply]:
+        """See `Client.consume`."""
+        return _AsyncReplyIterator(self._get_connection().create_consumer(**options))
+
+    async def commit_positions(self, name: str, positions: Iterable[Position]) -> None:
+        """See `Client.commit_positions`."""
+        await _run_operation(self._get_connection().commit_positions(name, list(positions)))
+
+    async def commit_cursor(self, name: str, position: Position, **options: Unpack[CommitOptions]) -> CommitCursorReply:
+        """See `Client.commit_cursor`."""
+        return await self._execute_request(Request.create_cursor_commit(name, position, **options))
+
+    async def list_cursors(self, group: int, **options: Unpack[CallOptions]) -> ListCursorsReply:
+        """See `Client.list_cursors`."""
+        return await self._execute_request(Request.create_cursor_list(group, **options))
+
+    async def delete_cursor(self, name: str, group: int, **options: Unpack[CursorOptions]) -> bool:
+        """See `Client.delete_cursor`."""
+        return await self._execute_request(Request.create_cursor_deletion(name, group, **options))
 
     async def get_hold(self, group: int, hold_id: str | bytes) -> Hold | None:
         """See `Client.get_hold`."""

@@ -1,12 +1,14 @@
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Self, TypeVar, Unpack
 
 from ._greenlets import is_monkey_patched, wait_in_greenlet
 from ._native import (
     AppendReply,
+    CommitCursorReply,
     Connection,
     GetReply,
     Hold,
+    ListCursorsReply,
     NewRecord,
     Operation,
     ReadReply,
@@ -18,7 +20,20 @@ from ._native import (
     Transfer,
     TrimReply,
 )
-from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions, WriteOptions
+from ._options import (
+    AppendOptions,
+    CallOptions,
+    CommitOptions,
+    ConnectOptions,
+    ConsumeOptions,
+    CursorOptions,
+    GetOptions,
+    Position,
+    ReadOptions,
+    ScanOptions,
+    TrimOptions,
+    WriteOptions,
+)
 
 Reply = TypeVar("Reply")
 
@@ -84,6 +99,26 @@ class Client(BaseClient):
     def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> Iterator[ReadReply]:
         """Follows the committed records of `group` from `from_offset`, across failovers, without a gap or a repeat."""
         return _ReplyIterator(self._get_connection().create_subscription(group, from_offset, generation))
+
+    def consume(self, **options: Unpack[ConsumeOptions]) -> Iterator[ReadReply]:
+        """Follows `groups`, or all. The pages of each come in order, without a gap or a repeat."""
+        return _ReplyIterator(self._get_connection().create_consumer(**options))
+
+    def commit_positions(self, name: str, positions: Iterable[Position]) -> None:
+        """Moves the plain cursor `name` forward to `positions`, each the `next_position` of a processed page."""
+        _run_operation(self._get_connection().commit_positions(name, list(positions)))
+
+    def commit_cursor(self, name: str, position: Position, **options: Unpack[CommitOptions]) -> CommitCursorReply:
+        """Creates or moves the cursor `name` in one group. With TLS, `holding` needs the role `operator`."""
+        return self._execute_request(Request.create_cursor_commit(name, position, **options))
+
+    def list_cursors(self, group: int, **options: Unpack[CallOptions]) -> ListCursorsReply:
+        """Returns the cursors of `group`, and its offsets."""
+        return self._execute_request(Request.create_cursor_list(group, **options))
+
+    def delete_cursor(self, name: str, group: int, **options: Unpack[CursorOptions]) -> bool:
+        """Deletes the cursor `name` of `group`, and returns whether it existed."""
+        return self._execute_request(Request.create_cursor_deletion(name, group, **options))
 
     def get_hold(self, group: int, hold_id: str | bytes) -> Hold | None:
         """Returns the hold `hold_id` of `group` if it is open."""

@@ -4,7 +4,19 @@ from collections.abc import Callable, Sequence
 from typing import Final, Generic, Literal, TypeAlias, TypeVar, Unpack, final
 
 from ._error import TwinlogError
-from ._options import AppendOptions, ConnectOptions, GetOptions, ReadOptions, ScanOptions, TrimOptions
+from ._options import (
+    AppendOptions,
+    CallOptions,
+    CommitOptions,
+    ConnectOptions,
+    ConsumeOptions,
+    CursorOptions,
+    GetOptions,
+    Position,
+    ReadOptions,
+    ScanOptions,
+    TrimOptions,
+)
 
 _Reply = TypeVar("_Reply")
 _Future: TypeAlias = asyncio.Future[_Reply] | concurrent.futures.Future[_Reply]
@@ -147,6 +159,37 @@ class ReadReply:
     two_copy_offset: Final[int]
     incomplete: Final[bool]
     starts_inside_append: Final[bool]
+    next_position: Final[Position]
+    """Where the group continues. Without records, its offset needs format version 5."""
+
+@final
+class Cursor:
+    """The stored position of a named consumer in one group."""
+
+    name: Final[str]
+    offset: Final[int]
+    generation: Final[int]
+    holding: Final[bool]
+    lag_ms: Final[int]
+
+@final
+class CommitCursorReply:
+    """The offset of a cursor after a commit."""
+
+    group: Final[int]
+    generation: Final[int]
+    offset: Final[int]
+    start_offset: Final[int]
+
+@final
+class ListCursorsReply:
+    """The cursors of a group, in ascending order of name."""
+
+    group: Final[int]
+    generation: Final[int]
+    cursors: Final[list[Cursor]]
+    start_offset: Final[int]
+    end_offset: Final[int]
 
 @final
 class ScanCursor: ...
@@ -211,6 +254,14 @@ class Request(Generic[_Reply]):
     @staticmethod
     def create_scan(group: int, **options: Unpack[ScanOptions]) -> Request[ScanReply]: ...
     @staticmethod
+    def create_cursor_commit(
+        name: str, position: Position, **options: Unpack[CommitOptions]
+    ) -> Request[CommitCursorReply]: ...
+    @staticmethod
+    def create_cursor_list(group: int, **options: Unpack[CallOptions]) -> Request[ListCursorsReply]: ...
+    @staticmethod
+    def create_cursor_deletion(name: str, group: int, **options: Unpack[CursorOptions]) -> Request[bool]: ...
+    @staticmethod
     def create_trim(group: int, before_offset: int, **options: Unpack[TrimOptions]) -> Request[TrimReply]: ...
 
 @final
@@ -243,6 +294,8 @@ class Connection:
     ) -> None: ...
     def create_subscription(self, group: int, from_offset: int, generation: int) -> ReplyStream[ReadReply]: ...
     def create_scan(self, request: Request[ScanReply]) -> ReplyStream[ScanReply]: ...
+    def create_consumer(self, **options: Unpack[ConsumeOptions]) -> ReplyStream[ReadReply]: ...
+    def commit_positions(self, name: str, positions: Sequence[Position]) -> Operation[None]: ...
     def get_hold(self, group: int, hold_id: str | bytes) -> Operation[Hold | None]: ...
     def list_holds(self, group: int, id_prefix: str | bytes) -> Operation[list[Hold]]: ...
     def list_pending_credits(self, group: int) -> Operation[list[Record]]: ...

@@ -6,6 +6,9 @@ from typing import TypedDict
 
 from ._native import Condition, Transfer
 
+Position = tuple[int, int, int]
+"""A group, its next offset to consume, and the generation."""
+
 
 class CallOptions(TypedDict, total=False):
     timeout: float | None
@@ -50,3 +53,19 @@ class ScanOptions(PageOptions, total=False):
 
 class TrimOptions(CallOptions, total=False):
     generation: int
+
+
+class CursorOptions(CallOptions, total=False):
+    holding: bool
+
+
+class CommitOptions(CursorOptions, total=False):
+    rewind: bool
+
+
+class ConsumeOptions(TypedDict, total=False):
+    groups: Sequence[int] | None
+    positions: Sequence[Position]
+    cursor: str | None
+    last_records: int | None
+    two_copies: bool

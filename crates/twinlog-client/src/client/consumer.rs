@@ -177,7 +177,7 @@ impl CursorCommitter {
         let (committer, positions) = (self.clone(), Vec::from_iter(self.lock_positions().values().copied()));
         async move {
             if committer.name.is_empty() {
-                return Err(Error::invalid_argument("the consumer's request has no cursor"));
+                return Err(Error::invalid_argument("the cursor's name is empty"));
             }
             let commits = stream::iter(positions).map(|position| committer.commit_position(position));
             commits.buffer_unordered(MAX_CONCURRENT_COMMITS).collect::<Vec<_>>().await.into_iter().collect()

@@ -20,9 +20,9 @@ use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata};
 use crate::{
     AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
-    ConsumeRequest, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, ListCursorsReply,
-    ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest, TrimReply,
-    TrimRequest,
+    ConsumeRequest, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, GroupPosition,
+    ListCursorsReply, ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest,
+    TrimReply, TrimRequest,
 };
 
 /// The memory that a pending call needs in addition to its encoded size.
@@ -154,6 +154,17 @@ impl Client {
     /// Creates or moves a named cursor of one group. With TLS, a holding cursor needs the role `operator`.
     pub async fn commit_cursor(&self, request: CommitCursorRequest) -> Result<CommitCursorReply, Error> {
         self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Moves the plain cursor `name` forward to `positions`. Of several positions of one group, the last one counts.
+    pub fn commit_positions(
+        &self,
+        name: &str,
+        positions: Vec<GroupPosition>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let committer = CursorCommitter::new(self.clone(), name);
+        committer.record_positions(positions);
+        committer.commit_positions()
     }
 
     /// Returns one named cursor of a group, or all, with the group's offsets. Linearizable.

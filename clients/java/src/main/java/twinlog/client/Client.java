@@ -12,10 +12,18 @@ import twinlog.v1.LogOuterClass.AppendReply;
 import twinlog.v1.LogOuterClass.AppendRequest;
 import twinlog.v1.LogOuterClass.Call;
 import twinlog.v1.LogOuterClass.CallReply;
+import twinlog.v1.LogOuterClass.CommitCursorReply;
+import twinlog.v1.LogOuterClass.CommitCursorRequest;
+import twinlog.v1.LogOuterClass.ConsumeRequest;
+import twinlog.v1.LogOuterClass.DeleteCursorReply;
+import twinlog.v1.LogOuterClass.DeleteCursorRequest;
 import twinlog.v1.LogOuterClass.GetReply;
 import twinlog.v1.LogOuterClass.GetRequest;
+import twinlog.v1.LogOuterClass.GroupPosition;
 import twinlog.v1.LogOuterClass.Hold;
 import twinlog.v1.LogOuterClass.ListCreditsReply;
+import twinlog.v1.LogOuterClass.ListCursorsReply;
+import twinlog.v1.LogOuterClass.ListCursorsRequest;
 import twinlog.v1.LogOuterClass.ReadReply;
 import twinlog.v1.LogOuterClass.ReadRequest;
 import twinlog.v1.LogOuterClass.ScanReply;
@@ -81,6 +89,32 @@ public final class Client implements AutoCloseable {
   /** Follows the committed records of a group from an offset. */
   public Subscription subscribe(SubscribeRequest request) {
     return new Subscription(connection, request);
+  }
+
+  /** Follows the committed records of many groups. */
+  public RecordConsumer consume(ConsumeRequest request) {
+    return new RecordConsumer(connection, request);
+  }
+
+  /** Moves the plain cursor {@code name} forward to {@code positions}. After an error, some groups may have moved. */
+  public CompletableFuture<Void> commitPositions(String name, Iterable<GroupPosition> positions) {
+    ConsumeRequest.Builder command = ConsumeRequest.newBuilder().setCursor(name).addAllPositions(positions);
+    return connection.submitCommand(Command.newBuilder().setCommitPositions(command), completion -> null);
+  }
+
+  /** Creates or moves a cursor of one group. With TLS, a holding one needs the role {@code operator}. */
+  public CompletableFuture<CommitCursorReply> commitCursor(CommitCursorRequest request) {
+    return submitCall(Call.newBuilder().setCommitCursor(request), CallReply::getCommitCursor);
+  }
+
+  /** Returns the cursors of a group, and its offsets. */
+  public CompletableFuture<ListCursorsReply> listCursors(ListCursorsRequest request) {
+    return submitCall(Call.newBuilder().setListCursors(request), CallReply::getListCursors);
+  }
+
+  /** Deletes a cursor of one group. */
+  public CompletableFuture<DeleteCursorReply> deleteCursor(DeleteCursorRequest request) {
+    return submitCall(Call.newBuilder().setDeleteCursor(request), CallReply::getDeleteCursor);
   }
 
   /**

@@ -1,12 +1,5 @@
 package twinlog.client;
 
-import java.time.Duration;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import twinlog.client.Binding.Command;
 import twinlog.client.Binding.NextRecords;
 import twinlog.v1.LogOuterClass.ReadReply;
 import twinlog.v1.LogOuterClass.SubscribeRequest;
@@ -15,60 +8,8 @@ import twinlog.v1.LogOuterClass.SubscribeRequest;
  * The committed records of a group in offset order, across failovers, without a gap or a repeat. A reply has no record
  * only if delivered records have gained their second copy. After an error, the next call repeats the failed read.
  */
-public final class Subscription implements AutoCloseable {
-  private final Connection connection;
-  private final NextRecords.Builder command;
-  /** The latest read. It outlives a cancellation of its copy, {@code delivery}. */
-  private CompletableFuture<ReadReply> read = CompletableFuture.completedFuture(null);
-  private CompletableFuture<ReadReply> delivery = read;
-  private boolean isClosed;
-
+public final class Subscription extends ReplyStream<ReadReply> {
   Subscription(Connection connection, SubscribeRequest request) {
-    this.connection = connection;
-    command = NextRecords.newBuilder().setSubscriptionId(Connection.createId()).setRequest(request);
-  }
-
-  /**
-   * Returns the next reply. The previous future must be done. If {@code cancel}, {@code orTimeout} or
-   * {@code completeOnTimeout} has ended it, this one gets its reply.
-   */
-  public synchronized CompletableFuture<ReadReply> receiveRecords() {
-    if (isClosed || !delivery.isDone()) {
-      throw new IllegalStateException(isClosed ? "the subscription is closed" : "the previous future is not done");
-    }
-    boolean isDelivered = read.isDone() && !read.isCompletedExceptionally()
-        && !delivery.isCompletedExceptionally() && delivery.join() == read.join();
-    if (isDelivered || read.isCompletedExceptionally()) {
-      command.setReplyCount(command.getReplyCount() + (isDelivered ? 1 : 0));
-      read = connection.submitCommand(
-          Command.newBuilder().setNextRecords(command), completion -> completion.getReply().getRead());
-    }
-    delivery = read.copy();
-    return delivery;
-  }
-
-  /** Waits up to {@code timeout} for the next reply. Neither a timeout nor an interrupt loses one. */
-  public Optional<ReadReply> pollRecords(Duration timeout) throws InterruptedException {
-    CompletableFuture<ReadReply> future = receiveRecords();
-    try {
-      try {
-        return Optional.of(future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
-      } catch (TimeoutException timeoutError) {
-        return future.cancel(false) ? Optional.empty() : Optional.of(future.get());
-      } catch (InterruptedException interrupt) {
-        // Unlike cancel, this also marks a reply that has just arrived as not delivered.
-        future.obtrudeException(interrupt);
-        throw interrupt;
-      }
-    } catch (ExecutionException error) {
-      throw (RuntimeException) error.getCause();
-    }
-  }
-
-  /** Ends the subscription, and fails a future that still waits. */
-  @Override
-  public synchronized void close() {
-    isClosed = true;
-    connection.submitCommand(Command.newBuilder().setCloseSubscription(command.getSubscriptionId()), result -> result);
+    super(connection, NextRecords.newBuilder().setRequest(request), completion -> completion.getReply().getRead());
   }
 }

@@ -1,0 +1,72 @@
+package twinlog.client;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import twinlog.client.Binding.Command;
+import twinlog.client.Binding.Completion;
+import twinlog.client.Binding.NextRecords;
+
+/** The replies of a subscription or a consumer, in order. Neither a timeout nor a cancellation loses one. */
+public abstract class ReplyStream<T> implements AutoCloseable {
+  private final Connection connection;
+  private final NextRecords.Builder command;
+  private final Function<Completion, T> getReply;
+  /** The latest read. It outlives a cancellation of its copy, {@code delivery}. */
+  private CompletableFuture<T> read = CompletableFuture.completedFuture(null);
+  private CompletableFuture<T> delivery = read;
+  private boolean isClosed;
+
+  ReplyStream(Connection connection, NextRecords.Builder command, Function<Completion, T> getReply) {
+    this.connection = connection;
+    this.command = command.setSubscriptionId(Connection.createId());
+    this.getReply = getReply;
+  }
+
+  /**
+   * Returns the next reply. The previous future must be done. If {@code cancel}, {@code orTimeout} or
+   * {@code completeOnTimeout} has ended it, this one gets its reply.
+   */
+  public synchronized CompletableFuture<T> receiveRecords() {
+    if (isClosed || !delivery.isDone()) {
+      throw new IllegalStateException(isClosed ? "the subscription is closed" : "the previous future is not done");
+    }
+    boolean isDelivered = read.isDone() && !read.isCompletedExceptionally()
+        && !delivery.isCompletedExceptionally() && delivery.join() == read.join();
+    if (isDelivered || read.isCompletedExceptionally()) {
+      command.setReplyCount(command.getReplyCount() + (isDelivered ? 1 : 0));
+      read = connection.submitCommand(Command.newBuilder().setNextRecords(command), getReply);
+    }
+    delivery = read.copy();
+    return delivery;
+  }
+
+  /** Waits up to {@code timeout} for the next reply. Neither a timeout nor an interrupt loses one. */
+  public Optional<T> pollRecords(Duration timeout) throws InterruptedException {
+    CompletableFuture<T> future = receiveRecords();
+    try {
+      try {
+        return Optional.of(future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+      } catch (TimeoutException timeoutError) {
+        return future.cancel(false) ? Optional.empty() : Optional.of(future.get());
+      } catch (InterruptedException interrupt) {
+        // Unlike cancel, this also marks a reply that has just arrived as not delivered.
+        future.obtrudeException(interrupt);
+        throw interrupt;
+      }
+    } catch (ExecutionException error) {
+      throw (RuntimeException) error.getCause();
+    }
+  }
+
+  /** Ends the subscription, and fails a future that still waits. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    connection.submitCommand(Command.newBuilder().setCloseSubscription(command.getSubscriptionId()), result -> result);
+  }
+}
