@@ -12,6 +12,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         state.apply(Default::default(), &command);
         assert_eq!(AppliedState::decode(&state.encode()).unwrap().get_ledger(), state.get_ledger());
     }
+    if let Ok(command @ Command::SetCursor { .. }) = Command::parse(bytes) {
+        state = AppliedState::default();
+        state.apply(Default::default(), &command);
+        assert_eq!(AppliedState::decode(&state.encode()).unwrap(), state);
+    }
     for credit in state.get_ledger().get_outbox() {
         assert!(twinlog_proto::v1::Record::from(credit.to_record()).get_system_row().is_some());
     }

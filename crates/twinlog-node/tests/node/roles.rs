@@ -142,3 +142,23 @@ async fn refused_certificate_is_reported_with_the_tls_alert() {
         assert!(error.message.contains("fatal alert: UnknownCA"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn reader_consumes_and_commits_but_cannot_change_a_holding_cursor() {
+    use twinlog_proto::v1::{CommitCursorRequest, ConsumeRequest, DeleteCursorRequest};
+    let cluster = TestCluster::start(2, true).await;
+    for role in [Role::ReadOnly, Role::Client, Role::Operator] {
+        let mut log = LogClient::new(cluster.nodes[1].create_channel(&cluster.create_network(role)));
+        for holding in [false, true] {
+            let commit = CommitCursorRequest { name: "name".into(), holding, ..Default::default() };
+            let deletion = DeleteCursorRequest { name: "name".into(), holding, ..Default::default() };
+            let actual = [
+                is_allowed(log.commit_cursor(commit).await, Code::Ok),
+                is_allowed(log.delete_cursor(deletion).await, Code::Ok),
+            ];
+            assert_eq!(actual, [!holding || role == Role::Operator; 2], "{role}, holding {holding}");
+        }
+        let mut replies = log.consume(ConsumeRequest::default()).await.unwrap().into_inner();
+        while replies.message().await.unwrap().unwrap().pages.is_empty() {}
+    }
+}

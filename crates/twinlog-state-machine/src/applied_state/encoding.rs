@@ -168,3 +168,24 @@ fn read_result(decoder: &mut Decoder<'_>, format_version: StoredVersion) -> Resu
     let fingerprint = (fingerprint_bits != 0).then(|| Fingerprint::from_bits(fingerprint_bits));
     Ok(RequestResult { index, first_offset, fingerprint, outcome })
 }
+
+#[cfg(test)]
+mod cursor_tests {
+    use super::*;
+    use crate::{Command, Cursor};
+
+    #[test]
+    fn cursors_round_trip_with_and_without_the_fields_after_them() {
+        let cursor = Some(Cursor { offset: 0, generation: 7, is_holding: true });
+        let mut state = AppliedState::default();
+        // The logical time 128 starts with the first byte of the marker.
+        for command in [
+            Command::SetCursor { name: "backup", cursor },
+            Command::Seal { logical_time: 128 },
+            Command::SetCursor { name: "backup", cursor: None },
+        ] {
+            state.apply(LogIndex(1), &command);
+            assert_eq!(AppliedState::decode(&state.encode()).unwrap(), state, "after {command:?}");
+        }
+    }
+}

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use twinlog_client::Client;
 use twinlog_cluster::{ClusterStatus, NodeSummary};
-use twinlog_proto::v1::{AppendRequest, ErrorCode, GetRequest, NewRecord, ReadRequest, TrimRequest};
+use twinlog_proto::v1::{
+    AppendRequest, CommitCursorRequest, ErrorCode, GetRequest, NewRecord, ReadRequest, TrimRequest,
+};
 use twinlog_tools::wait::wait_until;
 
 use crate::capacity::small_disk::{SmallDisk, run_in_mount_namespace};
@@ -118,6 +120,25 @@ async fn assert_recovery(cluster: &TestCluster, client: &Client, group_count: u3
         );
     }
     assert_eq!(cluster.take_unexpected_exits(), Vec::<String>::new());
+}
+
+#[test]
+fn full_disks_accept_the_commit_that_lets_a_trim_pass_a_holding_cursor() {
+    run_in_mount_namespace("full_disks::full_disks_accept_the_commit_that_lets_a_trim_pass_a_holding_cursor", async {
+        let (cluster, client) = start_cluster(2, 1, &[]).await;
+        let _disks = [SmallDisk::mount(&cluster, 0, 140).await, SmallDisk::mount(&cluster, 1, 140).await];
+        let commit = CommitCursorRequest { name: "backup".into(), holding: true, ..Default::default() };
+        client.commit_cursor(commit.clone()).await.unwrap();
+        fill_both_disks(&cluster, &client, 1).await;
+        let error = client.trim(TrimRequest { before_offset: 1, ..Default::default() }).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::HeldByCursor, "{error}");
+        let plain_commit = CommitCursorRequest { name: "billing".into(), ..Default::default() };
+        assert_eq!(client.commit_cursor(plain_commit).await.unwrap_err().code(), ErrorCode::DiskFull);
+        let offset = client.get_offset_range(0).await.unwrap().end;
+        client.commit_cursor(CommitCursorRequest { offset, ..commit }).await.unwrap();
+        trim_groups(&client, 1, 1).await;
+        assert_recovery(&cluster, &client, 1).await;
+    });
 }
 
 #[test]
