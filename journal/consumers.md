@@ -42,3 +42,7 @@ In `39093ce` a change that bypassed the feeds' hook delayed records by 200 ms wh
 
 `twinlog-sim --consumers` first failed in 18 of 500 seeds, all of the four examined with corruption of both copies: the consumer stops at a lost record, and its holding cursor
 then held retention, which the final check awaited. That is the intended behaviour, so the simulated operator now deletes the cursors first.
+
+Then 9 of 3,000 seeds did not pair again. Seed 268 had a rolled-back survivor and no full disk, and passed after unrelated changes to tails; its cause was not found. Seed 545 showed a circular wait: the snapshot for a full follower fits only after a
+trim, the trim waits for a holding cursor, and that cursor's consumer waits for two copies. Trimming anyway would drop records that the consumer never got, so the documented
+remedy is more space or the deletion of the cursor, and the simulated operator now does the latter.

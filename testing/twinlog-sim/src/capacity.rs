@@ -82,6 +82,7 @@ impl Simulation {
             return Ok(false);
         }
         self.release_backup_cursors()?;
+        self.delete_holding_cursor()?;
         if self.config.seed.is_multiple_of(2) {
             self.statistics.add_count("full_disk_trims", 1);
             self.trim_all_groups()?;

@@ -21,6 +21,7 @@ use crate::{
 };
 
 pub(crate) const CONSUMER_CLIENT_ID: ClientId = ClientId(1000);
+const HOLDING_CURSOR_NAME: &str = "holding";
 const STEP_INTERVAL: Duration = Duration::from_millis(5);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The bound on the time from the convergence of the cluster until every consumer has every record.
@@ -35,8 +36,7 @@ pub(crate) struct Consumers {
     call_count: u64,
 }
 
-/// The first consumer has a plain cursor. The second requires two copies, and has a holding one unless that would
-/// keep the operator from freeing a small disk.
+/// The first consumer has a plain cursor. The second requires two copies, and has a holding one until a disk is full.
 #[derive(Default)]
 struct Consumer {
     name: String,
@@ -88,10 +88,10 @@ impl Simulation {
             let create_consumer = |(name, needs_two_copies): (&str, _)| Consumer {
                 name: name.into(),
                 needs_two_copies,
-                is_holding: needs_two_copies && !self.has_limited_disk(),
+                is_holding: needs_two_copies,
                 ..Default::default()
             };
-            self.consumers.consumers = [("plain", false), ("two-copies", true)].map(create_consumer).into();
+            self.consumers.consumers = [("plain", false), (HOLDING_CURSOR_NAME, true)].map(create_consumer).into();
             self.schedule(STEP_INTERVAL, Event::StepConsumers);
         }
     }
@@ -117,6 +117,21 @@ impl Simulation {
                 };
                 simulation.consumers.consumers.iter().all(is_at_end)
             }))
+        })
+    }
+
+    /// Lets the operator delete the holding cursor, as the runbook says for a full disk. It cannot pass the records that
+    /// a full follower lacks.
+    pub(crate) fn delete_holding_cursor(&mut self) -> Result<(), Violation> {
+        let Some(consumer) = self.consumers.consumers.last_mut() else { return Ok(()) };
+        if consumer.is_holding {
+            *consumer = Consumer { name: "two-copies".into(), needs_two_copies: true, ..Default::default() };
+            self.restart_consumer(self.consumers.consumers.len() - 1)?;
+        }
+        (0..self.config.group_count).try_for_each(|group| {
+            let request =
+                DeleteCursorRequest { group, name: HOLDING_CURSOR_NAME.into(), holding: true, no_forward: true };
+            self.execute_request(group, request.into()).map(drop)
         })
     }
 
