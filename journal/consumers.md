@@ -46,3 +46,6 @@ then held retention, which the final check awaited. That is the intended behavio
 Then 9 of 3,000 seeds did not pair again. Seed 268 had a rolled-back survivor and no full disk, and passed after unrelated changes to tails; its cause was not found. Seed 545 showed a circular wait: the snapshot for a full follower fits only after a
 trim, the trim waits for a holding cursor, and that cursor's consumer waits for two copies. Trimming anyway would drop records that the consumer never got, so the documented
 remedy is more space or the deletion of the cursor, and the simulated operator now does the latter.
+Then 3,000 seeds passed.
+
+A first mutation only removed the client's comparison of generations, and survived: `Read` and the feed compare them too. The kept one adopts the new generation.
