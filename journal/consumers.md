@@ -38,6 +38,9 @@ In `39093ce` a change that bypassed the feeds' hook delayed records by 200 ms wh
 
 `Consume` runs the Rust client's consumer on a thread of its own in the node. Its leader queries are marked as those of a node, so they do not make a rack without clients take over.
 
+Reading the finished code found two stalls. A successful status reset the timeout of a group's reads, so a page that needs over a second never arrived. And each unavailable group in the
+queue of reads occupied one until its timeout. The timeout now belongs to the consumer, and an expiry sends all queued groups back to their status call.
+
 ## Simulation
 
 `twinlog-sim --consumers` first failed in 18 of 500 seeds, all of the four examined with corruption of both copies: the consumer stops at a lost record, and its holding cursor

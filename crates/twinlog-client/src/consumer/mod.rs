@@ -5,6 +5,8 @@
 //! Only these two linearizable calls can end the consumer with an error.
 
 mod feed;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -20,8 +22,11 @@ use crate::{
     ReadReply, ReadRequest, Request,
 };
 
-/// The timeout of a group's call. After the first one, the group counts as stalled.
-const CALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+/// The timeout of a group's status call. After the first one, the group counts as stalled.
+const STATUS_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+/// The timeout of reads doubles when one expires, as on a slow link, and decreases slowly with each success.
+const MIN_READ_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(256);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The time between the status calls of many groups, which would otherwise delay commits.
 const STATUS_SPACING: Duration = Duration::from_micros(50);
@@ -58,6 +63,8 @@ struct GroupState {
     has_first_page: bool,
     /// The calls that have failed since the last success.
     failure_count: u32,
+    /// That of the group's last read.
+    read_timeout: Duration,
 }
 
 /// The positions of a consumer, and the pages that it has not returned yet.
@@ -69,6 +76,7 @@ pub struct ConsumerState {
     /// The groups that wait for a `Read`.
     read_queue: VecDeque<u32>,
     unused_read_count: usize,
+    read_timeout: Duration,
     feeds: BTreeMap<u32, Feed>,
     changed_node_ids: BTreeSet<u32>,
     fetch_template: FetchRequest,
@@ -96,6 +104,7 @@ impl ConsumerState {
             failures: BTreeMap::new(),
             read_queue: VecDeque::new(),
             unused_read_count: max_concurrent_reads,
+            read_timeout: MIN_READ_TIMEOUT,
             feeds: BTreeMap::new(),
             changed_node_ids: BTreeSet::new(),
             fetch_template: FetchRequest {
@@ -138,7 +147,15 @@ impl ConsumerState {
             // Neither this limit nor the default of `max_bytes` cuts an append.
             let max_records = MAX_READ_RECORDS as u32 / 4;
             let request = ReadRequest { group, from_offset, generation, max_records, ..Default::default() };
-            self.add_group_call(CallId::Page { group }, group, request.into(), Duration::ZERO);
+            let (id, timeout) = (CallId::Page { group }, self.read_timeout);
+            self.groups.entry(group).or_default().read_timeout = timeout;
+            self.calls.push(ConsumerCall {
+                id,
+                node_id: None,
+                request: request.into(),
+                delay: Duration::ZERO,
+                timeout,
+            });
         }
         while let Some(node_id) = self.changed_node_ids.pop_first() {
             let feed = self.feeds.entry(node_id).or_default();
@@ -176,6 +193,12 @@ impl ConsumerState {
             self.request_status(group, Duration::ZERO);
         } else if is_transient(&error) {
             state.failure_count = state.failure_count.saturating_add(1);
+            if id == (CallId::Page { group }) && error.code() == ErrorCode::DeadlineExceeded {
+                self.read_timeout = (state.read_timeout * 2).clamp(self.read_timeout, MAX_READ_TIMEOUT);
+                // The queued groups may be unavailable too, and each would then occupy a read until its timeout.
+                let queued_groups = std::mem::take(&mut self.read_queue);
+                self.request_statuses(queued_groups);
+            }
             self.failures.insert(group, error);
             self.request_status(group, RETRY_DELAY);
         } else {
@@ -184,14 +207,17 @@ impl ConsumerState {
         Ok(())
     }
 
-    fn add_group_call(&mut self, id: CallId, group: u32, request: Request, delay: Duration) {
-        let timeout = CALL_TIMEOUT.with_failure_count(self.groups[&group].failure_count.saturating_add(1)).get_delay();
-        self.calls.push(ConsumerCall { id, node_id: None, request, delay, timeout });
-    }
-
     fn request_status(&mut self, group: u32, delay: Duration) {
         let request = ListCursorsRequest { group, name: self.request.cursor.clone(), ..Default::default() };
-        self.add_group_call(CallId::Status { group }, group, request.into(), delay);
+        let timeout =
+            STATUS_TIMEOUT.with_failure_count(self.groups[&group].failure_count.saturating_add(1)).get_delay();
+        self.calls.push(ConsumerCall {
+            id: CallId::Status { group },
+            node_id: None,
+            request: request.into(),
+            delay,
+            timeout,
+        });
     }
 
     fn request_statuses(&mut self, groups: impl IntoIterator<Item = u32>) {
@@ -249,6 +275,7 @@ impl ConsumerState {
     }
 
     fn handle_read_page(&mut self, group: u32, page: ReadReply) {
+        self.read_timeout = MIN_READ_TIMEOUT.max(self.read_timeout - self.read_timeout / 256);
         let leader_node_id = page.header.unwrap_or_default().leader_node_id;
         if self.queue_page(page) {
             self.read_queue.push_back(group);
