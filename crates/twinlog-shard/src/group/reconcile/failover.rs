@@ -56,6 +56,10 @@ impl Group {
         if context.lifecycle != Lifecycle::Running {
             return false;
         }
+        // A pre-vote would start the resynchronization before its time.
+        if self.reconcile.delayed_peer.is_some() {
+            return true;
+        }
         let peer = self.replica.get_peer();
         // The witness can elect the learner of a move, so that waits for its leader as a follower does.
         let monitored_peer = peer.or(status.leader.filter(|_| self.replica.is_in_move_epoch()));
