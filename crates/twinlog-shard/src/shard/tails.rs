@@ -123,7 +123,14 @@ impl Shard {
         // The first call to a witness that has become slow times out early.
         let is_witness_available = context.witness.get_rollback_guard().get_store_loss().is_none()
             && context.witness.get_rollback_driver().count_unanswered_calls() <= 1;
-        if context.holder_candidates.update_choice(now, &context.peers, durable_sequence, is_witness_available) {
+        let round_trip = context.witness.get_rollback_guard().get_slow_round_trip();
+        if context.holder_candidates.update_choice(
+            now,
+            &context.peers,
+            durable_sequence,
+            is_witness_available,
+            round_trip,
+        ) {
             self.groups.for_each_group(|group| {
                 if group.is_solo() || group.replica.get_holder().is_some() {
                     group.mark_ready(context);

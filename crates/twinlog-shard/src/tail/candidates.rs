@@ -19,6 +19,8 @@ const MAX_RETIRED_COUNT: usize = 2;
 /// A holder is replaced if its acknowledgement is this much later than the leader's own flush. It doubles with each such
 /// replacement, because on overloaded machines the fences would only add to the delays.
 const ACKNOWLEDGEMENT_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(1600));
+/// The timeout grows by this many round trips of a slow witness, whose queue the fences of a replacement would lengthen.
+const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
 /// Each change of holder costs a fence per group, so a holder that has failed is not chosen again at once.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(64));
 /// Failures are consecutive unless a candidate could be chosen for this long between them.
@@ -145,11 +147,13 @@ impl HolderCandidates {
         peers: &PeerTable,
         durable_sequence: WriteSequence,
         is_witness_available: bool,
+        witness_round_trip: Duration,
     ) -> bool {
         if now >= self.last_timeout_at + STABLE_DURATION {
             self.timeout_count = 0;
         }
-        let timeout = ACKNOWLEDGEMENT_TIMEOUT.with_failure_count(self.timeout_count.saturating_add(1)).get_delay();
+        let timeout = ACKNOWLEDGEMENT_TIMEOUT.with_failure_count(self.timeout_count.saturating_add(1)).get_delay()
+            + witness_round_trip * ROUND_TRIPS_PER_TIMEOUT;
         for candidate in &mut self.candidates {
             let link = candidate.find_link(now, peers, durable_sequence, timeout);
             self.has_changed |= mem::replace(&mut candidate.link, link) != link;
