@@ -28,6 +28,7 @@ pub enum Action {
 
     ExpireDeadline(NodeIndex),
     Campaign(NodeIndex, PeerHealth),
+    PrepareCampaign(NodeIndex),
     Fence(NodeIndex),
     PairWith {
         leader: NodeIndex,
@@ -197,6 +198,7 @@ impl RestartKind {
 pub enum Budget {
     Deadline,
     Campaign,
+    CampaignPreparation,
     Fence,
     Pair,
     Learner,
@@ -267,6 +269,7 @@ impl Action {
             | Self::CheckLiveness => return None,
             Self::ExpireDeadline(_) => Budget::Deadline,
             Self::Campaign(..) => Budget::Campaign,
+            Self::PrepareCampaign(_) => Budget::CampaignPreparation,
             Self::Fence(_) => Budget::Fence,
             Self::PairWith { .. } => Budget::Pair,
             Self::SetLearner { .. } => Budget::Learner,

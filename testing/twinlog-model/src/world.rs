@@ -194,6 +194,7 @@ impl World {
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
             Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),
+            Action::PrepareCampaign(node) => self.call_replica(node, Replica::prepare_campaign),
             Action::RecheckFence(node) => self.call_replica(node, |replica, context| {
                 replica.recheck_fence(context);
                 replica.get_peer().inspect(|peer| replica.request_register_check(context, *peer));
