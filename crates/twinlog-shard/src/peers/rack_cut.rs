@@ -6,8 +6,12 @@
 use twinlog_consensus::MonotonicTime;
 use twinlog_witness_scheduler::ProbeSequence;
 
+use super::TakeoverPreparation;
+use super::load_meter::LoadMeter;
 use crate::config::ShardConfig;
-use crate::policy::rack::{TakeoverInput, TakeoverStage, choose_takeover_stage};
+use crate::policy::rack::{
+    NodeLoad, TakeoverInput, TakeoverRole, TakeoverStage, choose_takeover_stage, get_preparation_delay,
+};
 use crate::policy::timeouts::get_rack_timeout;
 
 /// Says that the other rack is silent. The recipient pings its own peers there.
@@ -20,7 +24,7 @@ pub(crate) struct RackNotice {
 }
 
 struct Takeover {
-    is_preferred: bool,
+    role: TakeoverRole,
     detected_at: MonotonicTime,
     stage: TakeoverStage,
     stage_started_at: MonotonicTime,
@@ -31,6 +35,13 @@ pub(crate) struct RackCutMonitor {
     /// Taken when the pings of all peers in the other rack became overdue.
     pub probe_sequence: Option<ProbeSequence>,
     takeover: Option<Takeover>,
+    /// The latest preparation, and when it expires.
+    preparation: Option<(TakeoverPreparation, MonotonicTime)>,
+    /// Set if the next check of the pings confirms a cut.
+    is_cut_imminent: bool,
+    next_imminent_cut_at: MonotonicTime,
+    preparation_due_at: Option<MonotonicTime>,
+    load: LoadMeter,
     last_call_at: Option<MonotonicTime>,
     /// When the last notice was accepted, indexed by `RackNotice::is_takeover`.
     notice_times: [Option<MonotonicTime>; 2],
@@ -48,6 +59,42 @@ impl RackCutMonitor {
 
     pub fn record_client_call(&mut self, now: MonotonicTime) {
         self.last_call_at = Some(now);
+        self.load.record_call(now);
+    }
+
+    pub fn record_forwarding_client(&mut self, now: MonotonicTime) {
+        self.load.record_forwarding_client(now);
+    }
+
+    pub fn get_load(&self, now: MonotonicTime) -> NodeLoad {
+        self.load.get_load(now)
+    }
+
+    /// Counts once per rack timeout, because the choice of a role visits all groups.
+    pub fn record_imminent_cut(&mut self, now: MonotonicTime, config: &ShardConfig) {
+        if now >= self.next_imminent_cut_at {
+            (self.is_cut_imminent, self.next_imminent_cut_at) = (true, now + get_rack_timeout(config));
+        }
+    }
+
+    pub fn take_imminent_cut(&mut self) -> bool {
+        std::mem::take(&mut self.is_cut_imminent)
+    }
+
+    /// Returns whether a preparation must start: on request, or at its time in a cut. None starts until the previous one
+    /// has expired, which limits the reads of false alarms.
+    pub fn poll_preparation_start(&mut self, now: MonotonicTime, is_requested: bool) -> bool {
+        self.preparation.take_if(|(_, expiry_time)| now >= *expiry_time);
+        let is_due = self.preparation_due_at.take_if(|due_at| now >= *due_at).is_some();
+        (is_requested || is_due) && self.preparation.is_none()
+    }
+
+    pub fn start_preparation(&mut self, now: MonotonicTime, config: &ShardConfig, preparation: TakeoverPreparation) {
+        self.preparation = Some((preparation, now + config.campaign_timeout));
+    }
+
+    pub fn get_preparation(&mut self) -> Option<&mut TakeoverPreparation> {
+        self.preparation.as_mut().map(|(preparation, _)| preparation)
     }
 
     /// Queues `notice` for the own rack. Returns false, and drops it, if one of its kind has just been accepted.
@@ -70,14 +117,13 @@ impl RackCutMonitor {
         self.notice_times[usize::from(true)].is_some_and(|notice_time| notice_time + config.fence_timeout >= time)
     }
 
-    /// `is_preferred` is about this node's rack.
-    pub fn start_cut(&mut self, now: MonotonicTime, is_preferred: bool) {
-        self.takeover =
-            Some(Takeover { is_preferred, detected_at: now, stage: TakeoverStage::Waiting, stage_started_at: now });
+    pub fn start_cut(&mut self, now: MonotonicTime, config: &ShardConfig, role: TakeoverRole) {
+        self.preparation_due_at = get_preparation_delay(config, role).map(|delay| now + delay);
+        self.takeover = Some(Takeover { role, detected_at: now, stage: TakeoverStage::Waiting, stage_started_at: now });
     }
 
     pub fn end_cut(&mut self) {
-        self.takeover = None;
+        (self.takeover, self.preparation_due_at) = (None, None);
     }
 
     /// Enters the stage that is due. Returns true if a call to this node has started the takeover.
@@ -87,7 +133,7 @@ impl RackCutMonitor {
         config: &ShardConfig,
         has_unfinished_fence: impl FnOnce() -> bool,
     ) -> bool {
-        let Some(Takeover { is_preferred, detected_at, stage, stage_started_at }) = self.takeover else { return false };
+        let Some(Takeover { role, detected_at, stage, stage_started_at }) = self.takeover else { return false };
         // The cut began at least a rack timeout before its detection.
         let has_call = self.last_call_at.is_some_and(|time| time + get_rack_timeout(config) / 2 >= detected_at);
         let has_notice = self.has_takeover_notice(detected_at, config);
@@ -95,20 +141,23 @@ impl RackCutMonitor {
             stage,
             stage_duration: now.duration_since(stage_started_at),
             cut_duration: now.duration_since(detected_at),
-            is_preferred,
+            role,
             has_client_contact: has_call || has_notice,
+            is_prepared: self.preparation.as_ref().is_some_and(|(preparation, _)| preparation.has_succeeded()),
         };
         let next_stage = choose_takeover_stage(config, input, has_unfinished_fence);
         if next_stage == stage {
             return false;
         }
-        self.takeover = Some(Takeover { is_preferred, detected_at, stage: next_stage, stage_started_at: now });
-        next_stage == TakeoverStage::Fencing && has_call && !has_notice
+        self.takeover = Some(Takeover { role, detected_at, stage: next_stage, stage_started_at: now });
+        stage < TakeoverStage::Fencing && next_stage >= TakeoverStage::Fencing && has_call && !has_notice
     }
 
     /// Returns when [`Self::advance_stage`] must be called before the next tick.
     pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
-        let takeover = self.takeover.as_ref().filter(|takeover| takeover.stage == TakeoverStage::Waiting)?;
+        let is_timed =
+            |takeover: &&Takeover| takeover.stage == TakeoverStage::Waiting || self.preparation_due_at.is_some();
+        let takeover = self.takeover.as_ref().filter(is_timed)?;
         (1..).map(|count| takeover.detected_at + get_rack_timeout(config) / 2 * count).find(|time| *time > now)
     }
 }

@@ -2,13 +2,15 @@
 //!
 //! Independent peers rarely pause together, so this needs a shorter silence than the failure of one peer.
 
-use twinlog_consensus::{CommitMode, NodeId};
+use twinlog_consensus::{CommitMode, NodeId, Replica, ReplicaId};
 use twinlog_core::ClusterVersion;
 
 use super::Shard;
 use crate::context::ShardContext;
-use crate::peers::{Peer, RackNotice};
-use crate::policy::rack::is_rack_preferred;
+use crate::group::table::GroupTable;
+use crate::peers::{Peer, RackNotice, TakeoverPreparation};
+use crate::policy::rack::{TakeoverRole, choose_takeover_role, is_rack_preferred};
+use crate::policy::timeouts::{get_ping_delay, get_rack_timeout};
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
 pub(super) const MIN_SILENT_PEER_COUNT: usize = 2;
@@ -57,8 +59,33 @@ impl ShardContext {
         if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
             remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, self.peers.own_health));
         } else if remote_peers.iter().all(|peer| peer.detector.is_answer_late(now, config)) {
+            let next_check_time = now + get_ping_delay(config);
+            let is_last_check = remote_peers
+                .iter()
+                .all(|peer| peer.detector.has_reached_rack_timeout(next_check_time, config, own_health));
             self.notify_own_rack(false);
+            if is_last_check {
+                self.peers.rack_cut.record_imminent_cut(now, &self.config);
+            }
         }
+    }
+
+    fn choose_role(&self, groups: &GroupTable) -> TakeoverRole {
+        let own_rack = self.get_rack(self.get_node_id());
+        let remote_peer = self.peers.nodes.iter().find(|(_, peer)| peer.is_in_other_rack);
+        let is_preferred =
+            remote_peer.is_some_and(|(node_id, _)| is_rack_preferred(&self.config, own_rack, self.get_rack(*node_id)));
+        let has_transfers = || groups.list_groups().any(|group| self.get_log(group.id).get_state().has_ledger());
+        choose_takeover_role(is_preferred, self.peers.rack_cut.get_load(self.now.monotonic), has_transfers)
+    }
+
+    /// Returns whether a takeover would make the followers of `leader` campaign.
+    fn is_takeover_target(&self, leader: ReplicaId) -> bool {
+        let is_target =
+            |peer: &Peer| peer.is_in_other_rack && !peer.detector.is_flapping(self.now.monotonic, &self.config);
+        self.config.fail_over_to_one_rack
+            && self.get_format_version() >= ClusterVersion::V5
+            && self.peers.nodes.get(&leader.node_id).is_some_and(is_target)
     }
 
     fn notify_own_rack(&mut self, is_takeover: bool) {
@@ -77,29 +104,52 @@ impl ShardContext {
     }
 
     /// Nodes of an older format fence without waiting for the preferred rack, so they get no takeover.
-    fn update_cut(&mut self) {
-        let mut remote_peers = self.peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack);
+    fn update_cut(&mut self, groups: &GroupTable) {
+        let remote_peers = self.peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack);
         if self.get_format_version() < ClusterVersion::V5
             || remote_peers.clone().any(|(_, peer)| peer.get_healthy_link().is_some())
             || remote_peers.clone().filter(|(_, peer)| peer.detector.is_suspected()).count() < MIN_SILENT_PEER_COUNT
         {
             self.peers.rack_cut.end_cut();
-        } else if let Some((node_id, _)) = remote_peers.next().filter(|_| !self.peers.rack_cut.is_cut()) {
-            let is_preferred =
-                is_rack_preferred(&self.config, self.get_rack(self.get_node_id()), self.get_rack(*node_id));
-            self.peers.rack_cut.start_cut(self.now.monotonic, is_preferred);
+        } else if !self.peers.rack_cut.is_cut() {
+            let role = self.choose_role(groups);
+            self.peers.rack_cut.start_cut(self.now.monotonic, &self.config, role);
         }
     }
 }
 
 impl Shard {
+    fn prepare_takeover(&mut self) {
+        let (now, context) = (self.context.now.monotonic, &mut self.context);
+        let is_early_start =
+            context.peers.rack_cut.take_imminent_cut() && context.choose_role(&self.groups) == TakeoverRole::First;
+        if context.peers.rack_cut.poll_preparation_start(now, is_early_start)
+            && context.witness.get_rollback_guard().get_slow_round_trip().is_zero()
+        {
+            let followers = self.groups.list_groups().filter(|group| !group.replica.is_leader());
+            let targets =
+                followers.filter(|group| group.replica.get_peer().is_some_and(|peer| context.is_takeover_target(peer)));
+            let preparation = TakeoverPreparation::new(now, targets.map(|group| group.id).collect());
+            context.peers.rack_cut.start_preparation(now, &context.config, preparation);
+        }
+        let Some(preparation) = context.peers.rack_cut.get_preparation() else { return };
+        let check_fenced =
+            |group_id| self.groups.get(group_id).map_or(Some(false), |group| group.replica.check_behind_register());
+        for group_id in preparation.start_next_round(now, get_rack_timeout(&context.config) / 2, check_fenced) {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.step_replica(context, Replica::prepare_campaign);
+            }
+        }
+    }
+
     /// Enters the stage of the takeover that is due. Without `has_checked_peers`, no suspicion has changed.
     pub(super) fn advance_takeover(&mut self, has_checked_peers: bool) {
-        let (now, context) = (self.context.now.monotonic, &mut self.context);
-        let previous_stage = context.peers.rack_cut.get_stage();
+        let previous_stage = self.context.peers.rack_cut.get_stage();
         if has_checked_peers {
-            context.update_cut();
+            self.context.update_cut(&self.groups);
         }
+        self.prepare_takeover();
+        let (now, context) = (self.context.now.monotonic, &mut self.context);
         // A term without an entry shows a fence that the other rack's vote has rejected.
         let has_unfinished_fence = || {
             self.groups.list_groups().map(|group| &group.replica).any(|replica| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Replica};
+use twinlog_proto::v1::{AppendRequest, GetRequest, NewRecord, call::Request};
 use twinlog_shard::UnreadyReason;
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
@@ -159,4 +160,61 @@ fn leadership_returns_after_the_heal_without_a_stall() -> TestResult {
     assert!(statistics.max_append_latency < Duration::from_millis(40), "{statistics:?}");
     assert_eq!(statistics.get_count("single_copy_appends"), 0);
     simulation.finish()
+}
+
+#[test]
+fn preferred_rack_takes_over_although_its_flushes_are_slow() -> TestResult {
+    let delay = Duration::from_millis(40);
+    let faults: Vec<_> = (0..8).map(|node_id| Fault::SlowDisk { node_id, delay }).collect();
+    assert_winner(|seed| create_config(seed, 8, 1000.0), &faults, 0)
+}
+
+#[test]
+fn busy_nodes_without_transfers_keep_their_leaders_unless_the_other_rack_hangs() -> TestResult {
+    let pauses = [0, 2].map(|node_id| Fault::Pause { node_id });
+    for (transfer_share, faults, expected) in
+        [(0.0, &[RACK_CUT][..], [50, 50]), (0.0, &pauses, [0, 100]), (0.5, &[RACK_CUT], [100, 0])]
+    {
+        let mut simulation = start_cluster(SimulationConfig { transfer_share, ..create_config(0, 4, 400.0) })?;
+        for index in 0..44_000 {
+            let request = GetRequest { group: Some(0), no_forward: true, ..GetRequest::new(["key-0"]) };
+            simulation.submit_call(index % 4, 0, Request::Get(request));
+        }
+        simulation.run_for(SECOND / 10)?;
+        faults.iter().for_each(|fault| _ = simulation.start_fault(*fault));
+        simulation.run_for(SECOND / 4)?;
+        assert_eq!(measure_solo_percentages(&simulation), expected, "{faults:?}");
+    }
+    Ok(())
+}
+
+/// The holder's record write (T9) then overlaps the fence, and an idle group can still fail over to its peer (T5).
+#[test]
+fn tail_gets_a_command_during_the_fence_only_if_a_write_waits() -> TestResult {
+    let mut simulation =
+        run_cut(create_config(0, 4, 0.0), &[Fault::WitnessDelay { delay: SECOND * 2, reply_loss: 0.0 }])?;
+    let leaders = [0, 1].map(|group| (simulation.get_metadata().groups[group as usize].primary_node_id, group));
+    let request = AppendRequest { group: Some(0), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+    simulation.submit_call(leaders[0].0, 0, Request::Append(request));
+    simulation.run_for(SECOND / 5)?;
+    let states = leaders.map(|(node_id, group)| {
+        let replica = simulation.get_replica(node_id, group).unwrap();
+        let log = replica.get_log();
+        (replica.get_commit_mode(), log.get_last_index().0 - log.get_runs().last().unwrap().first_index.0)
+    });
+    assert_eq!(states, [(Some(CommitMode::Fencing), 1), (Some(CommitMode::Fencing), 0)]);
+    Ok(())
+}
+
+#[test]
+fn nodes_resynchronize_one_after_another() -> TestResult {
+    let config = SimulationConfig { group_count: 400, ..create_config(0, 200, 0.0) };
+    let mut simulation = run_cut(config, &[])?;
+    simulation.run_for(SECOND)?;
+    simulation.end_all_faults();
+    simulation.run_for(SECOND * 3 / 4)?;
+    let is_solo =
+        |group| simulation.get_replica(198, group).and_then(Replica::get_commit_mode) == Some(CommitMode::Solo);
+    assert_eq!((0..400).filter(|group| is_solo(*group)).count(), 4);
+    Ok(())
 }
