@@ -38,6 +38,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The shape of the consensus core](consensus-core.md)
 - [When to suspect a peer](failover-timing.md)
 - [Failover to one rack](failover-to-one-rack.md)
+- [The stall of a takeover](takeover-preparation.md)
 - [Verdicts that no delay can produce](false-verdicts.md)
 - [The work after a heal](heal-storm.md)
 - [Heartbeats in a large cluster](heartbeats.md)

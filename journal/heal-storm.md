@@ -48,3 +48,17 @@ All three changes together, in a build that also has other work on the commit pa
 
 At 600 nodes the disk still saturates, so the stagger gains little there. Next to try: transfers from 2 KiB as the default, which was better in both of its runs on eight nodes but
 was not run on more; deferring the survivors' segment merges, which ran during 45 to 60% of the catch-up; fewer flushes per rejoin.
+
+## The stagger had no effect at 600 nodes
+
+All groups had rejoined 1.4 s after the heal, although the last node should start at 2.4 s. A fenced follower that was reconciled meanwhile sent a pre-vote, and any message ends the delay.
+It now waits. Single runs of an instrumented build on a quiet machine:
+
+| `many-nodes`, with a cut of 7 s | Catch-up p99 (ms) | Mean flush in the worst 200 ms (ms) | Paired after (s) |
+|---|---|---|---|
+| Before | 269 | 65 | 1.9 |
+| After | 95 | 8 | 3.1 |
+
+The load needs 12,000 flushes/s when healthy and 14,000 to 16,000 on one copy, where 2,400 record writes/s (T9) take two each. The disk completes about 19,000. The heal adds about 14,000 flushes, 3.5 for each group.
+In the cut a flush takes 20 to 45 ms for half a second and longer, and a failover needs several in sequence. Deferring the saves of a confirmed stamp and of the newest register would remove about 15% of the flushes.
+That was not built: it helps only a shared disk, and widens the window in which a restored store goes unnoticed.

@@ -54,3 +54,23 @@ witness's latency, and a holder's probes overlap its writes. Neither was measure
 - On a starved machine (healthy p99 of 2 s) leaders took their holders for failed, and 3,657 more fences queued. The acknowledgement timeout of 100 ms should grow with the witness's latency.
 - If a node dies while the witness is slow, idle groups beyond the limit wait two more round trips.
 - On a busy machine the last build still made 4,030 reads in the saturated workload, stalled for 20 s and failed 6 calls. Before the exemption it made 388. Probably pings time out there, so that clients move their calls to the followers.
+
+## The calls behind the fences
+
+A count of each kind of call showed two causes. In the limited workload the fences ended at 4.1 s, and the first replies came at 5.5. The benchmark's direct calls to followers had
+put 1,300 exempt reads ahead of the record writes. In the saturated one, a leader logged its first command only after its fence, so the holder's write came after it, behind a read for a leader query.
+
+1. If a write waits for a fence, the leader logs a time mark as the tail's first command. The holder's write then overlaps the fence, and a write that times out is still certainly not applied.
+2. Reads for waiting calls have a limit too. It starts at 128 for the cluster, and grows with each reply. A follower whose read is queued redirects its calls once other reads have shown a fence of the same peer.
+3. The second after which leaders stop logging grows by the round trip of a slow store.
+
+| Stall (s), one run each of an instrumented build on a quiet machine | Before | All three | Floor | Target |
+|---|---|---|---|---|
+| Limited | 5.8 | 4.6 | 4.1 | 5 |
+| Saturated | 16.1 | 13.2 | 10.1 | 12 |
+
+They were not measured one by one. The saturated workload still takes one round trip more than its floor, for an unknown reason. The reads now come after the failover, so the p99 on one copy
+rose from 0.4 to 0.7 s in the limited workload, and from 3.0 to 4.2 s in the saturated one.
+
+`many-nodes` on one etcd member still stalls for 3.5 to 5.1 s. The machine has 22 to 27 of its 32 cores busy, and a batch takes 0.3 to 1.5 s. In one run leaders replaced 3,064 holders, so the
+acknowledgement timeout now grows by four round trips of a slow witness. That was not measured.

@@ -19,7 +19,8 @@ pub struct ShardConfig {
     #[serde(with = "humantime_serde")]
     pub campaign_timeout: Duration,
     /// Whether one rack takes over all groups in a cut. Otherwise each leader fences its peer, which needs a third of the
-    /// register calls, but leaves leaders that cannot reach each other (journal/failover-to-one-rack.md).
+    /// register calls, but leaves leaders that cannot reach each other (journal/failover-to-one-rack.md). A busy node without
+    /// transfers keeps its leaders anyway (journal/takeover-preparation.md).
     #[serde(skip_serializing_if = "Clone::clone")]
     pub fail_over_to_one_rack: bool,
     /// The rack that takes over if clients reach both. The default is the one whose name sorts first.

@@ -1,0 +1,45 @@
+# The stall of a takeover
+
+The failover to one rack had raised the stall of `authorizations-rack-cut` from 99 to 260 ms. A temporary build counted events, calls and the time of each part of the loop for each 10 ms.
+Figures are single runs of that build on a quiet 32-core machine, without LTO, and with shortened workloads. Its solo and catch-up p99 are about twice those of a release build.
+
+## The timeline
+
+Times in ms from the fault: the first, the median and the last of 2,000 groups.
+
+| Step | One rack, before | One rack, prepared | Each leader stays | The same, and a rack hangs |
+|---|---|---|---|---|
+| Reads of the followers | 70, 80, 80 | 40, 50, 50 | | 80, 90, 110 |
+| Own fences start | 50 | 50 | 50, 60, 60 | 50 |
+| Own fences succeed | 60 to 80 | 80 to 90 | 70, 90, 100 | From 70 |
+| Elected | 80, 100, 110 | 80, 100, 110 | | 100, 110, 260 |
+| The last fence succeeds | 160 | 160 | 100 | 270 |
+| Redirected calls are admitted | From 160 | From 160 | | From 120 |
+| Stall | 218 | 262 | 102 | 239 |
+| The backlog has drained | 330 | After 350 | 150 | About 290 |
+
+A payment takes 16 µs of a survivor's shard thread, so new calls alone take 60% of it. The surviving rack completes 210,000 payments/s against 150,000 that arrive, and each ms of outage
+needs 2.5 to drain. The takeover itself adds an estimated 50 to 85 ms of that thread, in iterations of up to 28 ms. The CAS service needs about 25 ms for 4,000 writes.
+So with 50 ms of detection, one rack cannot stall for much less than 150 ms here. Only cheaper payments or several shards per node change that. With each leader staying, the floor is about 80.
+
+## Changes
+
+| Change | Alone |
+|---|---|
+| A busy node without transfers and without forwarding clients keeps its leaders. It takes the other groups only if a sample of registers shows no fence. | Stall of the cut from 218 to 102 ms, paired after 1.3 s instead of 2.6. **It does nothing for a cluster with transfers.** |
+| The preferred rack's followers read their registers 10 ms before the detection, in three growing rounds. If each takes under 25 ms, the votes leave with the fences. | With one rack forced: 221 and 207 ms, against 243 and 266. An earlier pair showed no gain. With flushes of 40 ms, one rack wins every simulated group. |
+| The client resends the oldest calls first. | 242 ms without it, one run. |
+
+The threshold of 10,000 calls/s stands for the utilization of the shard's thread, which the shard does not know. Nodes may disagree on it. That is safe, and both nodes of a group with a transfer always aim at one rack.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Every leader fences first, and the leadership then moves to one rack | Impossible. After the fence only that leader can be elected, and its entries cannot cross the cut. |
+| Reads from 20 ms of silence on | A rack that paused for 35 ms caused register calls, which the test of CPU steal forbids. |
+| A first round of 8 reads on every node | Too many calls on a flapping link with a slow witness. It is now a 64th of the followers, and a witness that is known to be slow gets none. |
+| The other rack prepares too | On slow disks its votes, which need no flush, overtook the preferred rack's fences, and won 13% of the groups. |
+| One CAS for the vote and the fence | Not built. The fence needs a durable entry of the new term, and a term that is raised in vain deposes the winner. |
+| `client_poll_interval = 0`, with resynchronizations five times slower | No lower catch-up p99. |
+| Transfers from 2 KiB | Flushes in the catch-up took 1.1 ms instead of 1.8, but p99 was no lower: the survivors' shards are 92% busy either way. |
