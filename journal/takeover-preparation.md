@@ -27,7 +27,7 @@ So with 50 ms of detection, one rack cannot stall for much less than 150 ms here
 | Change | Alone |
 |---|---|
 | A busy node without transfers and without forwarding clients keeps its leaders. It takes the other groups only if a sample of registers shows no fence. | Stall of the cut from 218 to 102 ms, paired after 1.3 s instead of 2.6. **It does nothing for a cluster with transfers.** |
-| The preferred rack's followers read their registers 10 ms before the detection, in three growing rounds. If each takes under 25 ms, the votes leave with the fences. | With one rack forced: 221 and 207 ms, against 243 and 266. An earlier pair showed no gain. With flushes of 40 ms, one rack wins every simulated group. |
+| The preferred rack's followers read their registers 10 ms before the detection, in three growing rounds. If each takes under 50 ms, the votes leave with the fences. | With one rack forced: 221 and 207 ms, against 243 and 266. An earlier pair showed no gain. With flushes of 40 ms, one rack wins every simulated group. |
 | The client resends the oldest calls first. | 242 ms without it, one run. |
 
 The threshold of 10,000 calls/s stands for the utilization of the shard's thread, which the shard does not know. Nodes may disagree on it. That is safe, and both nodes of a group with a transfer always aim at one rack.

@@ -135,7 +135,7 @@ impl Shard {
         let Some(preparation) = context.peers.rack_cut.get_preparation() else { return };
         let check_fenced =
             |group_id| self.groups.get(group_id).map_or(Some(false), |group| group.replica.check_behind_register());
-        for group_id in preparation.start_next_round(now, get_rack_timeout(&context.config) / 2, check_fenced) {
+        for group_id in preparation.start_next_round(now, get_rack_timeout(&context.config), check_fenced) {
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.step_replica(context, Replica::prepare_campaign);
             }
