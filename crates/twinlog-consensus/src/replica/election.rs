@@ -115,7 +115,7 @@ impl Replica {
     fn can_vote_without_read(&self, context: &Context) -> bool {
         let last = self.log.get_last_position();
         let allows_vote = |register: &Register| register.holder.is_none() && self.may_take_witness_vote(register);
-        context.now < self.witness.observed_at + MAX_PREPARATION_AGE
+        context.now.duration_since(self.witness.observed_at) < MAX_PREPARATION_AGE
             && (last.epoch.term, last.index) == (self.hard_state.term, self.disk.durable_index)
             && !self.witness.is_call_in_flight()
             && self.deadline.is_none()
