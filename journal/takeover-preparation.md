@@ -39,7 +39,8 @@ The threshold of 10,000 calls/s stands for the utilization of the shard's thread
 | Every leader fences first, and the leadership then moves to one rack | Impossible. After the fence only that leader can be elected, and its entries cannot cross the cut. |
 | Reads from 20 ms of silence on | A rack that paused for 35 ms caused register calls, which the test of CPU steal forbids. |
 | A first round of 8 reads on every node | Too many calls on a flapping link with a slow witness. It is now a 64th of the followers, and a witness that is known to be slow gets none. |
-| The other rack prepares too | On slow disks its votes, which need no flush, overtook the preferred rack's fences, and won 13% of the groups. |
+| The other rack prepares too | On slow disks its votes, which need no flush, overtook the preferred rack's fences, and won 13% of the groups. Its followers with a call still won 6%, so they now wait up to 50 ms for its fences. |
+| `now < observed_at + limit` for the age of the read | The model's clock is at its maximum, so it never skipped a read. Only the mutation showed that. |
 | One CAS for the vote and the fence | Not built. The fence needs a durable entry of the new term, and a term that is raised in vain deposes the winner. |
 | `client_poll_interval = 0`, with resynchronizations five times slower | No lower catch-up p99. |
 | Transfers from 2 KiB | Flushes in the catch-up took 1.1 ms instead of 1.8, but p99 was no lower: the survivors' shards are 92% busy either way. |

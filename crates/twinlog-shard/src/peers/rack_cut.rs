@@ -53,6 +53,15 @@ impl RackCutMonitor {
         self.takeover.as_ref().map_or(TakeoverStage::PerGroup, |takeover| takeover.stage)
     }
 
+    /// Returns whether the second rack awaits the result of its fences. Its votes need no flush, so they would overtake the
+    /// fences of a first rack with slow disks.
+    pub fn are_campaigns_deferred(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
+        self.takeover.as_ref().is_some_and(|takeover| {
+            (takeover.role, takeover.stage) == (TakeoverRole::Second, TakeoverStage::Fencing)
+                && now < takeover.stage_started_at + get_rack_timeout(config)
+        })
+    }
+
     pub fn is_cut(&self) -> bool {
         self.takeover.is_some()
     }

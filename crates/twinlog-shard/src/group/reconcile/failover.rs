@@ -89,6 +89,9 @@ impl Group {
     fn needs_witness_vote(&self, context: &ShardContext, peer: ReplicaId) -> bool {
         let Some(failure) = context.peers.get_failure(peer) else { return false };
         let (now, registers) = (context.now.monotonic, context.witness.get_registers());
+        if failure.cause.is_silence() && context.peers.rack_cut.are_campaigns_deferred(now, &context.config) {
+            return false;
+        }
         let input = CampaignInput {
             failure,
             calls: self.summarize_waiting_calls(),
