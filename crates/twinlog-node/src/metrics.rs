@@ -36,6 +36,7 @@ pub(crate) enum CallKind {
     DeleteCursor,
     Fetch,
     Scan,
+    History,
     GetLeader,
     Seal,
     Deliver,
@@ -56,6 +57,7 @@ impl CallKind {
             Request::DeleteCursor(_) => Self::DeleteCursor,
             Request::Fetch(_) => Self::Fetch,
             Request::Scan(_) => Self::Scan,
+            Request::History(_) => Self::History,
             Request::GetLeader(_) => Self::GetLeader,
             Request::Seal(_) => Self::Seal,
             Request::Deliver(_) => Self::Deliver,
@@ -67,7 +69,7 @@ impl CallKind {
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 15] = [
+const CALL_KIND_NAMES: [&str; 16] = [
     "append",
     "get",
     "read",
@@ -77,6 +79,7 @@ const CALL_KIND_NAMES: [&str; 15] = [
     "delete_cursor",
     "fetch",
     "scan",
+    "history",
     "get_leader",
     "seal",
     "deliver",

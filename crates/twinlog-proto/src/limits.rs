@@ -41,6 +41,10 @@ pub const DEFAULT_READ_BYTES: usize = 1 << 20;
 pub const MAX_READ_RECORDS: usize = 16_384;
 /// The `max_records` of a read that sets none.
 pub const DEFAULT_READ_RECORDS: usize = 1000;
+/// The largest `max_changes` of a history.
+pub const MAX_HISTORY_CHANGES: usize = 1000;
+/// The `max_changes` of a history that sets none.
+pub const DEFAULT_HISTORY_CHANGES: usize = 100;
 /// The longest `producer_id`.
 pub const MAX_PRODUCER_ID_BYTES: usize = 128;
 /// The longest `idempotency_key`.

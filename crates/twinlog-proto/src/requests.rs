@@ -9,10 +9,11 @@ use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CAL
 use crate::v1::{
     AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
     Condition, DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, FetchReply,
-    FetchRequest, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, KeyVersion,
-    ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord, ReadEntriesReply,
-    ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RetentionPolicy,
-    ScanReply, ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
+    FetchRequest, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, HistoryReply,
+    HistoryRequest, KeyVersion, ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord,
+    ReadEntriesReply, ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
+    ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest,
+    call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -156,6 +157,20 @@ impl GetRequest {
     }
 }
 
+impl HistoryRequest {
+    /// Creates the request for the newest changes of `key`, in the group that it selects.
+    pub fn new(key: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), ..Self::default() }
+    }
+}
+
+impl ReadReply {
+    /// Returns the `from_offset` of the read that continues this one.
+    pub fn get_next_offset(&self) -> u64 {
+        self.records.last().map_or(self.end_offset, |record| record.offset + 1)
+    }
+}
+
 impl Call {
     /// Returns `timeout_ms` with the default and the limit applied.
     pub fn get_effective_timeout_ms(&self) -> u32 {
@@ -195,7 +210,9 @@ impl Request {
             Self::ListCredits(_) => Some("ListCredits"),
             Self::ReadEntries(_) => Some("ReadEntries"),
             Self::Reconcile(_) => Some("Reconcile"),
-            Self::Read(_) | Self::Trim(_) => None,
+            Self::History(_) => Some("History"),
+            Self::Read(read) => (read.from_time != 0).then_some("from_time"),
+            Self::Trim(_) => None,
         }
     }
 
@@ -258,6 +275,7 @@ impl Request {
                     + size_of_val(&get.destination_groups[..])
             }
             Self::Scan(scan) => scan.prefix.len(),
+            Self::History(history) => history.key.len(),
             Self::Fetch(fetch) => size_of_val(&fetch.watches[..]),
             Self::CommitCursor(CommitCursorRequest { name, .. })
             | Self::ListCursors(ListCursorsRequest { name, .. })
@@ -285,6 +303,7 @@ impl Request {
             Self::ListCursors(request) => request.no_forward,
             Self::DeleteCursor(request) => request.no_forward,
             Self::Scan(request) => request.no_forward,
+            Self::History(request) => request.no_forward,
             Self::GetLeader(request) => request.no_forward,
             Self::Seal(request) => request.no_forward,
             Self::ListCredits(request) => request.no_forward,
@@ -305,6 +324,7 @@ impl Request {
             Self::ListCursors(request) => request.no_forward = no_forward,
             Self::DeleteCursor(request) => request.no_forward = no_forward,
             Self::Scan(request) => request.no_forward = no_forward,
+            Self::History(request) => request.no_forward = no_forward,
             Self::GetLeader(request) => request.no_forward = no_forward,
             Self::Seal(request) => request.no_forward = no_forward,
             Self::ListCredits(request) => request.no_forward = no_forward,
@@ -336,6 +356,7 @@ impl call_reply::Result {
             Self::ListCursors(reply) => reply.header,
             Self::DeleteCursor(reply) => reply.header,
             Self::Scan(reply) => reply.header,
+            Self::History(reply) => reply.header,
             Self::GetLeader(reply) => reply.header,
             Self::Seal(reply) => reply.header,
             Self::ListCredits(reply) => reply.header,
@@ -357,6 +378,7 @@ impl call_reply::Result {
             Self::ListCursors(reply) => reply.header.as_mut(),
             Self::DeleteCursor(reply) => reply.header.as_mut(),
             Self::Scan(reply) => reply.header.as_mut(),
+            Self::History(reply) => reply.header.as_mut(),
             Self::GetLeader(reply) => reply.header.as_mut(),
             Self::Seal(reply) => reply.header.as_mut(),
             Self::ListCredits(reply) => reply.header.as_mut(),
@@ -405,6 +427,7 @@ implement_conversions!(CommitCursor, CommitCursorRequest, CommitCursorReply);
 implement_conversions!(ListCursors, ListCursorsRequest, ListCursorsReply, |reply: Box<ListCursorsReply>| *reply);
 implement_conversions!(DeleteCursor, DeleteCursorRequest, DeleteCursorReply);
 implement_conversions!(Seal, SealRequest, SealReply);
+implement_conversions!(History, HistoryRequest, HistoryReply, |reply: Box<HistoryReply>| *reply);
 implement_conversions!(ListCredits, ListCreditsRequest, ListCreditsReply, |reply: Box<ListCreditsReply>| *reply);
 implement_conversions!(ReadEntries, ReadEntriesRequest, ReadEntriesReply, |reply: Box<ReadEntriesReply>| *reply);
 implement_conversions!(Reconcile, ReconcileRequest, ReconcileReply);

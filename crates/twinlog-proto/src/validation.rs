@@ -4,8 +4,8 @@ use std::fmt::Display;
 
 use crate::limits::*;
 use crate::v1::{
-    AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header, NewHold, NewRecord, ReadRequest,
-    ReconcileRequest, ScanRequest, ScanScope, Transfer, call::Request, transfer::Funding,
+    AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header, HistoryRequest, NewHold, NewRecord,
+    ReadRequest, ReconcileRequest, ScanRequest, ScanScope, Transfer, call::Request, transfer::Funding,
 };
 
 impl Request {
@@ -31,6 +31,10 @@ impl Request {
             Self::Scan(scan) => {
                 validate_scan(scan)?;
                 scan.group
+            }
+            Self::History(history) => {
+                validate_history(history)?;
+                resolve_group(history.group, std::iter::once(&history.key), metadata)?
             }
             Self::Trim(trim) => trim.group,
             Self::CommitCursor(commit) => validate_cursor_name(&commit.name).map(|()| commit.group)?,
@@ -268,6 +272,18 @@ pub(crate) fn validate_cursor_name(name: &str) -> Result<(), Error> {
         "the cursor's name is {name:?}, but must be 1 or more ASCII letters, digits, '.', '_', '-' and '/'"
     );
     Ok(())
+}
+
+fn validate_history(history: &HistoryRequest) -> Result<(), Error> {
+    let HistoryRequest { from_time, to_time, .. } = *history;
+    require!(to_time == 0 || from_time < to_time, "to_time is {to_time}, but must be 0 or above from_time {from_time}");
+    if let Some(cursor) = history.cursor {
+        let is_valid = cursor.generation > 0 && cursor.start_offset < cursor.end_offset;
+        require!(is_valid, "cursor is {cursor:?}, but must be unset or the next_cursor of the previous page");
+    }
+    require!(!history.key.is_empty(), "key is empty");
+    check_limit("the key size in bytes", history.key.len(), MAX_KEY_BYTES)?;
+    check_limit("max_changes", history.max_changes as usize, MAX_HISTORY_CHANGES)
 }
 
 fn validate_page_limits(max_records: u32, max_bytes: u32) -> Result<(), Error> {

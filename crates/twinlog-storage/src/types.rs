@@ -1,9 +1,11 @@
 //! The arguments, results and events of [`crate::Storage`].
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{BootId, Entries, Entry, GroupId, LogIndex, LogSummary, NodeId, TailKey};
-use twinlog_state_machine::IndexValue;
+use twinlog_state_machine::{IndexValue, KeyHistory};
 
 use crate::{LatestRecord, Record, RecordPage, StorageError};
 
@@ -74,6 +76,16 @@ pub struct ScanQuery {
     /// `None` for the first page.
     pub position: Option<ScanPosition>,
     pub limits: ReadLimits,
+}
+
+/// Selects one page of a key's history.
+#[derive(Clone, Debug)]
+pub struct HistoryQuery {
+    pub key: Bytes,
+    pub timestamps_ms: Range<u64>,
+    /// Replaces `timestamps_ms` after the first page.
+    pub offsets: Option<Range<u64>>,
+    pub max_change_count: usize,
 }
 
 /// One page of a scan. It can be empty although more follow.
@@ -150,6 +162,14 @@ pub enum Event {
     RecordsRead {
         read_id: ReadId,
         result: Result<RecordPage, StorageError>,
+    },
+    HistoryRead {
+        read_id: ReadId,
+        result: Result<KeyHistory, StorageError>,
+    },
+    OffsetFound {
+        read_id: ReadId,
+        result: Result<u64, StorageError>,
     },
     KeysScanned {
         read_id: ReadId,

@@ -346,6 +346,8 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::Get(_) => "gets",
         CallResult::Read(_) => "reads",
         CallResult::Scan(_) => "scans",
+        CallResult::History(reply) if reply.changes.is_empty() => "empty_histories",
+        CallResult::History(_) => "histories",
         CallResult::Trim(_) => "trims",
         CallResult::Fetch(_) => "fetches",
         CallResult::CommitCursor(_) | CallResult::DeleteCursor(_) => "cursor_changes",

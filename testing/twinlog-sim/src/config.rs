@@ -40,6 +40,8 @@ pub struct SimulationConfig {
     pub library_share: f64,
     /// The share of the requests that are pages of scans.
     pub scan_share: f64,
+    /// The share of requests that are pages of histories, or reads from a time.
+    pub history_share: f64,
     /// The share of the appends with an idempotency key. As many have expiring records, and some repeat older requests.
     pub idempotency_share: f64,
     /// The share of the requests that use transfers, holds or seals.
@@ -82,6 +84,7 @@ impl SimulationConfig {
             request_rate: 100.0,
             library_share: 0.0,
             scan_share: 0.0,
+            history_share: 0.0,
             idempotency_share: 0.0,
             transfer_share: 0.0,
             channel_message_loss: 0.02,

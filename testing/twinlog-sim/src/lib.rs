@@ -38,6 +38,6 @@ mod workload;
 pub use config::SimulationConfig;
 pub use fault::{Fault, FaultId};
 pub use network::Target;
-pub use schedule::{RunSummary, run_backup_seed, run_consumer_seed, run_seed, run_transfer_seed};
+pub use schedule::{RunSummary, run_backup_seed, run_consumer_seed, run_history_seed, run_seed, run_transfer_seed};
 pub use simulation::{Simulation, Statistics};
 pub use violation::{Property, Violation};

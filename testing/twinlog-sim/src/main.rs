@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use tracing::Level;
-use twinlog_sim::{Statistics, run_backup_seed, run_consumer_seed, run_seed, run_transfer_seed};
+use twinlog_sim::{Statistics, run_backup_seed, run_consumer_seed, run_history_seed, run_seed, run_transfer_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +32,9 @@ struct Arguments {
     /// Add transfers, holds and seals to the load
     #[arg(long)]
     transfers: bool,
+    /// Add histories and reads from a time to the load, and for odd seeds transfers
+    #[arg(long, conflicts_with = "transfers")]
+    histories: bool,
     /// Back up the cluster, and check the snapshots of the backup
     #[arg(long, conflicts_with = "transfers")]
     backup: bool,
@@ -85,7 +88,9 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
         && index < arguments.count
     {
         let seed = arguments.seed.wrapping_add(index);
-        let result = if arguments.backup {
+        let result = if arguments.histories {
+            run_history_seed(seed)
+        } else if arguments.backup {
             run_backup_seed(seed)
         } else if arguments.transfers {
             run_transfer_seed(seed)

@@ -112,6 +112,22 @@ pub fn run_consumer_seed(seed: u64) -> Result<RunSummary, Violation> {
     catch_panic(|| run_schedule(seed, SimulationConfig::add_consumers, false))
 }
 
+/// Like [`run_seed`], with histories and reads from a time. Odd seeds have transfers too.
+pub fn run_history_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_panic(|| {
+        run_schedule(
+            seed,
+            |config| {
+                config.history_share = 0.3;
+                if config.seed % 2 == 1 {
+                    config.draw_transfer_load();
+                }
+            },
+            false,
+        )
+    })
+}
+
 fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());

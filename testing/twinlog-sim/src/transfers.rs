@@ -37,6 +37,7 @@ impl Simulation {
     pub(crate) fn draw_ledger_request(&mut self, group: u32, other_request: Request) -> Request {
         let (random, (generation, history)) = (&mut self.random, self.checker.get_history(group as usize));
         match (other_request, random.random_range(0..100)) {
+            (request @ (Request::History(_) | Request::Read(api::ReadRequest { from_time: 1.., .. })), _) => request,
             (Request::Scan(scan), _) => {
                 let scope = choose(random, &[ScanScope::Snapshot, ScanScope::Holds]).into();
                 Request::Scan(api::ScanRequest {

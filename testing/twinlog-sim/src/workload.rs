@@ -1,10 +1,11 @@
 //! Draws the requests of the clients.
 
 use bytes::Bytes;
-use rand::Rng;
+use rand::{Rng, seq::IndexedRandom};
 use twinlog_consensus::Generation;
 use twinlog_proto::v1::{
-    AppendRequest, Condition, GetRequest, NewRecord, ReadRequest, ScanCursor, ScanRequest, TrimRequest, call::Request,
+    AppendRequest, Condition, GetRequest, HistoryCursor, HistoryRequest, NewRecord, ReadRequest, ScanCursor,
+    ScanRequest, TrimRequest, call::Request,
 };
 
 use crate::{SimulationConfig, checker::History, config::choose};
@@ -17,6 +18,9 @@ pub(crate) fn draw_request(
     config: &SimulationConfig,
 ) -> Request {
     let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
+    if config.history_share > 0.0 && random.random_bool(config.history_share) {
+        return draw_timed_request(random, group, generation, history);
+    }
     if config.scan_share > 0.0 && random.random_bool(config.scan_share) {
         return Request::Scan(ScanRequest { group, ..draw_scan(random, generation, history) });
     }
@@ -35,6 +39,7 @@ pub(crate) fn draw_request(
             let any_offset = random.random_range(start_offset.saturating_sub(2)..end_offset + 2);
             Request::Read(ReadRequest {
                 known_two_copy_offset: None,
+                from_time: 0,
                 group,
                 from_offset: choose(random, &[any_offset, any_offset, end_offset]),
                 max_records: choose(random, &[0, 1, 20]),
@@ -52,6 +57,26 @@ pub(crate) fn draw_request(
             Request::Trim(TrimRequest { group, before_offset, generation, no_forward: true })
         }
     }
+}
+
+/// Draws any page of a history, or a read from a time.
+fn draw_timed_request(random: &mut impl Rng, group: u32, generation: u64, history: &History) -> Request {
+    let [first, second, keyed] = [(); 3].map(|()| history.records.choose(random).cloned().unwrap_or_default());
+    let [first_ms, second_ms] = [&first, &second].map(|record| record.timestamp + random.random_range(0..2));
+    if random.random_ratio(1, 4) {
+        return ReadRequest { group, from_time: first_ms, max_records: 20, no_forward: true, ..Default::default() }
+            .into();
+    }
+    let (start_offset, end_offset) = (first.offset.min(second.offset), first.offset.max(second.offset) + 1);
+    Request::History(HistoryRequest {
+        group: Some(group),
+        key: if keyed.key.is_empty() { "absent".into() } else { keyed.key },
+        from_time: choose(random, &[0, first_ms.min(second_ms)]),
+        to_time: choose(random, &[0, 0, first_ms.max(second_ms) + 1]),
+        cursor: random.random_ratio(1, 4).then_some(HistoryCursor { generation, start_offset, end_offset }),
+        max_changes: choose(random, &[0, 1, 5]),
+        no_forward: true,
+    })
 }
 
 /// Draws any page of a scan. A node keeps no state between pages, so the cursor need not come from an earlier one.

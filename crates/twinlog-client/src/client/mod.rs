@@ -21,8 +21,8 @@ use crate::driver::{Driver, fetch_metadata};
 use crate::{
     AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
     ConsumeRequest, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, GroupPosition,
-    ListCursorsReply, ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply, ScanRequest, SubscribeRequest,
-    TrimReply, TrimRequest,
+    HistoryReply, HistoryRequest, ListCursorsReply, ListCursorsRequest, ReadReply, ReadRequest, Request, ScanReply,
+    ScanRequest, SubscribeRequest, TrimReply, TrimRequest,
 };
 
 /// The memory that a pending call needs in addition to its encoded size.
@@ -143,6 +143,11 @@ impl Client {
     /// # Ok(()) }
     /// ```
     pub async fn scan(&self, request: ScanRequest) -> Result<ScanReply, Error> {
+        self.execute(request, self.get_config().timeout).await.try_into()
+    }
+
+    /// Returns one page of the changes of a key, newest first. Its `next_cursor` selects the next page.
+    pub async fn get_history(&self, request: HistoryRequest) -> Result<HistoryReply, Error> {
         self.execute(request, self.get_config().timeout).await.try_into()
     }
 

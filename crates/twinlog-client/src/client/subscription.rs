@@ -41,6 +41,7 @@ impl Subscription {
         let cursor = ReadRequest {
             group: request.group,
             from_offset: request.from_offset,
+            from_time: request.from_time,
             generation: request.generation,
             max_records: MAX_READ_RECORDS as u32,
             wait_ms: READ_WAIT_MS,
@@ -86,7 +87,11 @@ async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<
         match ReadReply::try_from(client.execute(*cursor, timeout).await) {
             Ok(reply) => {
                 cursor.generation = reply.header.map_or(cursor.generation, |header| header.generation);
-                cursor.from_offset = reply.records.last().map_or(cursor.from_offset, |record| record.offset + 1);
+                if let Some(record) = reply.records.last() {
+                    (cursor.from_offset, cursor.from_time) = (record.offset + 1, 0);
+                } else if cursor.from_time != 0 {
+                    cursor.from_offset = reply.end_offset;
+                }
                 let has_more_copies = cursor.known_two_copy_offset.is_some_and(|offset| offset < reply.two_copy_offset);
                 if has_more_copies || !reply.records.is_empty() {
                     cursor.known_two_copy_offset =

@@ -198,6 +198,7 @@ impl Dispatcher {
                 }
             }
             Request::Get(get) => get.group = Some(group),
+            Request::History(history) => history.group = Some(group),
             _ => {}
         }
         state.waiting_calls.insert(call_id);

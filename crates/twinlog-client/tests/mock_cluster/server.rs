@@ -149,6 +149,10 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    async fn history(&self, _: tonic::Request<HistoryRequest>) -> CallOutcome<HistoryReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn list_credits(&self, _: tonic::Request<ListCreditsRequest>) -> CallOutcome<ListCreditsReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

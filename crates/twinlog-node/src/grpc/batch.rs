@@ -146,7 +146,9 @@ fn poll_indirect_calls(calls: &mut IndirectCalls<'_>, context: &mut Context<'_>)
     }
     let (budget, mut results) = (ready!(coop::poll_proceed(context)), Vec::new());
     while results.len() < MAX_INDIRECT_RESULTS
-        && results.last().is_none_or(|(_, result)| !matches!(result, CallResult::Read(_) | CallResult::Scan(_)))
+        && results.last().is_none_or(|(_, result)| {
+            !matches!(result, CallResult::Read(_) | CallResult::Scan(_) | CallResult::History(_))
+        })
         && let Poll::Ready(Some(result)) = pin!(coop::unconstrained(calls.next())).poll(context)
     {
         budget.made_progress();

@@ -52,9 +52,12 @@ pub(super) fn submit_call(
     let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
     let permission = match kind {
         CallKind::Append => Permission::Append,
-        CallKind::Get | CallKind::Read | CallKind::Scan | CallKind::GetLeader | CallKind::ListCredits => {
-            Permission::Read
-        }
+        CallKind::Get
+        | CallKind::Read
+        | CallKind::Scan
+        | CallKind::History
+        | CallKind::GetLeader
+        | CallKind::ListCredits => Permission::Read,
         CallKind::Trim | CallKind::Seal | CallKind::ReadEntries | CallKind::Reconcile => Permission::Trim,
         CallKind::CommitCursor | CallKind::DeleteCursor if request.changes_holding_cursor() => Permission::Trim,
         CallKind::Fetch | CallKind::CommitCursor | CallKind::ListCursors | CallKind::DeleteCursor => Permission::Read,
@@ -134,6 +137,7 @@ pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, m
     | CallResult::Fetch(_)
     | CallResult::Read(_)
     | CallResult::Scan(_)
+    | CallResult::History(_)
     | CallResult::ListCredits(_)
     | CallResult::ReadEntries(_) = result
         && let Err(error) = caller.check_budget(Priority::ReadReply, result.encoded_len())

@@ -74,6 +74,7 @@ pub(super) fn accept_log_request(
         "Get" => spawn_unary::<api::GetRequest, api::GetReply>,
         "Read" => spawn_unary::<api::ReadRequest, api::ReadReply>,
         "Scan" => spawn_unary::<api::ScanRequest, api::ScanReply>,
+        "History" => spawn_unary::<api::HistoryRequest, api::HistoryReply>,
         "ListCredits" => spawn_unary::<api::ListCreditsRequest, api::ListCreditsReply>,
         "Reconcile" => spawn_unary::<api::ReconcileRequest, api::ReconcileReply>,
         "Seal" => spawn_unary::<api::SealRequest, api::SealReply>,

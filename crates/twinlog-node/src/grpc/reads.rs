@@ -77,7 +77,7 @@ async fn execute_read(caller: &Caller, read: ReadRequest, times: CallTimes) -> R
     Request::Read(read).validate_and_resolve_group(&*caller.get_backend().metadata.get_usable()?)?;
     let small_read = SMALL_PAGE.reduce_request(read);
     let reply = read_page(caller, small_read, times).await?;
-    let is_at_end = read.from_offset + reply.records.len() as u64 == reply.end_offset;
+    let is_at_end = reply.get_next_offset() == reply.end_offset;
     if (is_at_end || small_read == read) && reply.encoded_len() <= 2 * SMALL_PAGE.max_bytes as usize {
         return Ok(reply);
     }

@@ -52,14 +52,16 @@ pub(super) async fn serve_subscription(stream: CallStream) -> Result<(), StreamC
 impl Subscription<'_> {
     /// The first reply is sent at once, even if it has no records.
     async fn send_replies(&mut self, request: SubscribeRequest) -> Result<std::convert::Infallible, StreamEnd> {
-        let SubscribeRequest { group, from_offset, generation, no_forward } = request;
+        let SubscribeRequest { group, from_offset, generation, no_forward, from_time } = request;
         let max_records = MAX_APPEND_RECORDS as u32;
-        let mut read = ReadRequest { group, from_offset, max_records, generation, no_forward, ..Default::default() };
+        let mut read =
+            ReadRequest { group, from_offset, max_records, generation, no_forward, from_time, ..Default::default() };
         loop {
             let reply = self.read_reply(read).await?;
             read.generation = reply.header.map_or(0, |header| header.generation);
             let next_read = ReadRequest {
-                from_offset: read.from_offset + reply.records.len() as u64,
+                from_offset: reply.get_next_offset(),
+                from_time: if reply.records.is_empty() { read.from_time } else { 0 },
                 wait_ms: READ_WAIT_MS,
                 known_two_copy_offset: Some(reply.two_copy_offset),
                 ..read
@@ -72,7 +74,9 @@ impl Subscription<'_> {
     async fn send_reply(&mut self, read: ReadRequest, mut reply: ReadReply) -> Result<(), StreamEnd> {
         let bytes = encode_message(&reply, self.caller.get_budget());
         let encoded_bytes = bytes.len();
-        let read = ReadRequest { max_records: std::mem::take(&mut reply.records).len() as u32, ..read };
+        let from_offset = reply.records.first().map_or(read.from_offset, |record| record.offset);
+        let max_records = std::mem::take(&mut reply.records).len() as u32;
+        let read = ReadRequest { from_offset, from_time: 0, max_records, ..read };
         self.writer.queue_bytes(bytes);
         while self.writer.has_unsent_bytes() {
             if self.caller.send_chunk(&mut self.writer).await? == SendOutcome::Stalled {

@@ -53,6 +53,8 @@ pub(crate) enum DiskRead {
     Records { call: Call<api::ReadRequest>, reply: api::ReadReply },
     Entries(Call<Box<api::ReadEntriesReply>>),
     Scan { caller: Caller, header: api::ReplyHeader },
+    History { caller: Caller, header: api::ReplyHeader },
+    Offset { call: Call<api::ReadRequest>, header: api::ReplyHeader },
 }
 
 impl DiskRead {
@@ -61,8 +63,8 @@ impl DiskRead {
             Self::Append(append) => append.call.caller,
             Self::Get { call, .. } => call.caller,
             Self::Entries(call) => call.caller,
-            Self::Records { call, .. } => call.caller,
-            Self::Scan { caller, .. } => *caller,
+            Self::Records { call, .. } | Self::Offset { call, .. } => call.caller,
+            Self::Scan { caller, .. } | Self::History { caller, .. } => *caller,
         }
     }
 }

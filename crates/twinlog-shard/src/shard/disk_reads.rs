@@ -3,11 +3,13 @@
 use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{Append, RecordPage};
+use twinlog_state_machine::{Append, KeyHistory, RecordPage};
 use twinlog_storage::{GroupLog, ReadId, ScanPage, StorageError};
 
 use super::Shard;
 use crate::calls::{Call, Caller, DiskRead, KeyLookupResult, WaitingAppend, convert_storage_error};
+use crate::context::ShardContext;
+use crate::group::{Group, table::GroupTable};
 
 impl Shard {
     /// Refuses the calls whose read has not started within half of their timeout, and those that have expired. So an
@@ -48,13 +50,9 @@ impl Shard {
         result: KeyLookupResult,
     ) {
         self.context.record_key_lookup(call.caller);
-        match self.groups.get(group_id) {
-            // The result is of the current state, whose offsets a forced recovery may have reused.
-            Some(group) if group.replica.get_generation().0 != header.generation => {
-                let error = group.create_leader_error(&self.context, ErrorCode::Unavailable, "has just recovered");
-                self.context.refuse_call(call.caller, error);
-            }
-            _ => self.context.finish_get(group_id, call, header, result),
+        match get_unrecovered_group(&self.groups, &self.context, header) {
+            Ok(_) => self.context.finish_get(group_id, call, header, result),
+            Err(error) => self.context.refuse_call(call.caller, error),
         }
     }
 
@@ -140,18 +138,45 @@ impl Shard {
         let Some((group_id, DiskRead::Scan { caller, header })) = context.calls.take_disk_read(read_id) else {
             return;
         };
-        let reply = match self.groups.get(group_id) {
-            None => Err(context.create_no_replica_error(group_id)),
-            // The page is of the current state, whose offsets a forced recovery may have reused.
-            Some(group) if group.replica.get_generation().0 != header.generation => {
-                Err(group.create_leader_error(context, api::ErrorCode::Unavailable, "has just recovered"))
-            }
-            Some(group) => result
-                .map(|page| create_reply(header, page, group.get_two_copy_offset(context), context.get_log(group_id)))
-                .map_err(|error| convert_storage_error(error).with_header(header)),
-        };
+        let reply = get_unrecovered_group(&self.groups, context, header).and_then(|group| {
+            let page = result.map_err(|error| convert_storage_error(error).with_header(header))?;
+            Ok(create_reply(header, page, group.get_two_copy_offset(context), context.get_log(group_id)))
+        });
         context.send_reply(caller, reply.map(Box::new).map_or_else(Reply::Error, Reply::Scan));
     }
+
+    pub(crate) fn handle_history_read(&mut self, read_id: ReadId, result: Result<KeyHistory, StorageError>) {
+        let context = &mut self.context;
+        let Some((_, DiskRead::History { caller, header })) = context.calls.take_disk_read(read_id) else { return };
+        match get_unrecovered_group(&self.groups, context, header) {
+            Ok(_) => Group::finish_history(context, caller, header, result),
+            Err(error) => context.refuse_call(caller, error),
+        }
+    }
+
+    pub(crate) fn handle_offset_found(&mut self, read_id: ReadId, result: Result<u64, StorageError>) {
+        let context = &mut self.context;
+        let Some((_, DiskRead::Offset { call, header })) = context.calls.take_disk_read(read_id) else { return };
+        match get_unrecovered_group(&self.groups, context, header) {
+            Ok(group) => group.serve_read_from_time(context, call, result),
+            Err(error) => context.refuse_call(call.caller, error),
+        }
+    }
+}
+
+/// Returns the group of a disk read that has started under `header`. Its result is of the current state, whose offsets
+/// a forced recovery may have reused.
+fn get_unrecovered_group<'a>(
+    groups: &'a GroupTable,
+    context: &ShardContext,
+    header: api::ReplyHeader,
+) -> Result<&'a Group, api::Error> {
+    let group_id = GroupId(header.group);
+    let group = groups.get(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+    if group.create_header(context).generation != header.generation {
+        return Err(group.create_leader_error(context, ErrorCode::Unavailable, "has just recovered"));
+    }
+    Ok(group)
 }
 
 fn create_reply(header: api::ReplyHeader, page: ScanPage, two_copy_offset: u64, log: &GroupLog) -> api::ScanReply {

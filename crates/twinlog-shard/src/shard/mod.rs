@@ -267,6 +267,8 @@ impl Shard {
                 Event::KeysRead { .. } => unreachable!("the shard looks keys up with read_index"),
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
+                Event::HistoryRead { read_id, result } => self.handle_history_read(read_id, result),
+                Event::OffsetFound { read_id, result } => self.handle_offset_found(read_id, result),
                 Event::KeysScanned { read_id, result } => self.handle_keys_scanned(read_id, result),
                 Event::EntriesRead { read_id, result } => self.dispatch_entries_read(read_id, result),
                 Event::SendTransferMessage { peer, message } if message.len() > MAX_FRAME_BYTES => {

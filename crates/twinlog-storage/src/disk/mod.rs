@@ -3,7 +3,9 @@
 pub(crate) mod atomic_file;
 pub(crate) mod data_file;
 pub(crate) mod detached_entries;
+pub(crate) mod history_search;
 pub(crate) mod key_cache;
+pub(crate) mod key_directory;
 pub(crate) mod key_run;
 pub(crate) mod layout;
 pub(crate) mod manifest;
@@ -14,6 +16,7 @@ pub(crate) mod read_retry;
 pub(crate) mod reserve_file;
 pub(crate) mod rewrite;
 pub(crate) mod segment;
+pub(crate) mod segment_reader;
 pub(crate) mod tail_chain;
 pub(crate) mod tail_format;
 pub(crate) mod trimmed_prefix;

@@ -1,4 +1,4 @@
-//! Segments: consecutive entries of one group in checksummed blocks, followed by a sparse index.
+//! Segments: consecutive entries of one group in checksummed blocks, followed by a key directory and a sparse index.
 
 use std::{io, ops::ControlFlow, ops::Range, ops::RangeInclusive};
 
@@ -7,13 +7,14 @@ use twinlog_consensus::{Entry, LogIndex};
 use twinlog_state_machine::{EntrySummary, TrimPoint, summarize_entry};
 
 use super::data_file::{DataWriter, Extent, ExtentReader};
+use super::key_directory::{DirectoryBuilder, verify_directory};
 use super::pacing::PacedDisk;
 use super::read_retry::LossPolicy;
 use super::{Disk, ReadError, ReadErrorKind};
-use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
+use crate::{ClusterVersion, OpenMode};
 
-const INDEX_ROW_BYTES: usize = 24;
+pub(super) const INDEX_ROW_BYTES: usize = 24;
 /// The size of one read of a long scan.
 const SCAN_BYTES: u64 = 1 << 20;
 /// Retention drops whole segments, so one must not mix untrimmed records of very different ages.
@@ -91,15 +92,25 @@ impl Segment {
 
 /// One row of the sparse index.
 #[derive(Clone, Copy)]
-struct Block {
+pub(super) struct Block {
     last_index: LogIndex,
-    end_offset: u64,
-    end_position: u64,
+    pub end_offset: u64,
+    pub end_position: u64,
     checksum: u32,
 }
 
 impl Block {
-    fn verify(&self, bytes: &[u8]) -> Result<(), DecodeError> {
+    pub fn parse(row: &[u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(row);
+        Ok(Self {
+            last_index: LogIndex(decoder.read_u64()?),
+            end_offset: decoder.read_u64()?,
+            end_position: decoder.read_u32()?.into(),
+            checksum: decoder.read_u32()?,
+        })
+    }
+
+    pub fn verify(&self, bytes: &[u8]) -> Result<(), DecodeError> {
         let is_intact = compute_checksum(bytes) == self.checksum;
         if is_intact { Ok(()) } else { Err(DecodeError("the checksum of a block does not match")) }
     }
@@ -117,12 +128,27 @@ pub(crate) struct SegmentBuilder<'a, 'b> {
     end_offset: u64,
     block: Vec<u8>,
     index: Vec<u8>,
+    /// `None` if the segments get no key directory.
+    directory: Option<DirectoryBuilder>,
 }
 
 impl<'a, 'b> SegmentBuilder<'a, 'b> {
     pub fn new(writer: &'a mut DataWriter<'b>, expected_bytes: u64) -> Self {
         let (segments, block, index) = Default::default();
-        Self { writer, expected_bytes, has_own_file: false, segments, current: None, end_offset: 0, block, index }
+        let has_directory = expected_bytes > writer.disk.config.block_bytes
+            && writer.disk.node_file.get_stored_version() >= ClusterVersion::V5.into();
+        let directory = has_directory.then(DirectoryBuilder::default);
+        Self {
+            writer,
+            expected_bytes,
+            has_own_file: false,
+            segments,
+            current: None,
+            end_offset: 0,
+            block,
+            index,
+            directory,
+        }
     }
 
     pub fn push_entry(&mut self, entry: &Entry) -> io::Result<()> {
@@ -155,6 +181,9 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
         segment.record_count += summary.record_count;
         if let Some(offsets) = summary.offsets {
             self.end_offset = offsets.end;
+        }
+        if let Some(directory) = &mut self.directory {
+            directory.add_entry(entry, segment.block_count);
         }
         put_entry(&mut self.block, entry);
         if self.block.len() as u64 >= config.block_bytes {
@@ -205,6 +234,9 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
     pub fn finish_segment(&mut self) -> io::Result<()> {
         self.finish_block()?;
         let Some(segment) = self.current.take() else { return Ok(()) };
+        if let Some(directory) = &mut self.directory {
+            self.writer.append_bytes(&directory.finish_directory(segment.block_count))?;
+        }
         self.writer.append_bytes(&self.index)?;
         let (end_offset, index_checksum) = (self.end_offset, compute_checksum(&self.index));
         self.index.clear();
@@ -365,6 +397,12 @@ pub(crate) async fn scan_paced<E: From<ReadError>>(
             }
             disk.pace_bytes(byte_count).await;
         }
+        let directory_bytes = segment.extent.length.saturating_sub(position + (blocks.len() * INDEX_ROW_BYTES) as u64);
+        if directory_bytes > 0 {
+            let directory = reader.read_range(position, directory_bytes)?;
+            verify_directory(&directory, segment.block_count).map_err(describe_corruption)?;
+            disk.pace_bytes(directory_bytes).await;
+        }
     }
     Ok(())
 }
@@ -424,20 +462,11 @@ pub(crate) async fn scan_intact_blocks(
     Ok(corrupt_ranges)
 }
 
-fn read_index(reader: &ExtentReader, segment: &Segment) -> Result<Vec<Block>, ReadError> {
+pub(super) fn read_index(reader: &ExtentReader, segment: &Segment) -> Result<Vec<Block>, ReadError> {
     let length = segment.block_count.saturating_mul(INDEX_ROW_BYTES as u64);
     let index = reader.read_range(segment.extent.length.saturating_sub(length), length)?;
-    let parse_row = |row| {
-        let mut decoder = Decoder::new(row);
-        Ok(Block {
-            last_index: LogIndex(decoder.read_u64()?),
-            end_offset: decoder.read_u64()?,
-            end_position: decoder.read_u32()?.into(),
-            checksum: decoder.read_u32()?,
-        })
-    };
     let blocks = if compute_checksum(&index) == segment.index_checksum {
-        index.chunks(INDEX_ROW_BYTES).map(parse_row).collect()
+        index.chunks(INDEX_ROW_BYTES).map(Block::parse).collect()
     } else {
         Err(DecodeError("the checksum of a sparse index does not match"))
     };

@@ -6,6 +6,7 @@ mod damage_durability;
 mod detached_entries;
 mod directory;
 mod disk_faults;
+mod history;
 mod key_index;
 mod lost_ranges;
 mod manifest_edits;

@@ -149,7 +149,7 @@ impl TestNode {
         }
     }
 
-    fn wait_for_read<T>(
+    pub fn wait_for_read<T>(
         &mut self,
         lookup: Lookup<T>,
         extract: impl Fn(&Event) -> Option<Result<T, StorageError>>,

@@ -466,6 +466,8 @@ impl Simulation {
             Event::KeysRead { read_id, .. }
             | Event::RecordsRead { read_id, .. }
             | Event::EntriesRead { read_id, .. }
+            | Event::HistoryRead { read_id, .. }
+            | Event::OffsetFound { read_id, .. }
             | Event::KeysScanned { read_id, .. } => {
                 if let Some((group, read)) = member.reads.remove(&read_id) {
                     self.check_read(member_index, group, read, event);

@@ -56,7 +56,7 @@ impl Load {
                 let (from_offset, generation) = (page.end_offset, first_generation);
                 page.records = records;
                 self.client.recorder.record_event(Event::Attempt(attempt));
-                let subscription = SubscribeRequest { group: group.id, from_offset, generation, no_forward: false };
+                let subscription = SubscribeRequest { group: group.id, from_offset, generation, ..Default::default() };
                 self.read_first_stream_reply(self.choose_route(group, rng), subscription).await;
                 return Some(());
             }

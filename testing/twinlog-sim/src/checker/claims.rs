@@ -17,6 +17,7 @@ impl Checker {
         let group = match &request {
             Request::Append(append) => append.group,
             Request::Get(get) => get.group,
+            Request::History(history) => history.group,
             Request::Read(read) => Some(read.group),
             Request::Scan(scan) => Some(scan.group),
             Request::Trim(trim) => Some(trim.group),
@@ -69,6 +70,7 @@ impl Checker {
             (Request::Get(_), CallResult::Get(_))
             | (Request::Read(_), CallResult::Read(_))
             | (Request::Scan(_), CallResult::Scan(_))
+            | (Request::History(_), CallResult::History(_))
             | (Request::ListCredits(_), CallResult::ListCredits(_))
             | (Request::ReadEntries(_), CallResult::ReadEntries(_))
             | (Request::Seal(_), CallResult::Seal(_) | CallResult::Error(_))

@@ -10,6 +10,7 @@ mod commit;
 mod consumers;
 mod history;
 mod idempotency;
+mod key_history;
 mod ledger;
 mod reply;
 mod scan;

@@ -10,6 +10,7 @@ use twinlog_proto::v1::{
 use twinlog_state_machine::ProducerId;
 
 use super::idempotency::KeyBounds;
+use super::key_history::{check_key_history, find_offset_at_time};
 use super::scan::{check_scan, is_cursor_out_of_range};
 use super::transfer_model::SystemKey;
 use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
@@ -160,6 +161,9 @@ fn check_success(
             check_end_offset(reply.end_offset)?;
             check_get(history, request, reply, min_start_offset)
         }
+        (Request::History(request), CallResult::History(reply)) => {
+            check_key_history(history, request, reply, min_end_offset)
+        }
         (Request::Scan(request), CallResult::Scan(reply)) => {
             check_scan(history, request, reply, min_end_offset..=history.get_end_offset())
         }
@@ -171,7 +175,11 @@ fn check_success(
                 Linearizability,
                 "start_offset is outside {valid_range:?}"
             );
-            check_read(group, history, request, reply)
+            let mut from_offset = request.from_offset;
+            if request.from_time != 0 {
+                from_offset = from_offset.max(find_offset_at_time(history, request.from_time).min(reply.end_offset));
+            }
+            check_read(group, history, &ReadRequest { from_offset, ..*request }, reply)
         }
         _ => Err(violation!(Linearizability, "the reply is of another kind than the request")),
     }
@@ -328,6 +336,9 @@ fn check_error(
         }
         (ErrorCode::ResultDiscarded, Request::Append(request)) => {
             history.is_confirmed(ProducerId::from_name(&request.producer_id), request.sequence)
+        }
+        (ErrorCode::OffsetOutOfRange, Request::Read(request)) if request.from_time != 0 => {
+            history.start_offset >= find_offset_at_time(history, request.from_time).max(1)
         }
         (ErrorCode::OffsetOutOfRange, Request::Read(request)) => {
             !(history.start_offset..=attempt.end_offset).contains(&request.from_offset)

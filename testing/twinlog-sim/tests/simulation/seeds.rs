@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use twinlog_sim::run_seed;
+use twinlog_sim::{run_history_seed, run_seed};
 
 fn run_seeds(seeds: Range<u64>) {
     for seed in seeds {
@@ -29,6 +29,16 @@ fn third_seeds_keep_every_promise() {
 #[test]
 fn fourth_seeds_keep_every_promise() {
     run_seeds(300..400);
+}
+
+#[test]
+fn histories_and_reads_from_a_time_are_complete_under_faults() {
+    let mut page_count = 0;
+    for seed in 0..60 {
+        let summary = run_history_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        page_count += summary.statistics.counts.get("histories").unwrap_or(&0);
+    }
+    assert!(page_count > 1000, "{page_count} pages had changes");
 }
 
 #[test]

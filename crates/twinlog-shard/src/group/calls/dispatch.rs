@@ -55,6 +55,7 @@ impl Group {
             | Request::Read(_)
             | Request::ListCredits(_)
             | Request::Scan(_)
+            | Request::History(_)
             | Request::ReadEntries(_)
             | Request::GetLeader(_) => self.start_read(context, Call { caller, request }),
         }

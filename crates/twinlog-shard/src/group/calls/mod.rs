@@ -10,6 +10,7 @@ mod decision;
 mod dispatch;
 mod entry_pages;
 mod errors;
+mod history;
 mod leader_state;
 mod producer_memory;
 mod read;

@@ -8,9 +8,9 @@ use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_REPLY_
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{IndexKey, IndexQuery, RowKey};
-use twinlog_storage::{Lookup, ReadLimits, RecordLimits};
+use twinlog_storage::{Lookup, ReadLimits, RecordLimits, StorageError};
 
-use crate::calls::{Call, Caller, DiskRead, LongPoll, UnconfirmedRead};
+use crate::calls::{Call, Caller, DiskRead, LongPoll, UnconfirmedRead, convert_storage_error};
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -52,6 +52,7 @@ impl Group {
                 Request::Read(request) => self.serve_read(context, Call { caller, request }),
                 Request::ReadEntries(request) => self.serve_entry_page(context, Call { caller, request }),
                 Request::Scan(request) => self.serve_scan(context, Call { caller, request }),
+                Request::History(request) => self.serve_history(context, Call { caller, request }),
                 Request::ListCredits(request) => {
                     let reply = self.list_credits(context, request.from_sequence);
                     context.send_reply(caller, api::call_reply::Result::ListCredits(reply.into()));
@@ -107,11 +108,46 @@ impl Group {
         }
     }
 
+    /// Continues a read whose `from_time` corresponds to `offset`.
+    pub fn serve_read_from_time(
+        &self,
+        context: &mut ShardContext,
+        Call { caller, request }: Call<api::ReadRequest>,
+        offset: Result<u64, StorageError>,
+    ) {
+        let start_offset = context.get_log(self.id).get_state().get_start_offset();
+        let error = match offset.map(|offset| offset.max(request.from_offset)) {
+            Ok(from_offset) if from_offset >= start_offset => {
+                let request = api::ReadRequest { from_offset, from_time: 0, ..request };
+                return self.serve_read(context, Call { caller, request });
+            }
+            Ok(_) => {
+                let from_time = request.from_time;
+                let message = format!(
+                    "the records from from_time {from_time} may be trimmed: the log starts at offset {start_offset}"
+                );
+                api::Error::not_applied(ErrorCode::OffsetOutOfRange, message)
+            }
+            Err(error) => convert_storage_error(error),
+        };
+        context.refuse_call(caller, error.with_header(self.create_header(context)));
+    }
+
     pub fn serve_read(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ReadRequest>) {
         if let Err(error) =
             self.check_generation(context, Some(request.generation).filter(|generation| *generation != 0))
         {
             return context.refuse_call(caller, error);
+        }
+        if request.from_time != 0 {
+            let (call, header) = (Call { caller, request }, self.create_header(context));
+            return match context.storage.find_offset_at_time(self.id, request.from_time) {
+                Ok(Lookup::Pending(read_id)) => {
+                    context.calls.add_disk_read(read_id, self.id, DiskRead::Offset { call, header })
+                }
+                Ok(Lookup::Ready(offset)) => self.serve_read_from_time(context, call, Ok(offset)),
+                Err(error) => self.serve_read_from_time(context, call, Err(error)),
+            };
         }
         let (log, header) = (context.get_log(self.id), self.create_header(context));
         let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());

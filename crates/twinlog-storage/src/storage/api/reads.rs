@@ -1,9 +1,11 @@
 //! The reads of entries, records and keys.
 
 use twinlog_consensus::{Entry, GroupId, LogIndex};
-use twinlog_state_machine::{IndexQuery, IndexValue};
+use twinlog_state_machine::{IndexQuery, IndexValue, KeyHistory};
 
-use crate::{KeyDetail, LatestRecord, Lookup, ReadId, RecordLimits, RecordPage, ScanQuery, Storage, StorageError};
+use crate::{
+    HistoryQuery, KeyDetail, LatestRecord, Lookup, ReadId, RecordLimits, RecordPage, ScanQuery, Storage, StorageError,
+};
 
 impl Storage {
     /// Returns whether a replica has so many key runs that the node should not lead until they are merged.
@@ -61,6 +63,17 @@ impl Storage {
         limits: impl Into<RecordLimits>,
     ) -> Result<Lookup<RecordPage>, StorageError> {
         self.reads.read_records(&mut self.context, group_id, from_offset, limits)
+    }
+
+    /// Returns one page of the applied changes of a key. [`crate::Event::HistoryRead`] delivers a pending one.
+    pub fn read_history(&mut self, group_id: GroupId, query: HistoryQuery) -> Result<Lookup<KeyHistory>, StorageError> {
+        self.reads.read_history(&mut self.context, group_id, query)
+    }
+
+    /// Returns the offset after the last stored record whose timestamp is below `timestamp_ms`. It is below the start
+    /// offset if a trimmed record may not be that old. [`crate::Event::OffsetFound`] delivers a pending one.
+    pub fn find_offset_at_time(&mut self, group_id: GroupId, timestamp_ms: u64) -> Result<Lookup<u64>, StorageError> {
+        self.reads.find_offset_at_time(&mut self.context, group_id, timestamp_ms)
     }
 
     /// Drops the reads that wait for a thread and meet `is_cancelled`, and returns their IDs. They get no event.

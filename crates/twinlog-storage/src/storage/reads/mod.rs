@@ -3,17 +3,22 @@
 //! A read whose job has ended is evaluated again when its event is taken, so that it reflects what
 //! was applied meanwhile.
 
+mod history;
 mod keys;
 mod scans;
+mod time_search;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use twinlog_consensus::{Entry, GroupId, LogIndex, MonotonicTime};
+use twinlog_state_machine::KeyHistory;
 
+use self::history::HistoryRead;
 use self::keys::{KeyRead, read_memory_keys};
 use self::scans::{ScanRead, advance_scan};
+use self::time_search::TimeSearch;
 use super::context::Context;
 use super::repair::RepairManager;
 use super::timers::Timer;
@@ -23,8 +28,8 @@ use crate::disk::layout::Layout;
 use crate::disk::layout::losses::LostOffsets;
 use crate::disk::{Disk, ReadErrorKind, ReadFailure};
 use crate::{
-    Event, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth, StorageError,
-    WriteSequence,
+    Event, HistoryQuery, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth,
+    StorageError, WriteSequence,
 };
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -34,6 +39,8 @@ const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(250);
 const MAX_RUNNING_READ_COUNT: usize = 32;
 /// Leaves read threads to the reads of records and entries, and bounds the memory of scans.
 const MAX_ACTIVE_SCAN_COUNT: usize = 2;
+/// Leaves read threads to the other reads, since a job can take `scan_lookup_duration`.
+const MAX_RUNNING_HISTORY_COUNT: usize = 2;
 const MAX_WAITING_SCAN_COUNT: usize = 256;
 /// A read of corrupt data waits this many times for a repair or an index rebuild before it fails.
 const MAX_RETRY_COUNT: u32 = 40;
@@ -42,6 +49,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 enum Request {
     Keys(KeyRead),
     Scan(ScanRead),
+    History(Box<HistoryRead>),
+    Offset(TimeSearch),
     Records { from_offset: u64, limits: RecordLimits, result: Option<RecordCollector> },
     Entries { query: EntryQuery, result: Option<Vec<Entry>> },
 }
@@ -72,6 +81,13 @@ pub(super) struct ReadCompletion {
     result: Result<(), ReadFailure>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadClass {
+    Lookup,
+    History,
+    Other,
+}
+
 /// The reads of one class.
 #[derive(Default)]
 struct JobQueue {
@@ -94,6 +110,7 @@ pub(super) struct ReadQueue {
     last_read_id: u64,
     pending_count: usize,
     lookups: JobQueue,
+    histories: JobQueue,
     other_reads: JobQueue,
     /// Reads that are evaluated at the next `poll_event`.
     ready: VecDeque<PendingRead>,
@@ -108,8 +125,12 @@ impl ReadQueue {
         !self.ready.is_empty()
     }
 
-    fn get_job_queue(&mut self, class: JobClass) -> &mut JobQueue {
-        if class == JobClass::Lookup { &mut self.lookups } else { &mut self.other_reads }
+    fn get_job_queue(&mut self, class: ReadClass) -> &mut JobQueue {
+        match class {
+            ReadClass::Lookup => &mut self.lookups,
+            ReadClass::History => &mut self.histories,
+            ReadClass::Other => &mut self.other_reads,
+        }
     }
 
     fn activate_scans(&mut self) {
@@ -165,6 +186,32 @@ impl ReadQueue {
         }
     }
 
+    pub fn read_history(
+        &mut self,
+        context: &mut Context,
+        group_id: GroupId,
+        query: HistoryQuery,
+    ) -> Result<Lookup<KeyHistory>, StorageError> {
+        let mut read = HistoryRead::new(query);
+        match read.advance_search(context.replicas.get_log_mut(group_id)?, &context.disk.key_hasher) {
+            Some(history) => Ok(Lookup::Ready(history)),
+            None => self.defer_read(context, group_id, Request::History(read.into())),
+        }
+    }
+
+    pub fn find_offset_at_time(
+        &mut self,
+        context: &mut Context,
+        group_id: GroupId,
+        timestamp_ms: u64,
+    ) -> Result<Lookup<u64>, StorageError> {
+        let mut search = TimeSearch::new(timestamp_ms);
+        match search.find_offset(context.replicas.get_log(group_id)?) {
+            Some(offset) => Ok(Lookup::Ready(offset)),
+            None => self.defer_read(context, group_id, Request::Offset(search)),
+        }
+    }
+
     pub fn cancel_waiting_reads(&mut self, is_cancelled: impl Fn(ReadId) -> bool) -> Vec<ReadId> {
         let mut read_ids = Vec::new();
         let mut keep_read = |read: &PendingRead| {
@@ -173,7 +220,7 @@ impl ReadQueue {
             is_kept
         };
         self.waiting_scans.retain(&mut keep_read);
-        for queue in [&mut self.lookups, &mut self.other_reads] {
+        for queue in [&mut self.lookups, &mut self.histories, &mut self.other_reads] {
             // A scan in this queue is active, and runs to the end of its page.
             queue.waiting.retain(|(read, _)| matches!(read.request, Request::Scan(_)) || keep_read(read));
         }
@@ -286,18 +333,20 @@ impl ReadQueue {
             let reads = self.delayed.drain(..);
             self.ready.extend(reads.map(|read| PendingRead { started_at: context.timers.get_time(), ..read }));
         }
-        self.start_read_jobs(context, JobClass::Lookup, LOOKUP_THREAD_COUNT);
-        self.start_read_jobs(context, JobClass::Read, MAX_RUNNING_READ_COUNT);
+        self.start_read_jobs(context, ReadClass::Lookup, LOOKUP_THREAD_COUNT);
+        self.start_read_jobs(context, ReadClass::Other, MAX_RUNNING_READ_COUNT);
+        self.start_read_jobs(context, ReadClass::History, MAX_RUNNING_HISTORY_COUNT);
     }
 
-    fn start_read_jobs(&mut self, context: &mut Context, class: JobClass, max_running_count: usize) {
+    fn start_read_jobs(&mut self, context: &mut Context, class: ReadClass, max_running_count: usize) {
+        let job_class = if class == ReadClass::Lookup { JobClass::Lookup } else { JobClass::Read };
         while let Some((mut read, layout)) = self.get_job_queue(class).take_next_read(max_running_count) {
             context.counters.disk_reads += 1;
             let run = move |disk: &Disk| {
                 let result = read.request.read_disk(disk, &layout);
                 ReadCompletion { read, layout, result }
             };
-            context.jobs.start_job(class, "read segments", run);
+            context.jobs.start_job(job_class, "read segments", run);
         }
     }
 
@@ -356,6 +405,21 @@ impl ReadQueue {
                 self.active_scan_count -= 1;
                 self.activate_scans();
                 Some(Event::KeysScanned { read_id, result })
+            }
+            Request::History(history) => {
+                if !is_same_replica {
+                    history.restart_search();
+                }
+                let log = status.and_then(|()| context.replicas.get_log_mut(group_id));
+                let result = log.map(|log| history.advance_search(log, &context.disk.key_hasher)).transpose()?;
+                Some(Event::HistoryRead { read_id, result })
+            }
+            Request::Offset(search) => {
+                if !is_same_replica {
+                    search.restart_search();
+                }
+                let log = status.and_then(|()| context.replicas.get_log(group_id));
+                Some(Event::OffsetFound { read_id, result: log.map(|log| search.find_offset(log)).transpose()? })
             }
             Request::Records { from_offset, limits, result } => {
                 let result = status.and_then(|()| match result.take().filter(|_| is_same_replica) {
@@ -418,15 +482,19 @@ fn read_memory_records(
 }
 
 impl Request {
-    fn get_class(&self) -> JobClass {
-        if matches!(self, Self::Keys(_)) { JobClass::Lookup } else { JobClass::Read }
+    fn get_class(&self) -> ReadClass {
+        match self {
+            Self::Keys(_) => ReadClass::Lookup,
+            Self::History(_) => ReadClass::History,
+            _ => ReadClass::Other,
+        }
     }
 
     fn needs_key_index(&self) -> bool {
         match self {
             Self::Keys(_) => true,
             Self::Scan(read) => read.needs_key_index(),
-            Self::Records { .. } | Self::Entries { .. } => false,
+            Self::History(_) | Self::Offset(_) | Self::Records { .. } | Self::Entries { .. } => false,
         }
     }
 
@@ -434,6 +502,8 @@ impl Request {
         match self {
             Self::Keys(read) => read.read_disk(disk, layout)?,
             Self::Scan(read) => read.read_disk(disk, layout)?,
+            Self::History(read) => read.read_disk(disk, layout)?,
+            Self::Offset(search) => search.read_disk(disk, layout)?,
             Self::Records { from_offset, limits, result } => {
                 let mut collector = RecordCollector::new(*from_offset, *limits);
                 layout.read_records(disk, &mut collector)?;

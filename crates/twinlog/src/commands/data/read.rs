@@ -3,18 +3,21 @@
 use std::io::{self, Write};
 
 use serde_json::json;
-use twinlog_client::ReadReply;
+use twinlog_client::{ReadReply, ReadRequest};
 
-use super::CommonArguments;
 use super::range_reader::{RangeArguments, RangeReader};
 use super::record_format::{start_json_records, write_json_record, write_text_line};
+use super::{CommonArguments, parse_time_ms};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
-/// Print the records of a group from an offset
+/// Print the records of a group from an offset or a time
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     range: RangeArguments,
+    /// Start at the first record at or after this time: 2027-01-31, 2027-01-31T08:00:00Z or Unix milliseconds
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms, conflicts_with = "from")]
+    from_time: Option<u64>,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -22,7 +25,15 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_json = arguments.common.output.json;
     arguments.common.run_with_client(async |client| {
-        let mut reader = RangeReader::start(client, &arguments.range).await?;
+        let mut range = arguments.range;
+        if let Some(from_time) = arguments.from_time {
+            let (group, generation) = (range.group, range.generation.unwrap_or(0));
+            let page =
+                client.read(ReadRequest { group, from_time, generation, max_records: 1, ..Default::default() }).await?;
+            range.from = Some(page.records.first().map_or(page.end_offset, |record| record.offset));
+            range.generation = page.header.map(|header| header.generation);
+        }
+        let mut reader = RangeReader::start(client, &range).await?;
         let mut stdout = open_buffered_stdout();
         let mut is_first_page = true;
         while let Some(page) = reader.read_page().await? {

@@ -8,7 +8,7 @@ use twinlog_client::{ConsumeRequest, GroupPosition, SubscribeRequest};
 use twinlog_net::{LogOptions, initialize_logging};
 
 use super::consume::{PagePrinter, print_consumed_records};
-use super::{CommonArguments, retry_after_trims};
+use super::{CommonArguments, parse_time_ms, retry_after_trims};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
 /// Print the records of groups as they are committed, across failovers
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Start at this offset
     #[arg(long, value_name = "OFFSET", conflicts_with = "last")]
     from: Option<u64>,
+    /// Start at the first record at or after this time: 2027-01-31, 2027-01-31T08:00:00Z or Unix milliseconds
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms, conflicts_with_all = ["from", "last", "cursor", "two_copies"])]
+    from_time: Option<u64>,
     /// Start this many records before the end of the log
     #[arg(long, short = 'n', value_name = "N", default_value_t = 10)]
     last: u64,
@@ -60,13 +63,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let start_subscription = async || {
             let from_offset = match arguments.from {
                 Some(offset) => offset,
+                None if arguments.from_time.is_some() => 0,
                 None => {
                     let range = client.get_offset_range(group).await?;
                     range.end.saturating_sub(arguments.last).max(range.start)
                 }
             };
-            let request =
-                SubscribeRequest { group, from_offset, generation: generation.unwrap_or(0), no_forward: false };
+            let request = SubscribeRequest {
+                group,
+                from_offset,
+                generation: generation.unwrap_or(0),
+                from_time: arguments.from_time.unwrap_or(0),
+                no_forward: false,
+            };
             let mut subscription = client.subscribe(request);
             let first_page = match arguments.count {
                 Some(0) => None,
@@ -75,7 +84,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Ok((subscription, first_page))
         };
         let (mut subscription, mut next_page) =
-            retry_after_trims(&client, || arguments.from.is_none(), start_subscription).await?;
+            retry_after_trims(&client, || arguments.from.or(arguments.from_time).is_none(), start_subscription).await?;
         let mut stdout = open_buffered_stdout();
         while let Some(page) = next_page.take() {
             printer.write_page(&mut stdout, &client, &page)?;
@@ -90,6 +99,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn create_consume_request(arguments: &Arguments) -> anyhow::Result<ConsumeRequest> {
     let Arguments { from, generation, two_copies, .. } = *arguments;
+    ensure!(arguments.from_time.is_none(), "--from-time needs exactly one group");
     ensure!(from.is_none() || arguments.group.len() == 1, "--from needs exactly one group");
     ensure!(
         generation.is_none() || from.is_some(),

@@ -9,7 +9,7 @@ use twinlog_client::{Credit, Header, Hold, OutboxCredit, SystemRow};
 use crate::output::escape_text;
 
 /// Adds the field `name` to `object`, or `NAME_base64` if `bytes` are not UTF-8.
-fn add_bytes_field(mut object: Value, name: &str, bytes: &[u8]) -> Value {
+pub fn add_bytes_field(mut object: Value, name: &str, bytes: &[u8]) -> Value {
     match str::from_utf8(bytes) {
         Ok(text) => object[name] = text.into(),
         Err(_) => object[format!("{name}_base64")] = BASE64_STANDARD.encode(bytes).into(),
@@ -31,7 +31,13 @@ pub fn convert_hold_to_json(hold: &Hold) -> Value {
 }
 
 pub fn convert_credit_to_json(credit: &Credit, sequence: u64) -> Value {
-    let object = json!({ "group": credit.group, "amount": credit.amount, "sequence": sequence });
+    let mut object = convert_unsequenced_credit_to_json(credit);
+    object["sequence"] = sequence.into();
+    object
+}
+
+pub fn convert_unsequenced_credit_to_json(credit: &Credit) -> Value {
+    let object = json!({ "group": credit.group, "amount": credit.amount });
     add_headers(add_bytes_field(object, "key", &credit.key), &credit.headers)
 }
 

@@ -9,6 +9,7 @@ mod cursors;
 mod damage;
 mod exports;
 mod forwarding;
+mod history;
 mod imported_appends;
 mod imports;
 mod ledger;
