@@ -51,7 +51,7 @@ pub struct Transfer(pub Box<api::Transfer>);
 impl Transfer {
     fn from_funding(funding: Funding, credits: Vec<Credit>) -> Self {
         let credits = credits.into_iter().map(|credit| credit.0).collect();
-        Self(Box::new(api::Transfer { funding: Some(funding), credits, new_hold: None }))
+        Self(Box::new(api::Transfer { funding: Some(funding), credits, ..Default::default() }))
     }
 }
 

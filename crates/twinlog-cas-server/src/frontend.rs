@@ -306,6 +306,16 @@ pub fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<R
     info.check_permission(permission).map_err(|error| error.to_string())?;
     if let Request::Execute(operations) | Request::ExecuteAsLeader(operations) = &request {
         validate_request(operations)?;
+        let count_writes = || {
+            operations
+                .operations
+                .iter()
+                .filter(|operation| !matches!(operation.kind(), twinlog_proto::v1::witness_operation::Kind::Read))
+                .count()
+        };
+        if info.role == Some(Role::Operator) && count_writes() > 0 {
+            info.log_admin_action(&format!("write {} keys of the witness", count_writes()));
+        }
     }
     Ok(request)
 }

@@ -17,9 +17,9 @@ use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
-    CheckStoreRequest, ClusterMetadata, DeleteArchivesRequest, GetMetadataRequest, GetNodeInfoRequest,
-    GetNodeStatusRequest, MetadataDelta, NodeDescriptor, NodeInfo, NodeStatus, admin_client::AdminClient as AdminStub,
-    log_client::LogClient,
+    CheckStoreRequest, ClusterMetadata, DeleteArchivesRequest, GetMetadataDeltaRequest, GetMetadataRequest,
+    GetNodeInfoRequest, GetNodeStatusRequest, MetadataDelta, NodeDescriptor, NodeInfo, NodeStatus,
+    admin_client::AdminClient as AdminStub, log_client::LogClient,
 };
 
 use crate::{
@@ -292,6 +292,13 @@ impl AdminClient {
             )),
             _ => Ok(status),
         }
+    }
+
+    /// Returns the cached metadata of the node at `address`, without its nodes and groups. Needs format version 5.
+    pub(crate) async fn fetch_settings(&self, address: &str) -> Result<ClusterMetadata, ClusterError> {
+        let request = GetMetadataDeltaRequest { base_version: u64::MAX };
+        let call = |channel| async move { LogClient::new(channel).get_metadata_delta(request).await };
+        Ok(self.call_node(address, REPORT_TIMEOUT, call).await?.changes.unwrap_or_default())
     }
 
     /// Returns the identity of the node at `address`, also before the cluster is initialized.

@@ -98,6 +98,13 @@ pub enum ClusterError {
          until they reach the witness store or a peer; start, reconnect or remove these nodes, then run this command again"
     )]
     RetentionNotConfirmed { node_ids: Vec<u32> },
+    #[error("nothing was changed: {reason}")]
+    InvalidAccessChange { reason: String },
+    #[error(
+        "the access list is stored, but the nodes {node_ids:?} have not confirmed it, and apply the previous one until they \
+         reach the witness store; start, reconnect or remove these nodes, then run this command again"
+    )]
+    AccessNotConfirmed { node_ids: Vec<u32> },
     #[error(
         "the endpoint {address} is not part of cluster {cluster_id:016x}: {reason}; check \
          --endpoints and the witness settings"

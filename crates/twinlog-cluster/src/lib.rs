@@ -21,6 +21,7 @@ pub use channel_repair::{
 };
 pub use controller::{ControllerConfig, is_controller, run_controller};
 pub use error::ClusterError;
+pub use metadata::access::AccessChange;
 pub use metadata::changes::MetadataChange;
 pub use metadata::merge::{CachedMetadata, merge_metadata};
 pub use metadata::placement::create_placement;

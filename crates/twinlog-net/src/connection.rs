@@ -14,6 +14,8 @@ use tonic::transport::server::Connected;
 
 use crate::{Permission, PermissionDenied, Role, connection_limits::ConnectionPermit};
 
+pub(crate) const ADMIN_LOG_TARGET: &str = "twinlog::admin";
+
 /// A byte stream of any layer.
 pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -31,6 +33,13 @@ pub struct ConnectionInfo {
 }
 
 impl ConnectionInfo {
+    /// Logs that the remote end has requested `action`, whatever the log level is.
+    pub fn log_admin_action(&self, action: &str) {
+        let (caller, role) = (self.certificate_name.as_deref(), self.role.map(|role| role.to_string()));
+        let address = self.remote_address;
+        tracing::info!(target: ADMIN_LOG_TARGET, caller, role, %address, action, "administrative action");
+    }
+
     /// Checks that the remote end may make the requests of `permission`.
     pub fn check_permission(&self, permission: Permission) -> Result<(), PermissionDenied> {
         match self.role {

@@ -51,7 +51,10 @@ pub fn initialize_logging(options: &LogOptions) -> Result<(), NetError> {
     let level = level_name
         .parse::<LevelFilter>()
         .map_err(|error| NetError::InvalidLogLevel { level: level_name.into(), reason: error.to_string() })?;
-    let filter = Targets::new().with_default(level.min(LevelFilter::WARN)).with_target("twinlog", level);
+    let filter = Targets::new()
+        .with_default(level.min(LevelFilter::WARN))
+        .with_target("twinlog", level)
+        .with_target(crate::connection::ADMIN_LOG_TARGET, LevelFilter::INFO);
     let registry = tracing_subscriber::registry().with(filter);
     if LOG_WRITER.get().is_some() {
         return Ok(());

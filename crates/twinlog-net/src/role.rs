@@ -26,13 +26,13 @@ pub enum Role {
 /// A class of requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permission {
-    /// Get, Read, Subscribe and GetMetadata.
+    /// The reads of the Log service, the metadata and the status.
     Read,
     /// Append.
     Append,
     /// Trim, Seal, Reconcile and changes of holding cursors. Nodes have it in order to forward an operator's call.
     Trim,
-    /// Admin calls that only report. Nodes have it in order to run the placement controller.
+    /// The other Admin calls that change nothing, and the access lists. Nodes have it in order to run the placement controller.
     Inspect,
     /// Admin calls that change state.
     Administer,

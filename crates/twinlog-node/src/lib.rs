@@ -4,6 +4,7 @@
 //! path of a write is `grpc::call`, `shard_handle`, `event_loop` and the shard, then `peer::link` and the storage workers
 //! in parallel, and back.
 
+mod access;
 mod arguments;
 mod budget;
 mod catch_up;

@@ -128,6 +128,7 @@ impl Node {
             shard: shard.clone(),
             metrics: metrics.clone(),
             witness: witness.clone(),
+            client_status_lock: Default::default(),
         };
         let mut metrics_address = None;
         if let Some(address) = &config.metrics_address {

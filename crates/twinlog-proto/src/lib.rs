@@ -1,5 +1,6 @@
 //! The gRPC API of twinlog: generated code, and the rules that clients and nodes share.
 
+mod access;
 mod consumers;
 mod error;
 pub mod format;
@@ -14,6 +15,7 @@ mod routing;
 mod transfers;
 mod validation;
 
+pub use access::DEFAULT_ACCESS_NAME;
 #[cfg(feature = "grpc")]
 pub use grpc_status::ERROR_TRAILER;
 pub use routing::hash_key;

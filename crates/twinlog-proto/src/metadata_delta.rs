@@ -26,6 +26,7 @@ impl ClusterMetadata {
             displaced_leaders: BTreeMap::new(),
             revoked_store_ids: self.revoked_store_ids.clone(),
             rebuild_sources: self.rebuild_sources.clone(),
+            access_lists: self.access_lists.clone(),
             edit_history: self.edit_history.as_ref().map(|history| EditHistory {
                 node_versions: BTreeMap::new(),
                 group_versions: Vec::new(),

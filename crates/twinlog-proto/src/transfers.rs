@@ -115,7 +115,8 @@ impl AppendRequest {
     }
 
     fn from_funding(funding: Funding, credits: impl IntoIterator<Item = Credit>) -> Self {
-        let transfer = Transfer { funding: Some(funding), credits: credits.into_iter().collect(), new_hold: None };
+        let transfer =
+            Transfer { funding: Some(funding), credits: credits.into_iter().collect(), ..Transfer::default() };
         Self { transfer: Some(Box::new(transfer)), ..Self::default() }
     }
 }

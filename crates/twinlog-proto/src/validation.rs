@@ -129,6 +129,7 @@ fn validate_transfer(append: &AppendRequest, transfer: &Transfer, metadata: &Clu
         let group = resolve_group(credit.group, std::iter::once(&credit.key), metadata)?;
         check_group_exists(format_args!("credits[{index}]: "), group, metadata)?;
     }
+    check_limit("the count of hold_key_prefixes", transfer.hold_key_prefixes.len(), MAX_GRANTS_PER_NAME)?;
     transfer.new_hold.iter().try_for_each(validate_new_hold)?;
     let debit = transfer.compute_debit();
     require!(debit <= MAX_AMOUNT.into(), "the sum of the amounts is {debit}, which exceeds the limit of {MAX_AMOUNT}");

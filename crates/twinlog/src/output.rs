@@ -7,6 +7,7 @@ use std::io::{self, BufWriter, StdoutLock, Write};
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 /// The buffer size for bulk output.
 pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
@@ -53,6 +54,15 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
 /// Prints `value` as one line of JSON.
 pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {
     print_line(serde_json::to_string(value)?)
+}
+
+/// Adds the field `name` to `object`, or `NAME_base64` if `bytes` are not UTF-8.
+pub fn add_bytes_field(mut object: serde_json::Value, name: &str, bytes: &[u8]) -> serde_json::Value {
+    match str::from_utf8(bytes) {
+        Ok(text) => object[name] = text.into(),
+        Err(_) => object[format!("{name}_base64")] = BASE64_STANDARD.encode(bytes).into(),
+    }
+    object
 }
 
 /// Returns printable UTF-8 unchanged, and anything else as ASCII with escapes such as `\n` and `\xff`.

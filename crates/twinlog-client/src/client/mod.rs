@@ -196,6 +196,11 @@ impl Client {
                 let request = ScanRequest { group, max_records: 1, allow_lost_keys: true, ..Default::default() };
                 self.scan(request).await.map(|page| page.start_offset..page.end_offset)
             }
+            // An access list allows only some keys. It implies format version 5, which has cursors.
+            Err(error) if error.code() == ErrorCode::PermissionDenied => {
+                let list = self.list_cursors(crate::ListCursorsRequest { group, ..Default::default() }).await?;
+                Ok(list.start_offset..list.end_offset)
+            }
             result => result.map(|read| read.start_offset..read.end_offset),
         }
     }

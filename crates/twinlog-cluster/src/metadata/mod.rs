@@ -1,5 +1,6 @@
 //! The cluster metadata: how it is built, edited, merged and written.
 
+pub(crate) mod access;
 pub(crate) mod addresses;
 pub(crate) mod changes;
 mod history;

@@ -216,8 +216,9 @@ impl ClusterEditor {
 
     /// Sends `metadata` to the nodes that must act on it. The others find it in the store later.
     async fn notify_nodes(&self, previous: &ClusterMetadata, metadata: &ClusterMetadata, reports: &NodeReports) {
-        let affects_all_nodes =
-            previous.nodes != metadata.nodes || previous.get_retention() != metadata.get_retention();
+        let affects_all_nodes = previous.nodes != metadata.nodes
+            || previous.get_retention() != metadata.get_retention()
+            || previous.access_lists != metadata.access_lists;
         let changed_groups = previous.list_placements().zip(metadata.list_placements()).filter(|(old, new)| old != new);
         let affected_node_ids: BTreeSet<u32> =
             changed_groups.flat_map(|((_, old), (_, new))| old.list_node_ids().chain(new.list_node_ids())).collect();

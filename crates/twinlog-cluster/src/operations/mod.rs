@@ -1,5 +1,6 @@
 //! The procedures behind the operator's commands.
 
+mod access;
 pub(crate) mod editor;
 pub(crate) mod init;
 pub(crate) mod recovery;

@@ -1,14 +1,15 @@
-//! The `Admin` service. Every call has passed the check for [`Permission::Inspect`].
+//! The `Admin` service. Every call has passed the check of [`crate::access::get_admin_permission`].
 
 use std::{sync::Arc, time::Duration};
 
 use tonic::{Request, Response, Status};
-use twinlog_net::{Permission, require_permission};
+use twinlog_net::get_connection_info;
 use twinlog_proto::v1::{self as api, admin_server::Admin};
 use twinlog_shard::{AdminReply, AdminRequest};
 use twinlog_witness::Witness;
 
 use crate::{
+    access::{authorize_admin_request, describe_admin_request, filter_status, log_metadata_edit},
     metadata::{MetadataSync, read_record_counters},
     metrics::NodeMetrics,
     shard_handle::{ShardHandle, create_reply_type_error},
@@ -23,6 +24,8 @@ pub(crate) struct AdminService {
     pub shard: Arc<ShardHandle>,
     pub metrics: Arc<NodeMetrics>,
     pub witness: Witness,
+    /// Serializes the status requests of clients, which take time from the shard.
+    pub client_status_lock: tokio::sync::Mutex<()>,
 }
 
 #[tonic::async_trait]
@@ -32,13 +35,15 @@ impl Admin for AdminService {
     }
 
     async fn update_metadata(&self, request: Request<api::ClusterMetadata>) -> Reply<api::NodeInfo> {
-        require_permission(&request, Permission::UpdateMetadata)?;
+        log_metadata_edit(get_connection_info(&request)?, request.get_ref());
         self.metadata.adopt_pushed_metadata(request.get_ref().compute_checksum(), request.into_inner()).await?;
         Ok(self.status.get_node_info().into())
     }
 
     async fn apply_metadata_delta(&self, request: Request<api::MetadataDelta>) -> Reply<api::ApplyMetadataDeltaReply> {
-        require_permission(&request, Permission::UpdateMetadata)?;
+        if let Some(changes) = &request.get_ref().changes {
+            log_metadata_edit(get_connection_info(&request)?, changes);
+        }
         let applied = self.metadata.adopt_pushed_delta(request.get_ref()).await?;
         let metadata_version = self.status.get_node_info().metadata_version;
         Ok(api::ApplyMetadataDeltaReply { applied, metadata_version }.into())
@@ -51,14 +56,20 @@ impl Admin for AdminService {
     }
 
     async fn get_node_status(&self, request: Request<api::GetNodeStatusRequest>) -> Reply<api::NodeStatus> {
-        if request
-            .get_ref()
-            .controller_node_id
-            .is_some_and(|node_id| node_id != self.metadata.get_cache().get_node_id())
+        let connection = get_connection_info(&request)?.clone();
+        let is_client = connection.check_permission(twinlog_net::Permission::Inspect).is_err();
+        let _lock = if is_client { Some(self.client_status_lock.lock().await) } else { None };
+        if !is_client
+            && request
+                .get_ref()
+                .controller_node_id
+                .is_some_and(|node_id| node_id != self.metadata.get_cache().get_node_id())
         {
             self.metrics.record_remote_poll();
         }
-        Ok(self.status.get_node_status(request.into_inner()).await?.into())
+        let mut status = self.status.get_node_status(request.into_inner()).await?;
+        filter_status(&connection, &self.metadata.get_cache().get_current().unwrap_or_default(), &mut status);
+        Ok(status.into())
     }
 
     async fn check_store(&self, request: Request<api::CheckStoreRequest>) -> Reply<api::CheckStoreReply> {
@@ -85,7 +96,7 @@ impl Admin for AdminService {
     }
 
     async fn read_replica(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadReply> {
-        match self.execute_admin_request(AdminRequest::ReadReplica(request.into_inner())).await? {
+        match self.execute_admin_request(request.map(AdminRequest::ReadReplica)).await? {
             AdminReply::Read(reply) => Ok(reply.into()),
             _ => Err(create_reply_type_error().into()),
         }
@@ -96,8 +107,7 @@ impl Admin for AdminService {
     }
 
     async fn delete_archives(&self, request: Request<api::DeleteArchivesRequest>) -> Reply<api::DeleteArchivesReply> {
-        require_permission(&request, Permission::Administer)?;
-        self.execute_admin_request(AdminRequest::DeleteArchives(request.into_inner())).await?;
+        self.execute_admin_request(request.map(AdminRequest::DeleteArchives)).await?;
         Ok(api::DeleteArchivesReply {}.into())
     }
 
@@ -115,14 +125,15 @@ impl Admin for AdminService {
 }
 
 impl AdminService {
-    async fn execute_admin_request(&self, request: AdminRequest) -> Result<AdminReply, api::Error> {
-        self.metadata.get_cache().get_usable()?;
-        self.shard.execute_admin_request(request).await
+    async fn execute_admin_request(&self, request: Request<AdminRequest>) -> Result<AdminReply, Status> {
+        let connection = get_connection_info(&request)?;
+        authorize_admin_request(connection, &*self.metadata.get_cache().get_usable()?, request.get_ref())?;
+        describe_admin_request(request.get_ref()).inspect(|action| connection.log_admin_action(action));
+        Ok(self.shard.execute_admin_request(request.into_inner()).await?)
     }
 
     async fn change_replica(&self, request: Request<AdminRequest>) -> Reply<api::ReplicaStatus> {
-        require_permission(&request, Permission::Administer)?;
-        match self.execute_admin_request(request.into_inner()).await? {
+        match self.execute_admin_request(request).await? {
             AdminReply::ReplicaStatus(status) => Ok((*status).into()),
             _ => Err(create_reply_type_error().into()),
         }

@@ -13,6 +13,7 @@ use twinlog_witness::Witness;
 use super::{consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder};
 use crate::{
     NodeConfig,
+    access::VisibleMetadata,
     budget::ClientBudgets,
     client_threads::ClientSpawner,
     metadata::MetadataCache,
@@ -61,6 +62,7 @@ impl CallTimes {
 
 pub(crate) struct LogBackend {
     pub(super) metadata: Arc<MetadataCache>,
+    pub(super) visible_metadata: VisibleMetadata,
     pub(super) shard: Arc<ShardHandle>,
     pub(super) forwarder: Arc<Forwarder>,
     pub channel_transport: Arc<ChannelTransport>,
@@ -93,6 +95,7 @@ impl LogBackend {
             forwarder,
             budgets: Arc::new(create_budgets()),
             unread_budgets: create_budgets(),
+            visible_metadata: VisibleMetadata::default(),
             page_permits: PagePermits::default(),
             consumer_host,
             metadata,

@@ -39,6 +39,7 @@ use super::{
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
 use crate::{
+    access::ReplyFilter,
     budget::{Charge, Priority},
     metrics::CallKind,
     shard_handle::{ShardStream, create_stopping_error},
@@ -64,6 +65,7 @@ struct PendingCall {
     /// The client's ID of the call. The shard sees the slab index instead, which is unique.
     id: u64,
     kind: CallKind,
+    reply_filter: ReplyFilter,
     memory_bytes: usize,
     times: CallTimes,
     /// Kept while the shard has a call that may be forwarded, since the shard consumes the decoded one.
@@ -275,6 +277,7 @@ impl BatchSession<'_> {
         let index = self.pending_calls.insert(PendingCall {
             id,
             kind,
+            reply_filter: call.reply_filter,
             memory_bytes,
             times: call.times,
             encoded_call,
@@ -335,7 +338,10 @@ impl BatchSession<'_> {
             result = CallResult::Error(*error);
         }
         self.pending_bytes -= pending.memory_bytes;
-        self.queue_reply(pending.id, finish_call(self.caller, pending.kind, now - pending.times.arrival_time, result));
+        self.queue_reply(
+            pending.id,
+            finish_call(self.caller, pending.kind, pending.reply_filter, now - pending.times.arrival_time, result),
+        );
     }
 
     fn queue_reply(&mut self, id: u64, result: CallResult) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::Either;
 use twinlog_core::ClusterVersion;
-use twinlog_net::{Permission, Role};
+use twinlog_net::Role;
 use twinlog_proto::{
     limits::MAX_WRITER_BYTES,
     v1::{Call, ClusterMetadata, Error, ErrorCode, call::Request, call_reply::Result as CallResult},
@@ -20,13 +20,18 @@ use super::{
     reads::execute_locally,
     routing::route_call,
 };
-use crate::{budget::Priority, metrics::CallKind};
+use crate::{
+    access::{ReplyFilter, authorize_call, describe_call},
+    budget::Priority,
+    metrics::CallKind,
+};
 
 /// An admitted call.
 pub(super) struct ClientCall {
     pub request: Request,
     pub times: CallTimes,
     pub route: Route,
+    pub reply_filter: ReplyFilter,
     /// The memory that the call occupies until it has its result. Its stream charges this.
     pub memory_bytes: usize,
 }
@@ -50,35 +55,30 @@ pub(super) fn submit_call(
     let deadline = arrival_time + Duration::from_millis(call.get_effective_timeout_ms().into());
     let mut request = call.request.ok_or_else(|| Error::invalid_argument("the call has no request"))?;
     let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
-    let permission = match kind {
-        CallKind::Append => Permission::Append,
-        CallKind::Get
-        | CallKind::Read
-        | CallKind::Scan
-        | CallKind::History
-        | CallKind::GetLeader
-        | CallKind::ListCredits => Permission::Read,
-        CallKind::Trim | CallKind::Seal | CallKind::ReadEntries | CallKind::Reconcile => Permission::Trim,
-        CallKind::CommitCursor | CallKind::DeleteCursor if request.changes_holding_cursor() => Permission::Trim,
-        CallKind::Fetch | CallKind::CommitCursor | CallKind::ListCursors | CallKind::DeleteCursor => Permission::Read,
-        CallKind::Deliver => Permission::Replicate,
-    };
     let mut admit_request = || {
-        caller.check_permission(permission)?;
+        let reply_filter = authorize_call(caller.get_connection_info(), metadata, &mut request)?;
         caller.check_budget(Priority::Call, memory_bytes)?;
         origin.check_request(&request, metadata)?;
         set_writer(caller, origin, &mut request);
-        select_route(caller.get_backend(), origin, metadata, &mut request)
+        Ok((select_route(caller.get_backend(), origin, metadata, &mut request)?, reply_filter))
     };
-    let route = admit_request().inspect_err(|error| caller.get_backend().metrics.record_error(kind, error))?;
-    Ok(ClientCall { request, times: CallTimes { arrival_time, deadline }, route, memory_bytes })
+    let (route, reply_filter) =
+        admit_request().inspect_err(|error| caller.get_backend().metrics.record_error(kind, error))?;
+    if let Some(action) = describe_call(&request).filter(|_| !is_forwarded(caller, origin)) {
+        caller.get_connection_info().log_admin_action(&action);
+    }
+    Ok(ClientCall { request, times: CallTimes { arrival_time, deadline }, route, reply_filter, memory_bytes })
+}
+
+fn is_forwarded(caller: &Caller, origin: Origin) -> bool {
+    caller.get_connection_info().role == Some(Role::Node) && !matches!(origin, Origin::Client)
 }
 
 /// A node forwards an append with the name that it has seen itself. Any other caller is the writer.
 fn set_writer(caller: &Caller, origin: Origin, request: &mut Request) {
     let connection = caller.get_connection_info();
     if let Request::Append(append) = request
-        && (connection.role != Some(Role::Node) || matches!(origin, Origin::Client))
+        && !is_forwarded(caller, origin)
     {
         let name = connection.certificate_name.as_deref().unwrap_or_default();
         name[..name.floor_char_boundary(MAX_WRITER_BYTES)].clone_into(&mut append.writer);
@@ -132,7 +132,15 @@ pub(super) fn create_cancellation_error() -> Error {
 
 /// Records a call that took `duration`. Replaces the result of a read by a refusal if the budget has no capacity for
 /// it. The result of a write is never replaced: it is smaller than the charge of its call.
-pub(super) fn finish_call(caller: &Caller, kind: CallKind, duration: Duration, mut result: CallResult) -> CallResult {
+pub(super) fn finish_call(
+    caller: &Caller,
+    kind: CallKind,
+    filter: ReplyFilter,
+    duration: Duration,
+    mut result: CallResult,
+) -> CallResult {
+    let get_metadata = || caller.get_backend().metadata.get_current().unwrap_or_default();
+    filter.filter_result(caller.get_connection_info(), get_metadata, &mut result);
     if let CallResult::Get(_)
     | CallResult::Fetch(_)
     | CallResult::Read(_)

@@ -16,7 +16,6 @@ use bytes::Bytes;
 use h2::{Ping, PingPong, RecvStream, server::SendResponse};
 use http::Request;
 use tokio::time::{sleep, timeout, timeout_at};
-use tonic::service::Routes;
 use twinlog_net::{Connection, HANDSHAKE_TIMEOUT, SERVER_KEEPALIVE_INTERVAL, create_http2_server};
 use twinlog_proto::v1::{Error, ErrorCode};
 
@@ -26,7 +25,7 @@ use super::{
     call_scheduler::{CALLS_PER_ROUND, CallScheduler},
     caller::ClientConnection,
     log_service::{UnaryCall, accept_log_request},
-    other_services::serve_other_request,
+    other_services::{OtherServices, serve_other_request},
     read_limit::{LimitedSocket, ReadLimit},
 };
 
@@ -45,14 +44,14 @@ struct ConnectionDriver {
     connection: h2::server::Connection<LimitedSocket, Bytes>,
     read_limit: ReadLimit,
     client: Arc<ClientConnection>,
-    other_services: Routes,
+    other_services: OtherServices,
     scheduler: Arc<CallScheduler>,
 }
 
 /// Serves `socket` until its client closes it or is silent, or until the node drains and the calls are complete.
 pub(super) async fn serve_connection(
     backend: Arc<LogBackend>,
-    other_services: Routes,
+    other_services: OtherServices,
     scheduler: Arc<CallScheduler>,
     socket: Connection,
 ) {

@@ -8,7 +8,10 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 use twinlog_client::{Client, Consumer};
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::{ClusterMetadata, ConsumeReply, Error, ErrorCode, StalledGroup};
+use twinlog_proto::v1::{
+    ClusterMetadata, ConsumeReply, ConsumeRequest, Error, ErrorCode, FetchReply, FetchRequest, ListCursorsRequest,
+    StalledGroup, call_reply,
+};
 
 use super::{
     Caller,
@@ -17,7 +20,11 @@ use super::{
     framing::encode_message,
     writer::{MessageWriter, StreamClosed, StreamEnd, refuse_request},
 };
-use crate::{budget::Priority, shard_handle::create_stopping_error};
+use crate::{
+    access::{ReplyFilter, authorize_call},
+    budget::Priority,
+    shard_handle::create_stopping_error,
+};
 
 /// One reply in this interval lists the stalled groups, also on an idle stream.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +47,16 @@ async fn serve_consumer(stream: CallStream, client: Client) -> Result<(), Stream
             return Err(Error::upgrade_not_finalized("Consume", ClusterVersion::V5));
         }
         let permit = caller.admit_long_call()?;
-        let consumer = client.consume(decode_request(reader.read_only_message().await?)?)?;
+        let request: ConsumeRequest = decode_request(reader.read_only_message().await?)?;
+        let (connection, metadata) = (caller.get_connection_info(), caller.get_backend().metadata.get_usable()?);
+        // The node makes these calls for the caller.
+        for mut call in [
+            FetchRequest::default().into(),
+            ListCursorsRequest { name: request.cursor.clone(), ..Default::default() }.into(),
+        ] {
+            let _filter_for_appends = authorize_call(connection, &metadata, &mut call)?;
+        }
+        let consumer = client.consume(request)?;
         caller.check_budget(Priority::NewSubscription, consumer.estimate_memory_bytes())?;
         Ok((permit, caller.get_budget().force_charge(consumer.estimate_memory_bytes()), consumer))
     };
@@ -73,7 +89,11 @@ async fn send_replies(
 }
 
 /// Every record of the stream passes through here. It was read with the node's certificate.
-async fn send_reply(caller: &Caller, writer: &mut MessageWriter, reply: ConsumeReply) -> Result<(), StreamEnd> {
+async fn send_reply(caller: &Caller, writer: &mut MessageWriter, mut reply: ConsumeReply) -> Result<(), StreamEnd> {
+    let mut result = call_reply::Result::Fetch(FetchReply { pages: reply.pages, ..Default::default() });
+    let get_metadata = || caller.get_backend().metadata.get_current().unwrap_or_default();
+    ReplyFilter::default().filter_result(caller.get_connection_info(), get_metadata, &mut result);
+    reply.pages = FetchReply::try_from(result)?.pages;
     writer.queue_bytes(encode_message(&reply, caller.get_budget()));
     drop(reply);
     while writer.has_unsent_bytes() {

@@ -24,7 +24,6 @@ use super::{
 };
 use crate::{
     budget::{Charge, Priority},
-    metadata::MetadataCache,
     metrics::CallKind,
 };
 
@@ -101,14 +100,8 @@ fn serve_unscheduled_method(method: &str, headers: &HeaderMap, mut stream: CallS
             let origin = Origin::from_request(headers, stream.caller.get_connection_info().role);
             spawner.spawn_task(serve_batch(stream, origin, headers.contains_key(twinlog_net::PROGRESS_HEADER)))
         }
-        "GetMetadata" => {
-            drop(tokio::spawn(serve_metadata(stream, |cache, _: api::GetMetadataRequest| cache.get_usable())))
-        }
-        "GetMetadataDelta" => {
-            drop(tokio::spawn(serve_metadata(stream, |cache, request: api::GetMetadataDeltaRequest| {
-                cache.create_delta(request.base_version).map(Arc::new)
-            })))
-        }
+        "GetMetadata" => drop(tokio::spawn(serve_metadata(stream, get_metadata))),
+        "GetMetadataDelta" => drop(tokio::spawn(serve_metadata(stream, get_metadata_delta))),
         method => {
             let status = Status::unimplemented(format!("not applied: Log has no method {method:?}"));
             refuse_request(&mut stream.response, status);
@@ -140,25 +133,43 @@ where
         let _permit = is_long_call.then(|| caller.admit_long_call()).transpose()?;
         let _charge = caller.get_budget().force_charge(call.memory_bytes.max(message_bytes));
         let (kind, is_write) = (CallKind::from_request(&call.request), call.request.is_write());
+        let reply_filter = call.reply_filter;
         let result = tokio::select! {
             biased;
             result = execute_call(caller, Origin::Client, call) => result,
             // A write stays charged to its client for as long as a shard holds it.
             _ = poll_fn(|context| response.poll_reset(context)), if !is_write => return Err(create_cancellation_error()),
         };
-        let reply = R::try_from(finish_call(caller, kind, arrival_time.elapsed(), result))?;
+        let reply = R::try_from(finish_call(caller, kind, reply_filter, arrival_time.elapsed(), result))?;
         Ok(encode_message(&reply, caller.get_budget()))
     };
     let reply = reply.await;
     stream.send_only_reply(reply).await
 }
 
+fn get_metadata(caller: &Caller, _: api::GetMetadataRequest) -> Result<Arc<api::ClusterMetadata>, Error> {
+    let metadata = caller.get_backend().metadata.get_usable()?;
+    let replacement = caller.get_backend().visible_metadata.find_replacement(caller.get_connection_info(), &metadata);
+    Ok(replacement.map_or(metadata, |(metadata, _)| metadata))
+}
+
+fn get_metadata_delta(
+    caller: &Caller,
+    request: api::GetMetadataDeltaRequest,
+) -> Result<Arc<api::MetadataDelta>, Error> {
+    let (backend, metadata) = (caller.get_backend(), caller.get_backend().metadata.get_usable()?);
+    let replacement = backend.visible_metadata.find_replacement(caller.get_connection_info(), &metadata);
+    let (metadata, checksum) =
+        replacement.unwrap_or_else(|| (metadata.clone(), backend.metadata.get_checksum(&metadata)));
+    Ok(metadata.create_delta(request.base_version, checksum).into())
+}
+
 async fn serve_metadata<T: HasSchema, R: Message>(
     mut stream: CallStream,
-    create_reply: fn(&MetadataCache, T) -> Result<Arc<R>, Error>,
+    create_reply: fn(&Caller, T) -> Result<Arc<R>, Error>,
 ) -> Result<(), StreamClosed> {
     let reply = stream.reader.read_only_message().await.and_then(|message| {
-        let metadata = create_reply(&stream.caller.get_backend().metadata, decode_request(message)?)?;
+        let metadata = create_reply(&stream.caller, decode_request(message)?)?;
         // A client needs the metadata in order to write.
         stream.caller.check_budget(Priority::Call, metadata.encoded_len())?;
         Ok(encode_message(&*metadata, stream.caller.get_budget()))

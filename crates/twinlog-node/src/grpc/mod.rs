@@ -28,25 +28,29 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-use tonic::service::{Routes, interceptor::InterceptedService};
+use tonic::service::Routes;
 use tonic_health::{
     ServingStatus,
     pb::health_server::HealthServer,
     server::{HealthReporter, HealthService},
 };
-use twinlog_net::{Listener, Permission, require_permission};
+use twinlog_net::Listener;
 use twinlog_proto::{
     FILE_DESCRIPTOR_SET,
     v1::{admin_server::AdminServer, log_server},
 };
 
 pub(crate) use self::{admin_service::AdminService, backend::LogBackend, delivery::ChannelTransport};
-use self::{call_scheduler::CallScheduler, caller::Caller, connection::serve_connection};
+use self::{
+    call_scheduler::CallScheduler, caller::Caller, connection::serve_connection, other_services::OtherServices,
+};
 use crate::{NodeError, status::StatusReporter};
 
 const LOG_PATH_PREFIX: &str = "/twinlog.v1.Log/";
 /// The largest request of the health and reflection services.
 const MAX_AUXILIARY_MESSAGE_BYTES: usize = 1024;
+/// The largest request of the `Admin` service from a role that may only see the status.
+const MAX_STATUS_MESSAGE_BYTES: usize = 64 << 10;
 /// The largest request of the `Admin` service. The metadata takes about 25 bytes per group.
 const MAX_ADMIN_MESSAGE_BYTES: usize = 32 << 20;
 
@@ -68,17 +72,14 @@ pub(crate) async fn serve_clients(
     set_health_status(&health_reporter, &status).await;
     let health = HealthServer::new(HealthService::from_health_reporter(health_reporter.clone()));
     let admin = AdminServer::new(admin);
-    // The check precedes decoding, so a client cannot make the node buffer an operator's large message.
-    let admin = InterceptedService::new(admin.max_decoding_message_size(MAX_ADMIN_MESSAGE_BYTES), |request| {
-        require_permission(&request, Permission::Inspect).map(|()| request)
-    });
-    let other_services = Routes::new(admin)
+    let status_routes = Routes::new(admin.clone().max_decoding_message_size(MAX_STATUS_MESSAGE_BYTES)).prepare();
+    let routes = Routes::new(admin.max_decoding_message_size(MAX_ADMIN_MESSAGE_BYTES))
         .add_service(health.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .add_service(reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .add_service(alpha_reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .prepare();
     tokio::join!(
-        serve_connections(&backend, other_services, listener),
+        serve_connections(&backend, OtherServices::new(routes, status_routes), listener),
         backend.shard.get_stopping_token().run_until_cancelled(backend.forwarder.close_idle_links_periodically()),
         report_health(&health_reporter, &status, &backend),
         backend.shard.get_stopping_token().run_until_cancelled(resolve_node_addresses(&backend))
@@ -97,7 +98,7 @@ async fn resolve_node_addresses(backend: &LogBackend) {
     }
 }
 
-async fn serve_connections(backend: &Arc<LogBackend>, other_services: Routes, mut listener: Listener) {
+async fn serve_connections(backend: &Arc<LogBackend>, other_services: OtherServices, mut listener: Listener) {
     let (connections, closing) = (TaskTracker::new(), CancellationToken::new());
     let scheduler = Arc::<CallScheduler>::default();
     let _rounds = backend.spawner.spawn_owned_task({

@@ -8,7 +8,8 @@ use h2::{RecvStream, server::SendResponse};
 use http::{Request, Response};
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, StreamBody};
-use tonic::{codegen::Service, service::Routes};
+use tonic::{Status, codegen::Service, service::Routes};
+use twinlog_net::Permission;
 
 use super::{
     caller::{ClientConnection, StreamReservation},
@@ -16,27 +17,55 @@ use super::{
     origin::check_admin_release,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::budget::Budget;
+use crate::{access::get_admin_permission, budget::Budget};
+
+#[derive(Clone)]
+pub(super) struct OtherServices {
+    routes: Routes,
+    /// The `Admin` service for the roles that may only see the status.
+    status_routes: Routes,
+}
+
+impl OtherServices {
+    pub fn new(routes: Routes, status_routes: Routes) -> Self {
+        Self { routes, status_routes }
+    }
+
+    /// The checks precede decoding, so a client cannot make the node buffer an operator's large message.
+    fn admit_request(
+        &self,
+        connection: &ClientConnection,
+        request: &Request<RecvStream>,
+    ) -> Result<(&Routes, Option<StreamReservation>), Status> {
+        let path = request.uri().path();
+        if path.starts_with("/grpc.reflection.") {
+            return Ok((&self.routes, Some(connection.admit_reflection_stream()?)));
+        }
+        let Some(method) = path.strip_prefix("/twinlog.v1.Admin/") else {
+            return Ok((&self.routes, Some(connection.admit_health_stream()?)));
+        };
+        let permission_result = connection.get_info().check_permission(get_admin_permission(method));
+        permission_result.map_err(|error| Status::permission_denied(format!("not applied: {error}")))?;
+        check_admin_release(request.headers())?;
+        if connection.get_info().check_permission(Permission::Inspect).is_ok() {
+            // An operator must reach a node whose buffers are full.
+            return Ok((&self.routes, None));
+        }
+        Ok((&self.status_routes, Some(connection.admit_reflection_stream()?)))
+    }
+}
 
 /// Refuses `request`, or starts the task that serves it.
 pub(super) fn serve_other_request(
-    services: &Routes,
+    services: &OtherServices,
     connection: &ClientConnection,
     mut request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
 ) {
-    let admission = match request.uri().path() {
-        // It refuses clients at once, and must reach a node whose buffers are full.
-        path if path.starts_with("/twinlog.v1.Admin/") => check_admin_release(request.headers()).map(|()| None),
-        path if path.starts_with("/grpc.reflection.") => {
-            connection.admit_reflection_stream().map(Some).map_err(Into::into)
-        }
-        _ => connection.admit_health_stream().map(Some).map_err(Into::into),
-    };
     request.extensions_mut().insert(connection.get_info().clone());
-    match admission {
-        Ok(reservation) => {
-            drop(tokio::spawn(call_service(services.clone(), reservation.map(Arc::new), request, response)))
+    match services.admit_request(connection, &request) {
+        Ok((routes, reservation)) => {
+            drop(tokio::spawn(call_service(routes.clone(), reservation.map(Arc::new), request, response)))
         }
         Err(error) => refuse_request(&mut response, error),
     }

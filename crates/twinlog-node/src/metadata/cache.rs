@@ -8,7 +8,7 @@ use std::sync::{
 use tokio::sync::watch;
 use twinlog_cluster::CachedMetadata;
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MetadataDelta, NodeInfo};
+use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 use twinlog_storage::NodeFile;
 
 use super::files::{MetadataFiles, is_unrelated_edit};
@@ -80,13 +80,8 @@ impl MetadataCache {
         Ok(metadata)
     }
 
-    /// Returns the changes of the usable metadata after `base_version`.
-    pub fn create_delta(&self, base_version: u64) -> Result<MetadataDelta, Error> {
-        self.get_usable().map(|metadata| metadata.create_delta(base_version, self.get_checksum(&metadata)))
-    }
-
     /// Returns the checksum of `metadata`, which this cache has published.
-    pub(super) fn get_checksum(&self, metadata: &ClusterMetadata) -> u64 {
+    pub fn get_checksum(&self, metadata: &ClusterMetadata) -> u64 {
         let mut latest = self.checksum.lock().unwrap_or_else(PoisonError::into_inner);
         if latest.0 != metadata.version {
             *latest = (metadata.version, metadata.compute_checksum());

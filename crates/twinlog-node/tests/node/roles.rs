@@ -65,8 +65,8 @@ async fn is_accepted_as_peer(cluster: &TestCluster, network: &Network) -> bool {
 async fn each_role_has_exactly_its_permissions() {
     let cluster = TestCluster::start(2, true).await;
     let expected_permissions = [
-        (Role::ReadOnly, "read"),
-        (Role::Client, "read append batch_append"),
+        (Role::ReadOnly, "read status"),
+        (Role::Client, "read append batch_append status"),
         (
             Role::Operator,
             "read append batch_append trim batch_trim status metadata retire recover witness seal reconcile",
@@ -98,7 +98,10 @@ async fn each_role_has_exactly_its_permissions() {
             ("seal", is_allowed(log.seal(SealRequest { group: 99, ..Default::default() }).await, Code::NotFound)),
             (
                 "reconcile",
-                is_allowed(log.reconcile(ReconcileRequest { group: 99, ..Default::default() }).await, Code::NotFound),
+                is_allowed(
+                    log.reconcile(ReconcileRequest { group: 99, generation: 1, ..Default::default() }).await,
+                    Code::NotFound,
+                ),
             ),
             ("deliver", is_delivery_accepted(&cluster, &network, "twinlog-node/0.99").await),
             ("deliver_as_client", is_delivery_accepted(&cluster, &network, "twinlog/0.5.0").await),

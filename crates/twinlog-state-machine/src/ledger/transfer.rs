@@ -85,6 +85,19 @@ impl<'a> Transfer<'a> {
         rows.find_hold(hold_id)?.1.has_expired(hold_time_ms).then_some(&hold_id[..])
     }
 
+    /// Fails if the transfer's hold belongs to a key outside its `hold_key_prefixes`.
+    pub fn check_hold_key(&self, rows: &Rows) -> Result<(), api::Error> {
+        let prefixes = &self.request.hold_key_prefixes;
+        if let Some(Funding::HoldId(hold_id)) = &self.request.funding
+            && let Some((_, hold)) = rows.find_hold(hold_id).filter(|_| !prefixes.is_empty())
+            && !prefixes.iter().any(|prefix| hold.credit.key.starts_with(prefix))
+        {
+            let message = "the caller has no grant of transfer-out for the key of transfer.hold_id";
+            return Err(api::Error::not_applied(api::ErrorCode::PermissionDenied, message));
+        }
+        Ok(())
+    }
+
     fn compute_debit(&self) -> i64 {
         i64::try_from(self.request.compute_debit()).expect("a valid debit fits into a balance")
     }

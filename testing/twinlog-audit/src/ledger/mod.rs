@@ -149,6 +149,7 @@ impl LedgerLoad {
                 funding: Some(funding),
                 credits: credits.iter().map(convert_credit).collect(),
                 new_hold,
+                ..Default::default()
             }),
             ..Default::default()
         };

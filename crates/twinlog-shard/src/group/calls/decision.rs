@@ -97,7 +97,8 @@ impl Group {
             return Err(self.answer_with_error(context, *error));
         }
         self.request_capacity(context, self.get_capacity(context, request.min_copies)).map_err(EarlyExit::Refuse)?;
-        if let Some((transfer, _)) = &transfer {
+        if let Some((transfer, rows)) = &transfer {
+            transfer.check_hold_key(rows).map_err(|error| self.answer_with_error(context, error))?;
             self.check_outbox_capacity(context, transfer).map_err(EarlyExit::Refuse)?;
         }
 

@@ -1,5 +1,6 @@
 //! `twinlog cluster`.
 
+mod access;
 mod delete_archive;
 mod finalize_upgrade;
 mod init;
@@ -40,6 +41,8 @@ enum Command {
     Top(top::Arguments),
     RestartWaves(restart_waves::Arguments),
     Retention(retention::Arguments),
+    #[command(subcommand)]
+    Access(access::Command),
     #[command(flatten)]
     Move(moves::Command),
     Recover(recover::Arguments),
@@ -61,6 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Command::Top(arguments) => top::run(arguments, output).await,
             Command::RestartWaves(arguments) => restart_waves::run(arguments, output).await,
             Command::Retention(arguments) => retention::run(arguments, output).await,
+            Command::Access(command) => access::run(command, output).await,
             Command::Move(command) => moves::run(command, output).await,
             Command::Recover(arguments) => recover::run(arguments, output).await,
             Command::DeleteArchive(arguments) => delete_archive::run(arguments, output).await,

@@ -115,6 +115,7 @@ async fn write_records(
                           remaining_count: u64| {
         let (source, mut is_first_in_append) = (RecordSource::new(&client, header.unwrap_or_default()), starts_append);
         for record in records {
+            anyhow::ensure!(!record.redacted, "the certificate may not read the record at offset {}", record.offset);
             write_export_line(writer, &source, record, is_first_in_append, trim_offset).map_err(&convert_error)?;
             is_first_in_append = record.last_in_append;
         }

@@ -10,12 +10,10 @@ use twinlog_client::limits::MAX_HISTORY_CHANGES;
 use twinlog_client::{Change, HistoryRequest, Hold, Record, ReplyHeader};
 
 use super::record_format::{print_warning, write_json_record};
-use super::transfer_format::{
-    add_bytes_field, convert_hold_to_json, convert_unsequenced_credit_to_json, describe_credit,
-};
+use super::transfer_format::{convert_hold_to_json, convert_unsequenced_credit_to_json, describe_credit};
 use super::{CommonArguments, convert_to_bytes, parse_time_ms};
 use crate::arguments::UsageError;
-use crate::output::{convert_stdout_error, escape_text, open_buffered_stdout};
+use crate::output::{add_bytes_field, convert_stdout_error, escape_text, open_buffered_stdout};
 
 /// Print the changes of a key, newest first: offset, time, amount, resulting balance and details
 #[derive(clap::Args)]

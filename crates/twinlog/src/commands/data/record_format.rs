@@ -246,6 +246,9 @@ fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result
     if let Some(group) = record.source_group {
         write!(writer, r#","source_group":{group},"sequence":{}"#, record.sequence)?;
     }
+    if record.redacted {
+        writer.write_all(br#","redacted":true"#)?;
+    }
     if record.expires {
         writer.write_all(br#","expires":true"#)?;
     }
@@ -323,7 +326,9 @@ pub fn write_export_line(
 
 /// Writes the offset, the key and the value, separated by tabs, and a line feed.
 pub fn write_text_line(writer: &mut impl Write, record: &Record) -> io::Result<()> {
-    let value = if record.system.is_some() {
+    let value = if record.redacted {
+        "(redacted)".into()
+    } else if record.system.is_some() {
         format!("({})", describe_row(record.get_system_row())).into()
     } else if record.tombstone {
         "(tombstone)".into()

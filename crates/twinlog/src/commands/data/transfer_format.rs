@@ -2,20 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use twinlog_client::{Credit, Header, Hold, OutboxCredit, SystemRow};
 
-use crate::output::escape_text;
-
-/// Adds the field `name` to `object`, or `NAME_base64` if `bytes` are not UTF-8.
-pub fn add_bytes_field(mut object: Value, name: &str, bytes: &[u8]) -> Value {
-    match str::from_utf8(bytes) {
-        Ok(text) => object[name] = text.into(),
-        Err(_) => object[format!("{name}_base64")] = BASE64_STANDARD.encode(bytes).into(),
-    }
-    object
-}
+use crate::output::{add_bytes_field, escape_text};
 
 fn add_headers(mut object: Value, headers: &[Header]) -> Value {
     if !headers.is_empty() {

@@ -12,7 +12,7 @@ async fn append_later(client: &Client, request: AppendRequest) -> u64 {
     client.read(create_read(reply.first_offset)).await.unwrap().records[0].timestamp
 }
 
-fn create_transfer(
+pub fn create_transfer(
     id: &'static str,
     funding: Funding,
     credits: &[(u32, &'static str, u64)],
@@ -24,7 +24,7 @@ fn create_transfer(
         amount,
         ..Default::default()
     });
-    let transfer = Transfer { funding: Some(funding), credits: credits.collect(), new_hold };
+    let transfer = Transfer { funding: Some(funding), credits: credits.collect(), new_hold, ..Default::default() };
     AppendRequest { transfer: Some(transfer.into()), credit_wait_ms: 50_000, ..AppendRequest::default() }
         .with_idempotency_key(id)
 }

@@ -1,5 +1,6 @@
 //! The public API and the data commands, on clusters of real processes. docs/api.md is the specification.
 
+mod access;
 mod backups;
 mod calls;
 mod clocks;

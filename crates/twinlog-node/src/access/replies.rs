@@ -1,0 +1,139 @@
+//! Removes from results what their caller may not read.
+
+use std::sync::Arc;
+
+use twinlog_net::ConnectionInfo;
+use twinlog_proto::v1::AccessOperation::{self, Read};
+use twinlog_proto::v1::{
+    ClusterMetadata, Cursor, Error, ErrorCode, NodeStatus, Record, call_reply::Result as CallResult, system_record::Row,
+};
+
+use super::restriction::Restriction;
+
+/// What the result of an append must not show. Other results name their keys, and are filtered by the latest grants.
+#[derive(Clone, Copy, Default)]
+#[must_use]
+pub(crate) struct ReplyFilter {
+    pub(super) hides_balances: bool,
+    pub(super) hides_payer_balance: bool,
+    pub(super) hides_other_requests: bool,
+}
+
+impl ReplyFilter {
+    /// Prepares `result` for the client of `connection`. `get_metadata` returns the current metadata.
+    #[inline]
+    pub fn filter_result(
+        self,
+        connection: &ConnectionInfo,
+        get_metadata: impl FnOnce() -> Arc<ClusterMetadata>,
+        result: &mut CallResult,
+    ) {
+        match result {
+            CallResult::Append(reply) => {
+                if self.hides_balances {
+                    reply.balances.clear();
+                }
+                reply.payer_balance.take_if(|_| self.hides_payer_balance);
+            }
+            CallResult::Error(error) if self.hides_other_requests && error.code() == ErrorCode::IdempotencyMismatch => {
+                error.message = "the idempotency_key or the sequence belongs to another request".into();
+            }
+            _ => {
+                if let Some(restriction) = Restriction::find(connection, &get_metadata())
+                    && let Err(error) = restriction.filter_read_result(result)
+                {
+                    *result = CallResult::Error(error);
+                }
+            }
+        }
+    }
+}
+
+/// Prepares `status` for the client of `connection`.
+pub(crate) fn filter_status(connection: &ConnectionInfo, metadata: &ClusterMetadata, status: &mut NodeStatus) {
+    if let Some(restriction) = Restriction::find(connection, metadata) {
+        status.replicas.iter_mut().for_each(|replica| restriction.filter_cursors(&mut replica.cursors));
+    }
+}
+
+impl Restriction<'_> {
+    /// Fails if a grant of the request has been withdrawn since its start, or if it names a hold of another key.
+    fn filter_read_result(self, result: &mut CallResult) -> Result<(), Error> {
+        match result {
+            CallResult::Get(reply) => {
+                return reply
+                    .results
+                    .iter()
+                    .flat_map(|result| &result.record)
+                    .try_for_each(|record| self.check_record(record));
+            }
+            CallResult::Read(reply) => {
+                self.require_any_grant(Read)?;
+                self.redact_records(&mut reply.records);
+            }
+            CallResult::Fetch(reply) => {
+                self.require_any_grant(Read)?;
+                reply.pages.iter_mut().for_each(|page| self.redact_records(&mut page.records));
+            }
+            CallResult::Scan(reply) => {
+                self.require_any_grant(Read)?;
+                reply.records.retain(|record| record.system.is_none() || self.may_read_record(record));
+                return reply.records.iter().try_for_each(|record| self.check_record(record));
+            }
+            CallResult::History(reply) => {
+                for change in &mut reply.changes {
+                    change.record.iter().try_for_each(|record| self.check_record(record))?;
+                    change.credits.retain(|credit| self.may_read(&credit.key));
+                }
+            }
+            CallResult::ListCredits(reply) => {
+                self.require_any_grant(Read)?;
+                reply.records.retain(|record| self.may_read_record(record));
+            }
+            CallResult::ListCursors(reply) => self.filter_cursors(&mut reply.cursors),
+            CallResult::ReadEntries(_) => self.require_grant(Read, b"", "all keys")?,
+            CallResult::Error(_)
+            | CallResult::Append(_)
+            | CallResult::Trim(_)
+            | CallResult::GetLeader(_)
+            | CallResult::Seal(_)
+            | CallResult::Deliver(_)
+            | CallResult::Reconcile(_)
+            | CallResult::CommitCursor(_)
+            | CallResult::DeleteCursor(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Keeps the offsets consecutive, so that a reader can still detect a gap.
+    fn redact_records(self, records: &mut [Record]) {
+        for record in records.iter_mut().filter(|record| !self.may_read_record(record)) {
+            let Record { offset, timestamp, logical_time, last_in_append, .. } = *record;
+            let system = Some(Box::default());
+            *record =
+                Record { offset, timestamp, logical_time, last_in_append, system, redacted: true, ..Record::default() };
+        }
+    }
+
+    fn filter_cursors(self, cursors: &mut Vec<Cursor>) {
+        cursors.retain(|cursor| self.list.allows_operation(AccessOperation::Cursor, cursor.name.as_bytes()));
+    }
+
+    fn may_read_record(self, record: &Record) -> bool {
+        get_owner_key(record).is_none_or(|key| self.may_read(key))
+    }
+
+    fn check_record(self, record: &Record) -> Result<(), Error> {
+        get_owner_key(record).map_or(Ok(()), |key| self.require_grant(Read, key, "the key of a result"))
+    }
+}
+
+/// Returns the key whose readers may read `record`, or `None` if it has only offsets.
+fn get_owner_key(record: &Record) -> Option<&[u8]> {
+    let Some(system) = &record.system else { return Some(&record.key) };
+    match system.row.as_ref()? {
+        Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold) => Some(&hold.key),
+        Row::Outbox(outbox) => Some(outbox.credit.as_ref().map_or(&[], |credit| &credit.key)),
+        Row::Received(_) | Row::Settled(_) => None,
+    }
+}

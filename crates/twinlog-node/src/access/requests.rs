@@ -1,0 +1,149 @@
+//! Decides whether a caller may make a request.
+
+use twinlog_net::{ConnectionInfo, Permission};
+use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Read, TransferIn, TransferOut, Write};
+use twinlog_proto::v1::{
+    AppendRequest, ClusterMetadata, Error, ErrorCode, ScanScope, Transfer, call::Request, transfer::Funding,
+};
+use twinlog_shard::AdminRequest;
+
+use super::replies::ReplyFilter;
+use super::restriction::Restriction;
+
+/// Returns the permission that `method` of the `Admin` service needs.
+pub(crate) fn get_admin_permission(method: &str) -> Permission {
+    match method {
+        "GetNodeInfo" | "GetNodeStatus" => Permission::Read,
+        "GetCachedMetadata" | "CheckStore" | "ReadReplica" => Permission::Inspect,
+        "UpdateMetadata" | "ApplyMetadataDelta" => Permission::UpdateMetadata,
+        _ => Permission::Administer,
+    }
+}
+
+/// Checks that the grants of the client of `connection` allow `request`, which concerns all keys of a replica.
+pub(crate) fn authorize_admin_request(
+    connection: &ConnectionInfo,
+    metadata: &ClusterMetadata,
+    request: &AdminRequest,
+) -> Result<(), Error> {
+    let operation =
+        if matches!(request, AdminRequest::ReadReplica(_) | AdminRequest::VerifyReplica(_)) { Read } else { Write };
+    Restriction::find(connection, metadata)
+        .map_or(Ok(()), |restriction| restriction.require_grant(operation, b"", "all keys"))
+}
+
+/// Checks that the role and the grants of the client of `connection` allow `request`. Returns the filter of its result.
+#[inline]
+pub(crate) fn authorize_call(
+    connection: &ConnectionInfo,
+    metadata: &ClusterMetadata,
+    request: &mut Request,
+) -> Result<ReplyFilter, Error> {
+    let result = connection.check_permission(get_permission(request));
+    result.map_err(|error| Error::not_applied(ErrorCode::PermissionDenied, error.to_string()))?;
+    match Restriction::find(connection, metadata) {
+        None => Ok(ReplyFilter::default()),
+        Some(restriction) => restriction.check_request(request),
+    }
+}
+
+#[inline]
+fn get_permission(request: &Request) -> Permission {
+    match request {
+        Request::Append(_) => Permission::Append,
+        Request::CommitCursor(_) | Request::DeleteCursor(_) if request.changes_holding_cursor() => Permission::Trim,
+        Request::Get(_)
+        | Request::Read(_)
+        | Request::Fetch(_)
+        | Request::Scan(_)
+        | Request::History(_)
+        | Request::GetLeader(_)
+        | Request::ListCredits(_)
+        | Request::CommitCursor(_)
+        | Request::ListCursors(_)
+        | Request::DeleteCursor(_) => Permission::Read,
+        Request::Trim(_) | Request::Seal(_) | Request::Reconcile(_) | Request::ReadEntries(_) => Permission::Trim,
+        Request::Deliver(_) => Permission::Replicate,
+    }
+}
+
+impl Restriction<'_> {
+    fn check_request(self, request: &mut Request) -> Result<ReplyFilter, Error> {
+        if request.changes_holding_cursor() {
+            self.require_grant(Read, b"", "all keys")?;
+        }
+        let result = match request {
+            Request::Append(append) => return self.check_append(append),
+            Request::Get(get) => (get.keys.iter().enumerate())
+                .try_for_each(|(index, key)| self.require_grant(Read, key, format_args!("keys[{index}]")))
+                .and_then(|()| self.require_any_grant(Read)),
+            Request::Scan(scan) if scan.scope() != ScanScope::Holds => {
+                self.require_grant(Read, &scan.prefix, "all keys with this prefix")
+            }
+            Request::History(history) => self.require_grant(Read, &history.key, "this key"),
+            // The filter removes the records of other keys from these results.
+            Request::Read(_) | Request::Fetch(_) | Request::Scan(_) | Request::ListCredits(_) | Request::Seal(_) => {
+                self.require_any_grant(Read)
+            }
+            Request::ListCursors(list) if list.name.is_empty() => Ok(()),
+            Request::ListCursors(list) => self.require_grant(Cursor, list.name.as_bytes(), "this cursor"),
+            Request::CommitCursor(commit) => self.require_grant(Cursor, commit.name.as_bytes(), "this cursor"),
+            Request::DeleteCursor(deletion) => self.require_grant(Cursor, deletion.name.as_bytes(), "this cursor"),
+            Request::ReadEntries(_) => self.require_grant(Read, b"", "all keys"),
+            Request::Trim(_) | Request::Reconcile(_) | Request::Deliver(_) => {
+                self.require_grant(Write, b"", "all keys")
+            }
+            Request::GetLeader(_) => Ok(()),
+        };
+        result.map(|()| ReplyFilter::default())
+    }
+
+    fn check_append(self, append: &mut AppendRequest) -> Result<ReplyFilter, Error> {
+        let mut filter = ReplyFilter { hides_other_requests: !self.may_read(b""), ..ReplyFilter::default() };
+        for (index, record) in append.records.iter().enumerate() {
+            // A balance that expires is deleted later.
+            let operation = match record.add.filter(|_| !record.expires) {
+                Some(change) if change.delta < 0 => Debit,
+                Some(_) => Credit,
+                None => Write,
+            };
+            self.require_grant(operation, &record.key, format_args!("records[{index}]"))?;
+            if let Some(change) = record.add.filter(|_| !self.may_read(&record.key)) {
+                filter.hides_balances = true;
+                // Any other minimum than an overdraft limit only tests the balance.
+                if change.minimum.is_some_and(|minimum| minimum > 0 || change.delta >= 0) {
+                    self.require_grant(Read, &record.key, format_args!("the minimum of records[{index}]"))?;
+                }
+            }
+        }
+        for (index, condition) in append.conditions.iter().enumerate() {
+            condition
+                .get_key()
+                .map_or(Ok(()), |key| self.require_grant(Read, key, format_args!("conditions[{index}]")))?;
+        }
+        if let Some(transfer) = &mut append.transfer {
+            self.check_transfer(transfer)?;
+            filter.hides_payer_balance = transfer.get_payer().is_some_and(|payer| !self.may_read(&payer.key));
+        }
+        Ok(filter)
+    }
+
+    fn check_transfer(self, transfer: &mut Transfer) -> Result<(), Error> {
+        match &transfer.funding {
+            Some(Funding::Payer(payer)) => {
+                self.require_grant(TransferOut, &payer.key, "transfer.payer")?;
+                if payer.minimum > 0 {
+                    self.require_grant(Read, &payer.key, "the minimum of transfer.payer")?;
+                }
+            }
+            // Only the leader knows the key of a hold.
+            Some(Funding::HoldId(_)) | None => {
+                self.require_any_grant(TransferOut)?;
+                transfer.hold_key_prefixes = self.list.iterate_prefixes(TransferOut).cloned().collect();
+            }
+        }
+        (transfer.credits.iter().enumerate()).try_for_each(|(index, credit)| {
+            self.require_grant(TransferIn, &credit.key, format_args!("transfer.credits[{index}]"))
+        })
+    }
+}
