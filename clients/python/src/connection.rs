@@ -102,9 +102,15 @@ impl Connection {
     }
 
     /// After an error the stream repeats the failed read, because its end would look like the end of the log.
-    fn create_subscription(&self, group: u32, from_offset: u64, generation: u64) -> PyResult<ReplyStream> {
+    fn create_subscription(
+        &self,
+        group: u32,
+        from_offset: u64,
+        generation: u64,
+        from_time: u64,
+    ) -> PyResult<ReplyStream> {
         let (client, runtime) = self.client.get_with_runtime()?;
-        let request = api::SubscribeRequest { group, from_offset, generation, ..Default::default() };
+        let request = api::SubscribeRequest { group, from_offset, generation, from_time, ..Default::default() };
         let source = stream::unfold(client.subscribe(request), |mut subscription| async move {
             subscription.clear_error();
             let result = subscription.receive_records().await.expect("a subscription ends only after an error");
@@ -148,7 +154,7 @@ impl Connection {
     }
 
     /// Starts with the page of `request`. After an error the stream repeats the failed page.
-    fn create_scan(&self, request: &Request) -> PyResult<ReplyStream> {
+    fn create_page_stream(&self, request: &Request) -> PyResult<ReplyStream> {
         let (client, runtime) = self.client.get_with_runtime()?;
         let timeout = get_timeout(client, request);
         let source = stream::unfold(Some((client.clone(), request.message.clone())), move |state| async move {
@@ -157,6 +163,8 @@ impl Connection {
             let mut is_last_page = false;
             if let (CallResult::Scan(page), api::Request::Scan(scan)) = (&result, &mut request) {
                 (scan.cursor, is_last_page) = (page.next_cursor, page.next_cursor.is_none());
+            } else if let (CallResult::History(page), api::Request::History(history)) = (&result, &mut request) {
+                (history.cursor, is_last_page) = (page.next_cursor, page.next_cursor.is_none());
             }
             Some((result, (!is_last_page).then_some((client, request))))
         });

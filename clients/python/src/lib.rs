@@ -22,7 +22,7 @@ mod native {
         connection::Connection,
         cursors::{CommitCursorReply, Cursor, ListCursorsReply},
         operation::Operation,
-        replies::{AppendReply, GetReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
+        replies::{AppendReply, Change, GetReply, HistoryReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
         reply_stream::ReplyStream,
         requests::{Condition, NewRecord, Request},
         snapshots::{GroupSnapshot, Snapshot, TrialBalance},

@@ -103,6 +103,11 @@ define_message_methods!(Record {
     }
 
     #[getter]
+    fn get_redacted(&self) -> bool {
+        self.0.redacted
+    }
+
+    #[getter]
     fn get_hold(&self) -> Option<Hold> {
         match self.0.get_system_row()? {
             SystemRow::Hold(hold) | SystemRow::ClosedHold(hold) | SystemRow::ExpiredHold(hold) => Some(Hold(hold.clone())),
@@ -163,6 +168,44 @@ define_reply_class!(ScanReply {
     two_copy_offset: u64,
 });
 
+#[pyclass(frozen, eq, module = "twinlog_client")]
+#[derive(PartialEq)]
+pub struct Change(api::Change);
+
+define_message_methods!(Change {
+    #[getter]
+    fn get_record(&self) -> Record {
+        Record(self.0.record.clone().unwrap_or_default())
+    }
+
+    #[getter]
+    fn get_idempotency_key(&self) -> &[u8] {
+        &self.0.idempotency_key
+    }
+
+    #[getter]
+    fn get_credits(&self) -> Vec<Credit> {
+        self.0.credits.iter().cloned().map(Credit).collect()
+    }
+
+    #[getter]
+    fn get_new_hold(&self) -> Option<Hold> {
+        self.0.new_hold.clone().map(Hold)
+    }
+
+    #[getter]
+    fn get_closed_hold(&self) -> Option<Hold> {
+        self.0.closed_hold.clone().map(Hold)
+    }
+
+    #[getter]
+    fn get_expired_hold(&self) -> Option<Hold> {
+        self.0.expired_hold.clone().map(Hold)
+    }
+});
+
+define_reply_class!(HistoryReply { group: u32, generation: u64, changes: RecordList, trimmed: bool });
+
 define_reply_class!(TrimReply { group: u32, generation: u64, start_offset: u64 });
 
 /// Returns the reply of `result`, or its error as a `TwinlogError`. [`RecordList`] explains `discard_handler`.
@@ -172,9 +215,7 @@ pub fn convert_result(
     discard_handler: Option<DiscardHandler>,
 ) -> PyResult<Py<PyAny>> {
     let api::ReplyHeader { group, generation, .. } = result.get_header().unwrap_or_default();
-    let convert_records = |records: Vec<api::Record>| {
-        PyList::new(python, records.into_iter().map(Record)).map(|list| RecordList::new(list, discard_handler))
-    };
+    let wrap_list = |list| RecordList::new(list, discard_handler);
     match result {
         CallResult::Error(error) => Err(convert_error(python, error)),
         CallResult::Append(reply) => AppendReply {
@@ -202,7 +243,7 @@ pub fn convert_result(
                 reply;
             let next_position =
                 (group, reply.records.last().map_or(0, |last| last.offset + 1).max(reply.next_offset), generation);
-            let records = convert_records(reply.records)?;
+            let records = wrap_list(PyList::new(python, reply.records.into_iter().map(Record))?);
             let reply = ReadReply {
                 next_position,
                 group,
@@ -219,7 +260,7 @@ pub fn convert_result(
         CallResult::Scan(reply) => {
             let api::ScanReply { start_offset, end_offset, two_copy_offset, .. } = *reply;
             let next_cursor = reply.next_cursor.map(|cursor| Py::new(python, ScanCursor(cursor))).transpose()?;
-            let records = convert_records(reply.records)?;
+            let records = wrap_list(PyList::new(python, reply.records.into_iter().map(Record))?);
             let reply =
                 ScanReply { group, generation, records, next_cursor, start_offset, end_offset, two_copy_offset };
             reply.into_py_any(python)
@@ -227,6 +268,10 @@ pub fn convert_result(
         CallResult::CommitCursor(reply) => convert_commit(python, reply),
         CallResult::ListCursors(reply) => convert_cursor_list(python, *reply),
         CallResult::DeleteCursor(reply) => reply.deleted.into_py_any(python),
+        CallResult::History(reply) => {
+            let changes = wrap_list(PyList::new(python, reply.changes.into_iter().map(Change))?);
+            HistoryReply { group, generation, changes, trimmed: reply.trimmed }.into_py_any(python)
+        }
         CallResult::Trim(reply) => {
             TrimReply { group, generation, start_offset: reply.start_offset }.into_py_any(python)
         }

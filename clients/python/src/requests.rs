@@ -119,10 +119,14 @@ impl Request {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (group, from_offset, *, max_records=0, max_bytes=0, generation=0, wait=0.0, timeout=None))]
+    #[pyo3(signature = (
+        group, from_offset, *, from_time=0, max_records=0, max_bytes=0, generation=0, wait=0.0, timeout=None
+    ))]
+    #[allow(clippy::too_many_arguments, reason = "keyword arguments")]
     fn create_read(
         group: u32,
         from_offset: u64,
+        from_time: u64,
         max_records: u32,
         max_bytes: u32,
         generation: u64,
@@ -130,8 +134,16 @@ impl Request {
         timeout: Option<f64>,
     ) -> PyResult<Self> {
         let wait_ms = convert_seconds("wait", wait, MAX_CALL_SECONDS)?.as_millis() as u32;
-        let message =
-            api::ReadRequest { group, from_offset, max_records, max_bytes, generation, wait_ms, ..Default::default() };
+        let message = api::ReadRequest {
+            group,
+            from_offset,
+            from_time,
+            max_records,
+            max_bytes,
+            generation,
+            wait_ms,
+            ..Default::default()
+        };
         Self::new(message, timeout)
     }
 
@@ -178,6 +190,22 @@ impl Request {
     #[pyo3(signature = (name, group, *, holding=false, timeout=None))]
     fn create_cursor_deletion(name: String, group: u32, holding: bool, timeout: Option<f64>) -> PyResult<Self> {
         Self::new(api::DeleteCursorRequest { group, name, holding, no_forward: false }, timeout)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (key, *, group=None, from_time=0, to_time=0, max_changes=0, timeout=None))]
+    fn create_history(
+        key: ByteString,
+        group: Option<u32>,
+        from_time: u64,
+        to_time: u64,
+        max_changes: u32,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        Self::new(
+            api::HistoryRequest { group, from_time, to_time, max_changes, ..api::HistoryRequest::new(key.0) },
+            timeout,
+        )
     }
 
     #[staticmethod]

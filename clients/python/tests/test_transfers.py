@@ -4,7 +4,7 @@ import pickle
 import unittest
 
 from local_cluster import ENDPOINTS, OPTIONS, start_cluster
-from twinlog_client import AsyncClient, Client, Credit, Transfer, TwinlogError
+from twinlog_client import AsyncClient, Client, Credit, NewRecord, Transfer, TwinlogError
 
 
 def setUpModule() -> None:
@@ -14,6 +14,21 @@ def setUpModule() -> None:
 class TransferTest(unittest.IsolatedAsyncioTestCase):
     def setUp(self) -> None:
         self.client = self.enterContext(Client.connect(ENDPOINTS, **OPTIONS))
+
+    async def test_history_has_the_changes_of_a_key_and_reads_start_at_a_time(self) -> None:
+        group = self.client.append([NewRecord.put("s/alice", "10")]).group
+        payment = Transfer.from_account("s/alice", [Credit.to_account("s/shop", 3)])
+        self.client.transfer(payment, idempotency_key="statement", credit_wait=50)
+        pages = pickle.loads(pickle.dumps(list(self.client.get_history("s/alice", max_changes=1))))
+        debit, put = (change for page in pages for change in page.changes)
+        self.assertEqual((debit.record.balance, put.record.balance, pages[-1].trimmed), (7, 10, False))
+        self.assertEqual((debit.idempotency_key, debit.credits[0].key), (b"statement", b"s/shop"))
+        from_time = debit.record.timestamp
+        self.assertEqual(self.client.read(group, 0, from_time=from_time).records[0].timestamp, from_time)
+        self.assertEqual(next(self.client.subscribe(group, 0, from_time=from_time)).records[0].timestamp, from_time)
+        async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+            pages = [page async for page in client.get_history("s/alice", from_time=from_time + 1)]
+            self.assertEqual([page.changes for page in pages], [[]])
 
     def test_hold_is_captured_once_and_the_trial_balance_is_zero(self) -> None:
         group = self.client.find_group("a/alice")

@@ -11,6 +11,7 @@ from ._native import (
     CompletionQueue,
     Connection,
     GetReply,
+    HistoryReply,
     Hold,
     ListCursorsReply,
     NewRecord,
@@ -32,6 +33,7 @@ from ._options import (
     ConsumeOptions,
     CursorOptions,
     GetOptions,
+    HistoryOptions,
     Position,
     ReadOptions,
     ScanOptions,
@@ -100,11 +102,19 @@ class AsyncClient(BaseClient):
 
     def scan(self, group: int, **options: Unpack[ScanOptions]) -> AsyncIterator[ScanReply]:
         """See `Client.scan`."""
-        return _AsyncReplyIterator(self._get_connection().create_scan(Request.create_scan(group, **options)))
+        return _AsyncReplyIterator(self._get_connection().create_page_stream(Request.create_scan(group, **options)))
 
-    def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> AsyncIterator[ReadReply]:
+    def get_history(self, key: str | bytes, **options: Unpack[HistoryOptions]) -> AsyncIterator[HistoryReply]:
+        """See `Client.get_history`."""
+        return _AsyncReplyIterator(self._get_connection().create_page_stream(Request.create_history(key, **options)))
+
+    def subscribe(
+        self, group: int, from_offset: int, *, generation: int = 0, from_time: int = 0
+    ) -> AsyncIterator[ReadReply]:
         """See `Client.subscribe`. After a cancelled wait, the iterator continues without a gap."""
-        return _AsyncReplyIterator(self._get_connection().create_subscription(group, from_offset, generation))
+        return _AsyncReplyIterator(
+            self._get_connection().create_subscription(group, from_offset, generation, from_time)
+        )
 
     def consume(self, **options: Unpack[ConsumeOptions]) -> AsyncIterator[ReadReply]:
         """See `Client.consume`."""

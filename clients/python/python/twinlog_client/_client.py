@@ -7,6 +7,7 @@ from ._native import (
     CommitCursorReply,
     Connection,
     GetReply,
+    HistoryReply,
     Hold,
     ListCursorsReply,
     NewRecord,
@@ -28,6 +29,7 @@ from ._options import (
     ConsumeOptions,
     CursorOptions,
     GetOptions,
+    HistoryOptions,
     Position,
     ReadOptions,
     ScanOptions,
@@ -94,11 +96,17 @@ class Client(BaseClient):
 
     def scan(self, group: int, **options: Unpack[ScanOptions]) -> Iterator[ScanReply]:
         """Yields pages whose records, applied in order, give the latest record of every key of `group`."""
-        return _ReplyIterator(self._get_connection().create_scan(Request.create_scan(group, **options)))
+        return _ReplyIterator(self._get_connection().create_page_stream(Request.create_scan(group, **options)))
 
-    def subscribe(self, group: int, from_offset: int, *, generation: int = 0) -> Iterator[ReadReply]:
+    def get_history(self, key: str | bytes, **options: Unpack[HistoryOptions]) -> Iterator[HistoryReply]:
+        """Yields pages with the changes of `key`, newest first. The last one reports a trimmed part."""
+        return _ReplyIterator(self._get_connection().create_page_stream(Request.create_history(key, **options)))
+
+    def subscribe(
+        self, group: int, from_offset: int, *, generation: int = 0, from_time: int = 0
+    ) -> Iterator[ReadReply]:
         """Follows the committed records of `group` from `from_offset`, across failovers, without a gap or a repeat."""
-        return _ReplyIterator(self._get_connection().create_subscription(group, from_offset, generation))
+        return _ReplyIterator(self._get_connection().create_subscription(group, from_offset, generation, from_time))
 
     def consume(self, **options: Unpack[ConsumeOptions]) -> Iterator[ReadReply]:
         """Follows `groups`, or all. The pages of each come in order, without a gap or a repeat."""

@@ -12,6 +12,7 @@ from ._options import (
     ConsumeOptions,
     CursorOptions,
     GetOptions,
+    HistoryOptions,
     Position,
     ReadOptions,
     ScanOptions,
@@ -120,6 +121,8 @@ class Record:
     hold: Final[Hold | None]
     credit: Final[Credit | None]
     """Set for an outbox record."""
+    redacted: Final[bool]
+    """True if the caller may not read the record, which then has only its offset and its times."""
 
 @final
 class AppendReply:
@@ -207,6 +210,27 @@ class ScanReply:
     two_copy_offset: Final[int]
 
 @final
+class Change:
+    """A record of a key, with the transfer that has caused it."""
+
+    record: Final[Record]
+    idempotency_key: Final[bytes]
+    credits: Final[list[Credit]]
+    new_hold: Final[Hold | None]
+    closed_hold: Final[Hold | None]
+    expired_hold: Final[Hold | None]
+
+@final
+class HistoryReply:
+    """One page of the changes of a key, newest first."""
+
+    group: Final[int]
+    generation: Final[int]
+    changes: Final[list[Change]]
+    trimmed: Final[bool]
+    """On the last page, true if earlier changes may be missing because the log is trimmed."""
+
+@final
 class TrimReply:
     """The lowest offset that a trim has left."""
 
@@ -262,6 +286,8 @@ class Request(Generic[_Reply]):
     @staticmethod
     def create_cursor_deletion(name: str, group: int, **options: Unpack[CursorOptions]) -> Request[bool]: ...
     @staticmethod
+    def create_history(key: str | bytes, **options: Unpack[HistoryOptions]) -> Request[HistoryReply]: ...
+    @staticmethod
     def create_trim(group: int, before_offset: int, **options: Unpack[TrimOptions]) -> Request[TrimReply]: ...
 
 @final
@@ -292,8 +318,10 @@ class Connection:
         queue: CompletionQueue,
         recipient: _Future[_Reply] | Callable[[_Reply | TwinlogError], object],
     ) -> None: ...
-    def create_subscription(self, group: int, from_offset: int, generation: int) -> ReplyStream[ReadReply]: ...
-    def create_scan(self, request: Request[ScanReply]) -> ReplyStream[ScanReply]: ...
+    def create_subscription(
+        self, group: int, from_offset: int, generation: int, from_time: int
+    ) -> ReplyStream[ReadReply]: ...
+    def create_page_stream(self, request: Request[_Reply]) -> ReplyStream[_Reply]: ...
     def create_consumer(self, **options: Unpack[ConsumeOptions]) -> ReplyStream[ReadReply]: ...
     def commit_positions(self, name: str, positions: Sequence[Position]) -> Operation[None]: ...
     def get_hold(self, group: int, hold_id: str | bytes) -> Operation[Hold | None]: ...

@@ -43,12 +43,19 @@ class PageOptions(CallOptions, total=False):
 
 class ReadOptions(PageOptions, total=False):
     generation: int
+    from_time: int
     wait: float
 
 
 class ScanOptions(PageOptions, total=False):
     prefix: str | bytes
     allow_lost_keys: bool
+
+
+class HistoryOptions(GetOptions, total=False):
+    from_time: int
+    to_time: int
+    max_changes: int
 
 
 class TrimOptions(CallOptions, total=False):

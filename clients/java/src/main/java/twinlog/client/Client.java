@@ -20,6 +20,8 @@ import twinlog.v1.LogOuterClass.DeleteCursorRequest;
 import twinlog.v1.LogOuterClass.GetReply;
 import twinlog.v1.LogOuterClass.GetRequest;
 import twinlog.v1.LogOuterClass.GroupPosition;
+import twinlog.v1.LogOuterClass.HistoryReply;
+import twinlog.v1.LogOuterClass.HistoryRequest;
 import twinlog.v1.LogOuterClass.Hold;
 import twinlog.v1.LogOuterClass.ListCreditsReply;
 import twinlog.v1.LogOuterClass.ListCursorsReply;
@@ -79,6 +81,11 @@ public final class Client implements AutoCloseable {
   /** Returns one page of the latest record of every key of a group. Its {@code next_cursor} selects the next page. */
   public CompletableFuture<ScanReply> scan(ScanRequest request) {
     return submitCall(Call.newBuilder().setScan(request), CallReply::getScan);
+  }
+
+  /** Returns one page of the changes of a key, newest first. Its {@code next_cursor} selects the next page. */
+  public CompletableFuture<HistoryReply> getHistory(HistoryRequest request) {
+    return submitCall(Call.newBuilder().setHistory(request), CallReply::getHistory);
   }
 
   /** Drops the history of a group before an offset. With TLS, this needs the role {@code operator}. */

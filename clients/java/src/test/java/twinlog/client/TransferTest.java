@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import twinlog.v1.LogOuterClass.AppendRequest;
 import twinlog.v1.LogOuterClass.CreditState;
 import twinlog.v1.LogOuterClass.ErrorCode;
+import twinlog.v1.LogOuterClass.HistoryRequest;
 import twinlog.v1.LogOuterClass.Hold;
 
 class TransferTest extends ClusterFixture {
@@ -39,6 +40,9 @@ class TransferTest extends ClusterFixture {
     TwinlogException error = getRefusal(client.append(createVoid("second void", group, "h/voided")));
     assertEquals(ErrorCode.ERROR_CODE_HOLD_NOT_OPEN, error.getCode());
     assertEquals(List.of(45L, 25L), List.of(getBalance("t/alice"), getBalance("t/shop")));
+    var history = client.getHistory(HistoryRequest.newBuilder().setKey(encodeText("t/alice")).build()).join();
+    var amounts = history.getChangesList().stream().map(change -> change.getRecord().getDelta()).toList();
+    assertEquals(List.of(30L, 5L, -30L, -30L, -30L, 100L), amounts);
     assertThrows(IllegalArgumentException.class, () -> createCredit("t/shop", -1));
 
     List<Hold> holds = client.listHolds(group, encodeText("h/")).join();
