@@ -33,7 +33,12 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let endpoints = arguments.cluster.resolve_endpoints()?;
-    let admin = AdminClient::new(arguments.cluster.create_network()?);
+    let network = arguments.cluster.create_network()?;
+    if !arguments.safe_to_stop.is_empty() && network.check_own_role(twinlog_net::Role::Node).is_err() {
+        // The check makes nodes write to the witness.
+        network.check_own_role(twinlog_net::Role::Operator)?;
+    }
+    let admin = AdminClient::new(network);
     let start_time = Instant::now();
     let is_ready =
         |(status, obstacles): &(ClusterStatus, Vec<String>)| status.is_fully_paired() && obstacles.is_empty();

@@ -132,3 +132,36 @@ async fn reads_and_subscriptions_start_at_a_time() {
     let page = client.read(ReadRequest { from_time: from_time + 1, ..create_read(0) }).await.unwrap();
     assert_eq!(list_values(&page.records), ["third"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_under_load_have_every_acknowledged_change_through_the_loss_of_the_leader() {
+    let cluster = start_with_settings(&[], ClusterSetup::default()).await;
+    let (client, acknowledged_balance) = (cluster.connect_client().await, std::cell::Cell::new(0));
+    let write_payments = async || loop {
+        let records = [NewRecord::add_to_balance("alice", 1, None), NewRecord::put("", vec![0; 2000])];
+        let reply = client.append(create_append(records)).await.unwrap();
+        acknowledged_balance.set(acknowledged_balance.get().max(reply.balances[0]));
+    };
+    let read_statements = async {
+        for round in 1..=3 {
+            while acknowledged_balance.get() < 300 * round {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            let mut request = HistoryRequest { group: Some(0), ..HistoryRequest::new("alice") };
+            let (min_balance, mut balances) = (acknowledged_balance.get(), Vec::new());
+            while balances.is_empty() || request.cursor.is_some() {
+                let page = client.get_history(request.clone()).await.unwrap();
+                if round == 2 && request.cursor.is_none() {
+                    cluster.inject(&format!("kill --target node:{}", page.header.unwrap().leader_node_id)).await;
+                }
+                balances.extend(page.changes.into_iter().map(|change| change.record.unwrap().parse_balance().unwrap()));
+                request.cursor = page.next_cursor;
+            }
+            assert_eq!(balances, Vec::from_iter((1..=balances[0].max(min_balance)).rev()));
+        }
+    };
+    tokio::select! {
+        () = read_statements => {}
+        _ = futures::future::join_all((0..16).map(|_| write_payments())) => unreachable!("the writers never end"),
+    }
+}
