@@ -31,5 +31,16 @@ Each request was a Raft entry or a round of heartbeats, each flush a B-tree tran
 **The p99 is worse, and misses the target of 10 ms.** The cause is not known. The suspects are the flush of a checkpoint on the shared disk, the growth of the WAL, which
 dominates so short a run, and snapshots for a follower that lags by 200 entries. The default budget of 100,000 calls/s is within the measured rate.
 
+Later runs with several steps showed that this p99 is the start of the measurement. On a quiet machine:
+
+| Run | p99 of successive steps of 3 s (ms) |
+|---|---|
+| Two runs on the disk | 12.7, 4.8, 4.8 and 22.0, 5.0, 4.9 |
+| On tmpfs | 21.9, 3.5 |
+| A noisier host | 35.6, 7.4, and then 29.1 for a new client process on the same service |
+| That host, one step of 30 s | 10.04 |
+
+So it is none of the three suspects. It follows new connections or a new client process, and we did not separate those two. The first seconds have three times the page faults.
+
 Only this table was measured with the WAL. At `7411153f` a wrapper of a node's store did not forward deferrable writes, and the trait's default method hid that.
 So no real cluster deferred a write or switched the format. No test had used a node, and an outside check found it.

@@ -23,3 +23,12 @@ An unanswered ping is checked every 10 ms instead of every 2.5 ms.
 ## Result
 
 The frames of an idle link fall to a tenth. 600 idle nodes took 3.9 cores in one run on a busy machine, against a target of 3. With the 5,000 writes/s of `many-nodes`, the whole machine used 11 cores.
+
+## Fewer wake-ups
+
+The profile of an idle node is flat: each wake-up costs about 90 µs with cold caches. `strace` showed 72 per second on the main thread: 20 ticks, 21 frames,
+and many without work, because a Tokio timer that crosses a multiple of 64 ms wakes its thread there too.
+
+The event loop now has a timerfd, the longest interval is 1 s, and a small heap is checked once a second instead of four times. Together they took 600 idle nodes from 3.94 to 3.08 cores,
+in one quiet run each. They were not measured apart. An idle group now notices the silent failure of one peer up to 950 ms later than in a small cluster.
+The 20 ticks remain, because the detection of the node's own pauses counts on them.

@@ -20,9 +20,6 @@ const MIN_PURGE_INTERVAL_MS: u64 = 20;
 const MAX_PURGE_INTERVAL_MS: u64 = 200;
 /// Faster than a node can fill memory. A node that is far from its limit need not check often.
 const MAX_GROWTH_BYTES_PER_MS: u64 = 500_000;
-/// A smaller process has had no full memtable, so its freed memory is that of its start and of replaced metadata.
-const MAX_SMALL_RESIDENT_BYTES: u64 = 64 << 20;
-const MIN_SMALL_GROWTH_BYTES: u64 = 512 << 10;
 
 /// Keeps freed memory for reuse. Call this before a second thread starts.
 #[allow(unsafe_code, reason = "the mimalloc crate has no safe setter for options")]
@@ -31,15 +28,12 @@ pub fn defer_purging() {
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
 }
 
-/// Starts a thread that returns freed memory whenever the process holds more than two thirds of `budget_bytes`, and
-/// while it is small.
+/// Starts a thread that returns freed memory whenever the process holds more than two thirds of `budget_bytes`.
 pub fn start_purging(budget_bytes: u64) -> io::Result<()> {
     let purge_interval_ms =
         (budget_bytes / 8 / MAX_GROWTH_BYTES_PER_MS).clamp(MIN_PURGE_INTERVAL_MS, MAX_PURGE_INTERVAL_MS);
     let run = move || {
-        let mut purged_resident_bytes = 0;
         loop {
-            purge_small_heap(&mut purged_resident_bytes);
             let spare_bytes = purge_above(budget_bytes / 3 * 2);
             thread::sleep(Duration::from_millis((spare_bytes / MAX_GROWTH_BYTES_PER_MS).max(purge_interval_ms)));
         }
@@ -47,22 +41,10 @@ pub fn start_purging(budget_bytes: u64) -> io::Result<()> {
     thread::Builder::new().name("purge".into()).spawn(run).map(drop)
 }
 
-/// Purges a small process that has grown beyond `purged_resident_bytes`, its size after the last such purge.
-fn purge_small_heap(purged_resident_bytes: &mut u64) {
-    if (*purged_resident_bytes + MIN_SMALL_GROWTH_BYTES..MAX_SMALL_RESIDENT_BYTES).contains(&read_resident_bytes()) {
-        purge_above(0);
-        *purged_resident_bytes = read_resident_bytes();
-    }
-}
-
-fn read_resident_bytes() -> u64 {
-    read_memory_usage().map_or(0, |usage| usage.resident_bytes)
-}
-
 /// Purges if the process holds more than `limit_bytes`. Returns by how much it was below that limit.
 #[allow(unsafe_code, reason = "the mimalloc crate has no safe call for a purge")]
 fn purge_above(limit_bytes: u64) -> u64 {
-    let resident_bytes = read_resident_bytes();
+    let resident_bytes = read_memory_usage().map_or(0, |usage| usage.resident_bytes);
     if resident_bytes > limit_bytes {
         // SAFETY: any thread may call this at any time.
         unsafe { mi_collect(true) }

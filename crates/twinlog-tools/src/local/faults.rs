@@ -28,10 +28,6 @@ use crate::{
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// The interval at which `drive_fault` checks whether another command has undone its fault.
 const DRIVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The kernel divides the CPUs among all threads, so this many nodes would starve the witness and the clients. Those have
-/// machines of their own in a deployment.
-const MIN_LOW_PRIORITY_NODE_COUNT: usize = 200;
-const LOW_PRIORITY_PREFIX: [&str; 3] = ["nice", "-n", "19"];
 
 /// Changes that take effect together.
 #[derive(Debug, Default)]
@@ -196,11 +192,9 @@ impl LocalCluster {
     /// Starts each process that is new or that a past fault has ended, and returns their indexes.
     async fn start_processes(&self, state: &mut ClusterFile) -> Result<Vec<usize>> {
         let mut started_indexes = Vec::new();
-        let node_count = state.endpoints.len();
-        let is_oversubscribed = node_count >= MIN_LOW_PRIORITY_NODE_COUNT;
         // The witness goes first, or thousands of nodes would retry their first poll meanwhile.
         let mut processes = Vec::from_iter(state.processes.iter_mut().enumerate());
-        processes.rotate_left(node_count);
+        processes.rotate_left(state.endpoints.len());
         for (index, entry) in processes {
             // The checker relies on a pause: the process must not run during it, not even to exit or to restart.
             if has_fault(&state.faults, entry, FaultKind::halts_process) {
@@ -218,9 +212,7 @@ impl LocalCluster {
             fs::create_dir_all(&state.marker_dir).with_context(|| state.marker_dir.display().to_string())?;
             // The process creates this file once it can receive SIGUSR1.
             ignore_missing(fs::remove_file(entry.fault_file.with_added_extension("applied")))?;
-            let prefix = if is_oversubscribed && index < node_count { &LOW_PRIORITY_PREFIX[..] } else { &[] };
-            let command = Vec::from_iter(prefix.iter().map(ToString::to_string).chain(entry.command.clone()));
-            let child = spawn_process(&command, &entry.log_file, self.owns_processes)?;
+            let child = spawn_process(&entry.command, &entry.log_file, self.owns_processes)?;
             entry.set_process(ProcessHandle::find_process(child.id()));
             self.add_child(child);
             started_indexes.push(index);
