@@ -15,6 +15,7 @@ use twinlog_proto::v1::{
 use crate::{
     faults::RateLimiter,
     key_value::is_read_only,
+    leader_wait::{LeaderWait, RETRY_INTERVAL},
     raft::{Member, Peers},
 };
 
@@ -23,7 +24,6 @@ use crate::{
 pub const MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a request waits for a leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// No client uses this key, because each of theirs has a prefix and a `/`.
 const SERVICE_ID_KEY: &str = "service-id";
 const SERVICE_ID_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,6 +52,7 @@ pub struct Executor {
     pub index: u64,
     pub member: Member,
     pub peers: Peers,
+    pub leader_wait: LeaderWait,
     pub rate_limiter: RateLimiter,
     pub forwarding_failure: watch::Sender<Option<ForwardingFailure>>,
 }
@@ -62,11 +63,12 @@ impl Executor {
     pub async fn execute_request(&self, request: WitnessOperations) -> Reply {
         let deadline = Instant::now() + ELECTION_TIMEOUT;
         while Instant::now() < deadline {
-            let reply = match self.member.get_leader(MAJORITY_TIMEOUT) {
-                Some(leader) if leader == self.index => self.execute_as_leader(request.clone()).await,
-                Some(leader) => self.forward_request(leader, request.clone()).await,
-                None => Reply::NotLeader(WitnessEmpty {}),
-            };
+            let reply =
+                match self.leader_wait.wait_for_leader(deadline, || self.member.get_leader(MAJORITY_TIMEOUT)).await {
+                    Some(leader) if leader == self.index => self.execute_as_leader(request.clone()).await,
+                    Some(leader) => self.forward_request(leader, request.clone()).await,
+                    None => break,
+                };
             if !matches!(reply, Reply::NotLeader(_)) {
                 return reply;
             }

@@ -15,6 +15,7 @@ mod faults;
 mod format;
 mod frontend;
 mod key_value;
+mod leader_wait;
 mod local;
 mod marker;
 mod monitoring;

@@ -122,6 +122,7 @@ impl CasServer {
             Member::start(self.index, log_store, state_machine, self.peers.clone(), admission.required_log_id).await?;
         let rate_limiter = RateLimiter::new(self.network.get_faults());
         let _set_only_here = frontend.executor.set(Executor {
+            leader_wait: Default::default(),
             index: self.index,
             member,
             peers: self.peers.clone(),

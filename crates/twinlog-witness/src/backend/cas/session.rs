@@ -76,6 +76,7 @@ impl Connector for CasConnector {
     type Connection = Arc<CallConnection>;
 
     const SILENCE_INTERVAL: Duration = Duration::from_millis(40);
+    const MAX_SEARCH_DELAY: Duration = Duration::from_secs(1);
 
     async fn resolve_endpoints(&self, endpoints: Vec<String>) {
         self.network.resolve_new_addresses(endpoints).await;
