@@ -38,6 +38,16 @@ One run each on a busy machine, 8 nodes and 40,000 groups:
 
 We expected the edits to be the limit, and after the first change it was that rate. The fraction is now 1/32.
 
+## The cost of adopting an edit
+
+A node made three copies of the metadata per edit, encoded two for their checksums, and hashed 80,000 node IDs with SipHash. It now makes one copy and one checksum. With 300 nodes and
+40,000 groups on a busy machine, a move then grew each heap by 2.0 MiB instead of 8.3, and took 6.7 s of node CPU instead of 9.9. The command took 1.2 s instead of 2.6, which includes its parallel decoding
+of the reports, one round of them less, and a shorter first wait.
+
+At 2,000 nodes the move still took 4.2 s and 68 s of node CPU. We suspected the final push to all nodes. The move of one group now omits that above 256 nodes.
+That gave no measured gain: the next run took 5.8 s and 96 s, on a host that withheld much CPU time and with a low priority of the nodes (`design-size.md`). Peers spread the edits to all nodes anyway.
+A cost independent of the cluster needs a persistent structure in place of the generated message, and an incremental checksum. That is not built.
+
 ## What remains
 
 - Memory per node, and its CPU time per adopted edit, are still linear in the cluster. So are the editor's upload and the write of a concerned node.

@@ -19,6 +19,8 @@ use crate::output::{print_json, print_line};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A small replica has moved before the first full interval ends.
 const MIN_MOVE_POLL_INTERVAL: Duration = Duration::from_millis(60);
+/// In a larger cluster, the other nodes learn of the move of one group from their peers and polls, as of a controller's.
+const MAX_NOTIFIED_NODE_COUNT: usize = 256;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
@@ -189,7 +191,10 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     };
     let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
-    editor.distribute_metadata(&metadata, |_| true).await;
+    let concerns_one_group = matches!(command, Command::MoveGroup { .. } | Command::MoveLeader { .. });
+    if !concerns_one_group || metadata.nodes.len() <= MAX_NOTIFIED_NODE_COUNT {
+        editor.distribute_metadata(&metadata, |_| true).await;
+    }
     if let Command::MoveLeader { group, to_node_id, .. } = command {
         wait_for_leader(&editor, options, group, to_node_id).await?;
     }
