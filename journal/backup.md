@@ -24,3 +24,12 @@ The store, the directory writer and the column helpers come from commit 39093ce.
 - A base causes seals, which made the next base due. With a short `--base-interval`, `--once` never ended.
 - A follower whose disk cannot take the single-copy entries stays behind, because the cursor forbids the trim that would make them fit. That stays: the operator
   adds space or deletes the cursor. Copying single-copy entries would end it, but a sealed snapshot could then change.
+
+## Measurements
+
+Both are from a busy, shared machine, with `authorizations.toml` reduced to 200,000 accounts and no preload. **The targets are not verified.**
+
+| Offered calls/s | Result |
+|---|---|
+| 15,000, debug build | At most 12.5 s behind. 37 files with 124 MB for 964,000 records, verified in 0.4 s. |
+| 175,000 | The machine was overloaded: 14% of the calls failed without a backup, and 28% with one, which was up to 37 s behind at 124,000 calls/s. One run each. |
