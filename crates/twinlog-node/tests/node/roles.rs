@@ -99,7 +99,7 @@ async fn each_role_has_exactly_its_permissions() {
             (
                 "reconcile",
                 is_allowed(
-                    log.reconcile(ReconcileRequest { group: 99, generation: 1, ..Default::default() }).await,
+                    log.reconcile(ReconcileRequest { group: 99, generation: 2, ..Default::default() }).await,
                     Code::NotFound,
                 ),
             ),
