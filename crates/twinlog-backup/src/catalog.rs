@@ -190,7 +190,7 @@ impl Catalog {
         }
     }
 
-    /// Returns metadata with the cluster's hash ranges, and its retention policy at the last file.
+    /// Returns metadata with the cluster's hash ranges, and its retention policy and access lists at the last file.
     pub fn get_settings(&self) -> Result<ClusterMetadata> {
         Ok(ClusterMetadata::decode(&self.partitions[0].log.manifest.settings[..])?)
     }

@@ -29,7 +29,7 @@ pub(crate) struct Manifest {
     /// The number is 0 for a chain without files.
     pub file_id: FileId,
     pub previous_checksum: String,
-    /// An encoded `ClusterMetadata` with only the hash ranges and the retention policy.
+    /// An encoded `ClusterMetadata` with only the hash ranges, the retention policy and the access lists.
     pub settings: Vec<u8>,
     pub first_group: u32,
     pub groups: Vec<GroupManifest>,

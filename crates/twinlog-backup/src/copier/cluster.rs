@@ -17,6 +17,9 @@ pub trait Cluster: Send + Sync {
     fn execute_call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, CallResult>;
 
     fn get_metadata(&self) -> Arc<ClusterMetadata>;
+
+    /// Makes [`Self::get_metadata`] current soon.
+    fn request_metadata_refresh(&self) {}
 }
 
 impl Cluster for Client {
@@ -26,6 +29,10 @@ impl Cluster for Client {
 
     fn get_metadata(&self) -> Arc<ClusterMetadata> {
         Client::get_metadata(self)
+    }
+
+    fn request_metadata_refresh(&self) {
+        Client::request_metadata_refresh(self);
     }
 }
 

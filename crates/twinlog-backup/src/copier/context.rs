@@ -70,9 +70,14 @@ impl CopierContext {
         mut manifest: Manifest,
         items: GroupItems,
     ) -> Result<bool> {
-        let ClusterMetadata { hash_ranges, retention, .. } = &*self.cluster.get_metadata();
-        let settings =
-            ClusterMetadata { hash_ranges: hash_ranges.clone(), retention: *retention, ..Default::default() };
+        self.cluster.request_metadata_refresh();
+        let ClusterMetadata { hash_ranges, retention, access_lists, .. } = &*self.cluster.get_metadata();
+        let settings = ClusterMetadata {
+            hash_ranges: hash_ranges.clone(),
+            retention: *retention,
+            access_lists: access_lists.clone(),
+            ..Default::default()
+        };
         manifest.settings = settings.encode_to_vec();
         if manifest.groups == previous.manifest.groups {
             return Ok(true);

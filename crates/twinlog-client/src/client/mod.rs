@@ -182,6 +182,11 @@ impl Client {
         self.execute(request, self.get_config().timeout).await.try_into()
     }
 
+    /// Starts to fetch the metadata, which a client otherwise does only after a routing error.
+    pub fn request_metadata_refresh(&self) {
+        self.owner.0.request_metadata_refresh();
+    }
+
     /// Returns the offsets that a group holds: from the lowest one that is not trimmed to its next offset.
     pub async fn get_offset_range(&self, group: u32) -> Result<Range<u64>, Error> {
         // Any get reveals the end of the log, and a read there reveals its start.

@@ -72,6 +72,10 @@ impl Driver {
         driver
     }
 
+    pub fn request_metadata_refresh(&self) {
+        self.metadata_requested.notify_one();
+    }
+
     /// Starts a driver for the same cluster on the same runtime, with connections of its own.
     pub fn start_copy(self: &Arc<Self>) -> Arc<Self> {
         let _guard = self.runtime.enter();
