@@ -26,6 +26,4 @@ The node's queue shares an iteration between groups, and channel messages counte
 messages that complete them. On a busy machine, 150,000 offered transfers/s gave 35,000 answers/s, and payments 130,000. Messages now pass the queue, since the senders' windows bound them.
 The gain of that alone is not measured. With it, a saturated quiet machine answered 163,000 calls/s, and sent under 0.1% of the credits twice.
 
-## Not done
-
-Forwarded unary calls do not use the grid, because a second hop would be on a payment's path. Their links only close when idle.
+Forwarded calls use the same grid (`forwarding.md`).

@@ -40,6 +40,26 @@ walk replaced the code that counted elements. Since nothing is dropped, the forw
 A forwarding node names itself in its user agent. Older ones do not, but with TLS their certificate has the role `node`,
 and 0.2.0 differs from 0.1.0 by setting `writer`. Without TLS, their streams are those of an old client, byte for byte.
 
+## Relays above 64 nodes
+
+Every node had a link to every leader, which makes 4 million connections at 2,000 nodes.
+
+| Option | Verdict |
+|---|---|
+| Close the least recently used link | Destinations are uniform, so most calls would wait for a handshake. |
+| Direct links to the first 64 destinations, and relays for the rest | The leader of a busy account would still accept a connection from every node. |
+| **The grid of `credit-delivery.md`** | Chosen. The entry node sends the call with forwarding allowed, and the relay runs the usual search, so no message changed. It costs a hop, which `limits.max_mesh_nodes` trades against connections. |
+
+The group's primary selects the relay, so a failover changes no route of an entry node. In a rack cut, a relay also connects to the peers of its destinations.
+An append without a key or a producer now has one more node whose failure makes its outcome unknown.
+
+One quiet run each of `scripts/measure-cluster-changes BINARY forward --nodes 150 --groups 1000`, on loopback, where a hop costs little:
+
+| | Accepted connections per node, mean and maximum | p50 / p99 (ms) | Heap per node (MiB) |
+|---|---|---|---|
+| Mesh, still growing | 128, 142 | 3.1 / 9.2 | 14.9 |
+| Grid | 28, 33 | 2.6 / 4.1 | 8.6 |
+
 ## Idle links
 
 A link stayed open for ever, and one to a dead node dialed five times per second. It is now closed after 10 to 20 minutes without a call. A shorter

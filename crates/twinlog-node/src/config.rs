@@ -157,6 +157,8 @@ impl StorageSettings {
 pub struct ClientLimits {
     pub max_connections: usize,
     pub max_connections_per_address: usize,
+    /// In a cluster with more nodes, forwarded calls and credits pass through a relay (journal/forwarding.md).
+    pub max_mesh_nodes: usize,
     /// The requests and replies of all clients. The default follows the memory budget.
     pub max_buffer_mb: Option<u32>,
     /// The requests and replies of one IP address.
@@ -171,6 +173,7 @@ impl Default for ClientLimits {
         Self {
             max_connections: 16_384,
             max_connections_per_address: 4096,
+            max_mesh_nodes: 64,
             max_buffer_mb: None,
             max_buffer_per_address_mb: 64,
             stalled_reader_timeout: Duration::from_secs(5),

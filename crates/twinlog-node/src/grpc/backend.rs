@@ -88,8 +88,7 @@ impl LogBackend {
     ) -> Self {
         let create_budgets = || ClientBudgets::new(&config.limits, config.plan_memory());
         let consumer_host = ConsumerHost::new(network.clone());
-        let forwarder =
-            Arc::new(Forwarder::new(metadata.get_node_id(), network, config.shard.fence_timeout, spawner.clone()));
+        let forwarder = Arc::new(Forwarder::new(metadata.get_node_id(), network, config, spawner.clone()));
         Self {
             channel_transport: Arc::new(ChannelTransport::new(metadata.clone(), forwarder.clone())),
             forwarder,

@@ -48,8 +48,7 @@ struct RoutedCall<'a> {
     times: CallTimes,
     /// No attempt starts after this time, and other nodes give up at it.
     attempt_deadline: Instant,
-    /// Set while a replica may be asked to forward the call to a leader that only this node cannot reach.
-    may_relay: bool,
+    is_from_client: bool,
     /// Set once an attempt may have been applied.
     has_unknown_outcome: bool,
     /// Set if the last attempt had a lower `wait_ms` than the request.
@@ -64,6 +63,16 @@ enum NextStep {
     Relay,
     /// The call fails, and its client should try this node.
     Redirect(u32),
+}
+
+/// What the recipient of an attempt is to the call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Recipient {
+    Leader,
+    /// A replica that forwards the call to a leader that only this node cannot reach.
+    OtherReplica,
+    /// A node of the grid, which finds the leader itself.
+    GridRelay,
 }
 
 /// Returns whether another node, or a later attempt, may serve a call that has failed with `error`.
@@ -89,7 +98,7 @@ pub(super) fn route_call(
         group,
         times,
         attempt_deadline: times.deadline - ((times.deadline - times.arrival_time) / 10).min(MAX_REPLY_MARGIN),
-        may_relay: matches!(origin, Origin::Client | Origin::EarlyRelease { is_node: false }),
+        is_from_client: matches!(origin, Origin::Client | Origin::EarlyRelease { is_node: false }),
         has_unknown_outcome: false,
         is_wait_reduced: false,
         failure_time: None,
@@ -166,8 +175,15 @@ impl RoutedCall<'_> {
     async fn find_leader(&mut self, first_node_id: u32) -> CallResult {
         let (mut node_id, mut backoff) = (first_node_id, Backoff::new(Duration::from_millis(1), MAX_BACKOFF));
         let forwarder = &self.caller.get_backend().forwarder;
+        if self.is_from_client
+            && !forwarder.is_mesh(&self.metadata)
+            && !self.is_placed_here()
+            && let Some(result) = Box::pin(self.execute_through_grid()).await
+        {
+            return result;
+        }
         loop {
-            let error = match self.execute_attempt(node_id, true).await {
+            let error = match self.execute_attempt(node_id, Recipient::Leader).await {
                 CallResult::Error(error) if let Some(node) = self.find_responsive_replica(&error) => {
                     let (leader_node_id, leader_address) = (Some(node.node_id), node.client_address.clone());
                     return CallResult::Error(Error { leader_node_id, leader_address, ..error });
@@ -186,7 +202,7 @@ impl RoutedCall<'_> {
             self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
             let now = Instant::now();
             self.failure_time.get_or_insert(now);
-            let can_repeat = self.is_repeatable() || !self.has_unknown_outcome;
+            let can_repeat = self.can_repeat();
             // The calls of a group whose replicas keep refusing them must leave the CPU and the budget to other groups.
             let stall_duration = forwarder.record_failure(self.group, now);
             let mut delay = backoff.get_delay();
@@ -200,7 +216,9 @@ impl RoutedCall<'_> {
                 NextStep::Redirect(leader) => {
                     return self.create_redirection(Error { leader_unreachable: true, ..error }, leader);
                 }
-                NextStep::Relay if can_repeat => return Box::pin(self.execute_attempt(node_id, false)).await,
+                NextStep::Relay if can_repeat => {
+                    return Box::pin(self.execute_attempt(node_id, Recipient::OtherReplica)).await;
+                }
                 NextStep::Relay => return self.create_redirection(error, node_id),
                 NextStep::Attempt(next) if can_repeat && can_wait => node_id = next,
                 NextStep::Attempt(next) => return self.create_redirection(error, next),
@@ -211,6 +229,41 @@ impl RoutedCall<'_> {
             }
             backoff.record_failure();
         }
+    }
+
+    /// Returns `None` if this node must find the leader itself, because it is the relay or the relays have failed.
+    async fn execute_through_grid(&mut self) -> Option<CallResult> {
+        let primary_node_id = self.metadata.find_placement(self.group)?.primary_node_id;
+        let next_hops = self.caller.get_backend().forwarder.list_next_hops(&self.metadata, primary_node_id, 0);
+        for node_id in next_hops.take_while(|node_id| *node_id != primary_node_id) {
+            if self.get_link_state(node_id) != LinkState::Responsive {
+                continue;
+            }
+            let error = match self.execute_attempt(node_id, Recipient::GridRelay).await {
+                // A relay that has searched for the leader names a node.
+                CallResult::Error(error) if is_routing_error(&error) && error.leader_node_id.is_none() => error,
+                result => return Some(result),
+            };
+            self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
+            if !self.can_repeat() || Instant::now() >= self.attempt_deadline {
+                return Some(self.create_redirection(error, primary_node_id));
+            }
+        }
+        None
+    }
+
+    fn is_placed_here(&self) -> bool {
+        let own_node_id = self.caller.get_backend().metadata.get_node_id();
+        self.metadata.list_placed_nodes(self.group).any(|node_id| node_id == own_node_id)
+    }
+
+    /// Returns false at a [`Recipient::OtherReplica`], so that no call circulates.
+    fn may_relay(&self) -> bool {
+        self.is_from_client || !self.is_placed_here()
+    }
+
+    fn can_repeat(&self) -> bool {
+        self.is_repeatable() || !self.has_unknown_outcome
     }
 
     /// If `error` is the call's timeout and a replica does not answer, returns another one. That one knows the result of
@@ -246,7 +299,7 @@ impl RoutedCall<'_> {
             LinkState::Silent | LinkState::Failed(_) if error.leader_unreachable => NextStep::Redirect(next_node_id),
             LinkState::Responsive | LinkState::Silent => NextStep::Attempt(next_node_id),
             LinkState::Failed(_) if is_failed(node_id) => NextStep::Redirect(node_id),
-            LinkState::Failed(_) if self.may_relay && node_id != self.caller.get_backend().metadata.get_node_id() => {
+            LinkState::Failed(_) if self.may_relay() && node_id != self.caller.get_backend().metadata.get_node_id() => {
                 NextStep::Relay
             }
             // This replica hears the leader. Either it notices the failure next, or the link reconnects.
@@ -287,7 +340,7 @@ impl RoutedCall<'_> {
         self.get_link(node_id).map_or(LinkState::Responsive, |link| link.get_state())
     }
 
-    async fn execute_attempt(&mut self, node_id: u32, no_forward: bool) -> CallResult {
+    async fn execute_attempt(&mut self, node_id: u32, recipient: Recipient) -> CallResult {
         self.is_wait_reduced = false;
         let Some(link) = self.get_link(node_id) else {
             self.request.set_no_forward(false);
@@ -296,7 +349,7 @@ impl RoutedCall<'_> {
         if let LinkState::Failed(cause) = link.get_state() {
             return CallResult::Error(Error::not_applied(ErrorCode::Unavailable, &*cause));
         }
-        self.request.set_no_forward(no_forward);
+        self.request.set_no_forward(recipient == Recipient::Leader);
         let wait_ms = get_wait_ms(&self.request).min(MAX_FORWARDED_WAIT_MS);
         let mut attempt = match &self.request {
             Request::Read(read) if wait_ms < read.wait_ms => {
@@ -312,10 +365,10 @@ impl RoutedCall<'_> {
             biased;
             result = attempt.receive_result() => result.ok_or_else(|| create_link_error(&link)),
             _ = link.wait_for_state(|state| *state != LinkState::Responsive) => {
-                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id)).await
+                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id, recipient)).await
             }
             () = sleep_until(overdue_time.min(self.times.deadline).into()) => {
-                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id)).await
+                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id, recipient)).await
             }
         };
         result.unwrap_or_else(|error| {
@@ -331,14 +384,31 @@ impl RoutedCall<'_> {
         attempt: &mut Attempt,
         link: &Link,
         node_id: u32,
+        recipient: Recipient,
     ) -> Result<CallResult, Error> {
         tokio::select! {
             biased;
             result = attempt.receive_result() => result.ok_or_else(|| create_link_error(link)),
-            error = self.wait_for_lost_leader(link, node_id) => Err(error),
+            error = self.wait_for_lost_leader(link, node_id), if recipient != Recipient::GridRelay => Err(error),
+            // Any other call waits until the link fails, because a false alarm would make its outcome unknown.
+            error = self.wait_for_silent_relay(link), if recipient == Recipient::GridRelay && self.is_repeatable() => {
+                Err(error)
+            }
             () = sleep_until(self.times.deadline.into()) => {
                 let message = format!("node {node_id} did not answer the forwarded call in time");
                 Err(Error::not_applied(ErrorCode::DeadlineExceeded, message))
+            }
+        }
+    }
+
+    /// Returns once `link` has been silent for a further quarter of the fence timeout.
+    async fn wait_for_silent_relay(&self, link: &Link) -> Error {
+        let silence_timeout = self.caller.get_backend().forwarder.get_fence_timeout() / 4;
+        loop {
+            link.wait_for_state(|state| *state != LinkState::Responsive).await;
+            if timeout(silence_timeout, link.wait_for_state(|state| *state == LinkState::Responsive)).await.is_err() {
+                let message = format!("the relay at {} does not answer", link.get_address());
+                return Error::not_applied(ErrorCode::Unavailable, message);
             }
         }
     }

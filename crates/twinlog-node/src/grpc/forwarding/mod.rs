@@ -1,9 +1,11 @@
 //! The connections on which calls reach other nodes.
 //!
 //! - [`Forwarder`] remembers the leaders and holds a [`link::Link`] to each node.
+//! - [`grid`] selects the relays of a large cluster.
 //! - [`stalls`] measures for how long a group has had no leader.
 //! - [`stream`] keeps the `Batch` stream of a link open, and finds out whether the node answers.
 
+mod grid;
 mod link;
 mod stalls;
 mod stream;
@@ -18,11 +20,12 @@ use foldhash::fast::FixedState;
 use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, Error};
 
+use self::grid::RelayGrid;
 pub(super) use self::{
     link::{Attempt, Link, LinkKind},
     stream::LinkState,
 };
-use crate::client_threads::ClientSpawner;
+use crate::{NodeConfig, client_threads::ClientSpawner};
 
 /// A link is closed after one to two such periods without a call. An open one costs memory on both nodes, and a failed
 /// one dials several times per second.
@@ -34,7 +37,10 @@ pub(super) struct Forwarder {
     network: Network,
     /// The shard's setting. All timeouts of forwarding are in proportion to it.
     fence_timeout: Duration,
+    max_mesh_node_count: usize,
     spawner: ClientSpawner,
+    /// The grid, and the version of its metadata.
+    grid: Mutex<(u64, RelayGrid)>,
     tables: Mutex<Tables>,
 }
 
@@ -51,8 +57,29 @@ struct Tables {
 }
 
 impl Forwarder {
-    pub fn new(node_id: u32, network: Network, fence_timeout: Duration, spawner: ClientSpawner) -> Self {
-        Self { node_id, network, fence_timeout, spawner, tables: Mutex::default() }
+    pub fn new(node_id: u32, network: Network, config: &NodeConfig, spawner: ClientSpawner) -> Self {
+        let (fence_timeout, max_mesh_node_count) = (config.shard.fence_timeout, config.limits.max_mesh_nodes);
+        let (grid, tables) = Default::default();
+        Self { node_id, network, fence_timeout, max_mesh_node_count, spawner, grid, tables }
+    }
+
+    /// Returns whether this node connects to every other.
+    pub fn is_mesh(&self, metadata: &ClusterMetadata) -> bool {
+        metadata.nodes.len() <= self.max_mesh_node_count
+    }
+
+    /// See [`RelayGrid::list_next_hops`].
+    pub fn list_next_hops(
+        &self,
+        metadata: &ClusterMetadata,
+        destination: u32,
+        hop_count: u32,
+    ) -> impl Iterator<Item = u32> + use<> {
+        let (version, grid) = &mut *self.grid.lock().unwrap_or_else(PoisonError::into_inner);
+        if *version < metadata.version {
+            (*version, *grid) = (metadata.version, RelayGrid::new(metadata, self.node_id, self.max_mesh_node_count));
+        }
+        grid.list_next_hops(destination, hop_count)
     }
 
     /// Resolves the addresses of `metadata` in advance. The peer links share the results.
@@ -153,7 +180,7 @@ mod tests {
         let nodes = vec![NodeDescriptor { node_id: 1, client_address, ..Default::default() }];
         let metadata = ClusterMetadata { nodes, ..Default::default() };
         let threads = ClientThreads::start(0, Duration::ZERO).unwrap();
-        let forwarder = Forwarder::new(0, Network::default(), Duration::from_millis(200), threads.get_spawner());
+        let forwarder = Forwarder::new(0, Network::default(), &NodeConfig::default(), threads.get_spawner());
         let use_link = || Arc::downgrade(&forwarder.get_link(&metadata, 1, LinkKind::Calls).unwrap());
         let link = use_link();
         let (mut socket, _) = listener.accept().await.unwrap();

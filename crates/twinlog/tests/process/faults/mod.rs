@@ -4,6 +4,7 @@
 //! whole history, and every group must have returned to two identical copies.
 
 mod disks;
+mod forwarding_grid;
 mod lost_rack;
 mod namespaces;
 mod network;

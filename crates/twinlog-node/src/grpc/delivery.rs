@@ -1,27 +1,22 @@
 //! Carries the channel messages of transfers between nodes. The shard repeats what is lost, so nothing here waits or
 //! retries.
 
-mod grid;
-
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_proto::v1::{ClusterMetadata, DeliverRequest};
 
-use self::grid::RelayGrid;
 use super::forwarding::{Forwarder, Link, LinkKind, LinkState};
 use crate::metadata::MetadataCache;
 
 pub(crate) struct ChannelTransport {
     metadata: Arc<MetadataCache>,
     forwarder: Arc<Forwarder>,
-    /// The grid, and the version of its metadata.
-    grid: Mutex<(u64, RelayGrid)>,
 }
 
 impl ChannelTransport {
     pub(super) fn new(metadata: Arc<MetadataCache>, forwarder: Arc<Forwarder>) -> Self {
-        Self { metadata, forwarder, grid: Mutex::default() }
+        Self { metadata, forwarder }
     }
 
     /// Sends a message of this node's shard to that of `node_id`.
@@ -40,12 +35,8 @@ impl ChannelTransport {
 
     /// Returns the first link of the route that answers. Without one, that is the first that may yet answer.
     fn select_link(&self, metadata: &ClusterMetadata, request: &DeliverRequest) -> Option<Arc<Link>> {
-        let (version, grid) = &mut *self.grid.lock().unwrap_or_else(PoisonError::into_inner);
-        if *version < metadata.version {
-            (*version, *grid) = (metadata.version, RelayGrid::new(metadata, self.metadata.get_node_id()));
-        }
         let mut silent_link = None;
-        for node_id in grid.list_next_hops(request.node_id, request.hop_count) {
+        for node_id in self.forwarder.list_next_hops(metadata, request.node_id, request.hop_count) {
             let Some(link) = self.forwarder.get_link(metadata, node_id, LinkKind::Credits) else { continue };
             match link.get_state() {
                 LinkState::Responsive => return Some(link),

@@ -5,9 +5,6 @@
 
 use twinlog_proto::v1::ClusterMetadata;
 
-/// Up to this many nodes, each connects to every other.
-const MAX_MESH_NODE_COUNT: usize = 64;
-
 #[derive(Default)]
 pub(super) struct RelayGrid {
     own_node_id: u32,
@@ -16,8 +13,8 @@ pub(super) struct RelayGrid {
 }
 
 impl RelayGrid {
-    pub fn new(metadata: &ClusterMetadata, own_node_id: u32) -> Self {
-        let own_node = metadata.find_node(own_node_id).filter(|_| metadata.nodes.len() > MAX_MESH_NODE_COUNT);
+    pub fn new(metadata: &ClusterMetadata, own_node_id: u32, max_mesh_node_count: usize) -> Self {
+        let own_node = metadata.find_node(own_node_id).filter(|_| metadata.nodes.len() > max_mesh_node_count);
         let Some(own_node) = own_node else { return Self::default() };
         let rack_nodes = metadata.nodes.iter().filter(|node| node.rack == own_node.rack);
         let mut rack_node_ids: Vec<_> = rack_nodes.map(|node| node.node_id).collect();
@@ -66,7 +63,7 @@ mod tests {
     fn create_grids(node_count: u32) -> Vec<RelayGrid> {
         let create_node = |node_id| NodeDescriptor { node_id, rack: format!("{}", node_id % 2), ..Default::default() };
         let metadata = ClusterMetadata { nodes: (0..node_count).map(create_node).collect(), ..Default::default() };
-        (0..node_count).map(|node_id| RelayGrid::new(&metadata, node_id)).collect()
+        (0..node_count).map(|node_id| RelayGrid::new(&metadata, node_id, 64)).collect()
     }
 
     /// Returns the links that a message takes, among those that are `is_usable`.
