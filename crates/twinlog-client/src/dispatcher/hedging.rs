@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use super::call::{CallId, CallKind, PendingCall};
 use super::group::{Group, Window};
+use super::link::Link;
 use super::timers::TIMER_RESOLUTION_MS;
 use super::{Dispatcher, Timer};
 use crate::{CallResult, ErrorCode, Request};
@@ -211,6 +212,7 @@ impl Dispatcher {
                     self.redirect_group(group, node_id);
                 }
             }
+            self.links.values_mut().for_each(Link::sort_queue_by_age);
         }
     }
 

@@ -86,6 +86,11 @@ impl Link {
         self.congestion.is_window_open() && self.queue.len() < MAX_BATCH_CALLS
     }
 
+    /// Sends the oldest calls first, so that those of the last group do not wait for the whole backlog of a failover.
+    pub fn sort_queue_by_age(&mut self) {
+        self.queue.make_contiguous().sort_by_key(|attempt_id| attempt_id.get_call_id());
+    }
+
     fn has_complete_batch(&self) -> bool {
         let in_flight_count = self.congestion.outstanding_count.saturating_sub(self.queue.len());
         self.queue.len() >= self.coalescing.get_batch_size(in_flight_count)
