@@ -32,6 +32,22 @@ So with 50 ms of detection, one rack cannot stall for much less than 150 ms here
 
 The threshold of 10,000 calls/s stands for the utilization of the shard's thread, which the shard does not know. Nodes may disagree on it. That is safe, and both nodes of a group with a transfer always aim at one rack.
 
+## Results
+
+A build without instrumentation and without LTO, on the quiet machine, in ms. No call failed.
+
+| Workload | Stall | Solo p99 | Catch-up p99 | Paired after (s) |
+|---|---|---|---|---|
+| `authorizations-rack-cut`, two runs, the first with 1.2% of steal | 90, 103. The hung rack: 252, 243 | 8.9, 7.3 | 19.6, 16.3 | 1.9, 1.7 |
+| `authorizations-long-cut`, with a cut of 45 s | 99 | 8.4 | 12.5 | 7.3 |
+| `authorizations-rebuild` | 153 | 18.0 | 13.0 | 4.3 |
+| `many-nodes`, with a cut of 7 s. It ended split. | 1,078 | 36 | 92 | 3.4 |
+
+The hung rack had stalled for 208 ms with LTO. Its groups now wait for the sample of registers, from 75 ms on.
+With its nodes at the lowest priority, `many-nodes` had a catch-up p99 of 491 ms, and 239 warnings about replaced holders instead of none.
+
+`peak-payments` (400,000/s for 15 s) suspected no peer and acknowledged nothing on one copy, also while real-time processes took 5% of each CPU in bursts of 2 to 30 ms. One run each.
+
 ## What failed
 
 | Idea | Result |
