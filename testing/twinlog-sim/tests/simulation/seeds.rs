@@ -34,7 +34,11 @@ fn fourth_seeds_keep_every_promise() {
 #[test]
 fn histories_and_reads_from_a_time_are_complete_under_faults() {
     let mut page_count = 0;
-    for seed in 0..60 {
+    // The pages of a seed vary with any change of timing, so further seeds run until enough are checked.
+    for seed in 0..80 {
+        if seed >= 60 && page_count > 1000 {
+            break;
+        }
         let summary = run_history_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         page_count += summary.statistics.counts.get("histories").unwrap_or(&0);
     }
