@@ -20,6 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let builder = builder.boxed(".twinlog.v1.CallReply.result.list_credits");
     let builder = builder.boxed(".twinlog.v1.CallReply.result.read_entries");
     let builder = builder.boxed(".twinlog.v1.CallReply.result.list_cursors");
+    let builder = builder.boxed(".twinlog.v1.CallReply.result.restore");
     let builder = builder.boxed(".twinlog.v1.CallReply.result.history");
     // Likewise for the appends without a transfer, and the records of users.
     let builder = builder.boxed(".twinlog.v1.AppendRequest.transfer").boxed(".twinlog.v1.Record.system");

@@ -12,6 +12,7 @@ mod item;
 mod manifest;
 mod plan;
 mod prune;
+mod restore;
 mod store;
 mod verification;
 
@@ -23,5 +24,6 @@ pub use item::{GroupItems, Item, Payload};
 pub use manifest::{Base, ChainKind, FileId};
 pub use plan::{GroupPlan, PartitionPlan, RestorePlan};
 pub use prune::PruneSummary;
+pub use restore::{RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary};
 pub use store::{BackupStore, StoreOptions};
 pub use verification::{ProgressCallback, VerificationSummary};

@@ -34,6 +34,7 @@ pub(crate) enum CallKind {
     CommitCursor,
     ListCursors,
     DeleteCursor,
+    Restore,
     Fetch,
     Scan,
     History,
@@ -55,6 +56,7 @@ impl CallKind {
             Request::CommitCursor(_) => Self::CommitCursor,
             Request::ListCursors(_) => Self::ListCursors,
             Request::DeleteCursor(_) => Self::DeleteCursor,
+            Request::Restore(_) => Self::Restore,
             Request::Fetch(_) => Self::Fetch,
             Request::Scan(_) => Self::Scan,
             Request::History(_) => Self::History,
@@ -69,7 +71,7 @@ impl CallKind {
 }
 
 /// The label of each [`CallKind`], by discriminant.
-const CALL_KIND_NAMES: [&str; 16] = [
+const CALL_KIND_NAMES: [&str; 17] = [
     "append",
     "get",
     "read",
@@ -77,6 +79,7 @@ const CALL_KIND_NAMES: [&str; 16] = [
     "commit_cursor",
     "list_cursors",
     "delete_cursor",
+    "restore",
     "fetch",
     "scan",
     "history",

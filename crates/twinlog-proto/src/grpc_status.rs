@@ -29,6 +29,7 @@ impl ErrorCode {
             | Self::HoldExists
             | Self::HoldNotOpen
             | Self::HoldExceeded
+            | Self::RestoreInProgress
             | Self::HeldByCursor
             | Self::TooManyCursors
             | Self::ResultDiscarded

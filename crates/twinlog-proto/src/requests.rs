@@ -12,8 +12,8 @@ use crate::v1::{
     FetchRequest, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, HistoryReply,
     HistoryRequest, KeyVersion, ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord,
     ReadEntriesReply, ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
-    ReplyHeader, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest, TrimReply, TrimRequest,
-    call::Request, call_reply, condition::Kind,
+    ReplyHeader, RestoreReply, RestoreRequest, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest,
+    TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -206,6 +206,7 @@ impl Request {
             Self::CommitCursor(_) => Some("CommitCursor"),
             Self::ListCursors(_) => Some("ListCursors"),
             Self::DeleteCursor(_) => Some("DeleteCursor"),
+            Self::Restore(_) => Some("restore"),
             Self::Deliver(_) => Some("deliver"),
             Self::ListCredits(_) => Some("ListCredits"),
             Self::ReadEntries(_) => Some("ReadEntries"),
@@ -238,6 +239,7 @@ impl Request {
                 | Self::Trim(_)
                 | Self::CommitCursor(_)
                 | Self::DeleteCursor(_)
+                | Self::Restore(_)
                 | Self::Seal(_)
                 | Self::Reconcile(_)
         )
@@ -275,6 +277,7 @@ impl Request {
                     + size_of_val(&get.destination_groups[..])
             }
             Self::Scan(scan) => scan.prefix.len(),
+            Self::Restore(restore) => restore.commands.len(),
             Self::History(history) => history.key.len(),
             Self::Fetch(fetch) => size_of_val(&fetch.watches[..]),
             Self::CommitCursor(CommitCursorRequest { name, .. })
@@ -302,6 +305,7 @@ impl Request {
             Self::CommitCursor(request) => request.no_forward,
             Self::ListCursors(request) => request.no_forward,
             Self::DeleteCursor(request) => request.no_forward,
+            Self::Restore(request) => request.no_forward,
             Self::Scan(request) => request.no_forward,
             Self::History(request) => request.no_forward,
             Self::GetLeader(request) => request.no_forward,
@@ -323,6 +327,7 @@ impl Request {
             Self::CommitCursor(request) => request.no_forward = no_forward,
             Self::ListCursors(request) => request.no_forward = no_forward,
             Self::DeleteCursor(request) => request.no_forward = no_forward,
+            Self::Restore(request) => request.no_forward = no_forward,
             Self::Scan(request) => request.no_forward = no_forward,
             Self::History(request) => request.no_forward = no_forward,
             Self::GetLeader(request) => request.no_forward = no_forward,
@@ -355,6 +360,7 @@ impl call_reply::Result {
             Self::CommitCursor(reply) => reply.header,
             Self::ListCursors(reply) => reply.header,
             Self::DeleteCursor(reply) => reply.header,
+            Self::Restore(reply) => reply.header,
             Self::Scan(reply) => reply.header,
             Self::History(reply) => reply.header,
             Self::GetLeader(reply) => reply.header,
@@ -377,6 +383,7 @@ impl call_reply::Result {
             Self::CommitCursor(reply) => reply.header.as_mut(),
             Self::ListCursors(reply) => reply.header.as_mut(),
             Self::DeleteCursor(reply) => reply.header.as_mut(),
+            Self::Restore(reply) => reply.header.as_mut(),
             Self::Scan(reply) => reply.header.as_mut(),
             Self::History(reply) => reply.header.as_mut(),
             Self::GetLeader(reply) => reply.header.as_mut(),
@@ -431,6 +438,7 @@ implement_conversions!(History, HistoryRequest, HistoryReply, |reply: Box<Histor
 implement_conversions!(ListCredits, ListCreditsRequest, ListCreditsReply, |reply: Box<ListCreditsReply>| *reply);
 implement_conversions!(ReadEntries, ReadEntriesRequest, ReadEntriesReply, |reply: Box<ReadEntriesReply>| *reply);
 implement_conversions!(Reconcile, ReconcileRequest, ReconcileReply);
+implement_conversions!(Restore, RestoreRequest, RestoreReply, |reply: Box<RestoreReply>| *reply);
 implement_conversions!(Deliver, DeliverRequest, DeliverReply);
 implement_conversions!(GetLeader, GetLeaderRequest, GetLeaderReply);
 implement_conversions!(Scan, ScanRequest, ScanReply, |reply: Box<ScanReply>| *reply);

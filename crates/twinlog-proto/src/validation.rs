@@ -5,7 +5,8 @@ use std::fmt::Display;
 use crate::limits::*;
 use crate::v1::{
     AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header, HistoryRequest, NewHold, NewRecord,
-    ReadRequest, ReconcileRequest, ScanRequest, ScanScope, Transfer, call::Request, transfer::Funding,
+    ReadRequest, ReconcileRequest, RestoreRequest, RestoreStep, ScanRequest, ScanScope, Transfer, call::Request,
+    transfer::Funding,
 };
 
 impl Request {
@@ -37,6 +38,7 @@ impl Request {
                 resolve_group(history.group, std::iter::once(&history.key), metadata)?
             }
             Self::Trim(trim) => trim.group,
+            Self::Restore(restore) => validate_restore_step(restore).map(|()| restore.group)?,
             Self::CommitCursor(commit) => validate_cursor_name(&commit.name).map(|()| commit.group)?,
             Self::ListCursors(list) if list.name.is_empty() => list.group,
             Self::ListCursors(list) => validate_cursor_name(&list.name).map(|()| list.group)?,
@@ -263,6 +265,13 @@ fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
         require!(is_valid, "cursor is {cursor:?}, but must be unset or the next_cursor of the previous page");
     }
     check_limit("the prefix size in bytes", scan.prefix.len(), MAX_KEY_BYTES)
+}
+
+fn validate_restore_step(request: &RestoreRequest) -> Result<(), Error> {
+    let step = RestoreStep::try_from(request.step);
+    require!(step.is_ok(), "step is {}, which is no RestoreStep", request.step);
+    require!(step == Ok(RestoreStep::Inspect) || request.source.is_some(), "the restore step has no source");
+    Ok(())
 }
 
 pub(crate) fn validate_cursor_name(name: &str) -> Result<(), Error> {

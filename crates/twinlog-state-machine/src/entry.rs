@@ -106,6 +106,8 @@ pub fn compact_entry(
         | Command::ForgetProducers(_)
         | Command::TimeMark(_)
         | Command::SetCursor { .. }
+        | Command::RestorePhase(_)
+        | Command::RestoreBase { .. }
         | Command::RecoveryMark(_)
         | Command::Seal { .. } => None,
     }

@@ -23,6 +23,7 @@ mod record_page;
 mod recovery_mark;
 mod refusal;
 mod request_result;
+mod restore;
 mod system_record;
 mod time_marks;
 
@@ -47,6 +48,7 @@ pub use record_page::RecordPage;
 pub use recovery_mark::create_recovery_mark;
 pub use refusal::Refusal;
 pub use request_result::{KeyBinding, RequestResult};
+pub use restore::*;
 pub use system_record::{ChannelPosition, CreditRef, HoldRef, RowKey, SystemRecord, TimerRef};
 pub use time_marks::{AgeLimit, TimeMark, TimeMarkCommand, TimeMarks};
 pub use twinlog_proto::v1::ScanScope;

@@ -138,6 +138,10 @@ impl Producer {
         self.results.iter()
     }
 
+    pub(crate) fn set_result_indexes(&mut self, index: LogIndex) {
+        self.results.iter_mut().for_each(|(_, result)| result.index = index);
+    }
+
     pub(crate) fn prefetch_results(&self) {
         prefetch_front(&self.results);
     }

@@ -110,6 +110,11 @@ impl TimeMarks {
         }
     }
 
+    /// Makes the marks bound ages only through timestamps, for a log with other indexes.
+    pub(crate) fn clear_indexes(&mut self) {
+        self.marks.iter_mut().for_each(|mark| mark.index = LogIndex(0));
+    }
+
     /// Appends the marks to an encoded state.
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         put_varint(output, self.marks.len() as u64);

@@ -355,6 +355,7 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::GetLeader(_) => "leader_queries",
         CallResult::ReadEntries(_) => "entry_pages",
         CallResult::Seal(_) => "seals",
+        CallResult::Restore(_) => "restore_steps",
         CallResult::ListCredits(_) => "credit_lists",
         CallResult::Reconcile(_) => "reconciliations",
         CallResult::Deliver(_) => "deliveries",

@@ -99,6 +99,7 @@ impl Restriction<'_> {
             | CallResult::Seal(_)
             | CallResult::Deliver(_)
             | CallResult::Reconcile(_)
+            | CallResult::Restore(_)
             | CallResult::CommitCursor(_)
             | CallResult::DeleteCursor(_) => {}
         }

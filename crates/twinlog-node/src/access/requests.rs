@@ -62,7 +62,9 @@ fn get_permission(request: &Request) -> Permission {
         | Request::CommitCursor(_)
         | Request::ListCursors(_)
         | Request::DeleteCursor(_) => Permission::Read,
-        Request::Trim(_) | Request::Seal(_) | Request::Reconcile(_) | Request::ReadEntries(_) => Permission::Trim,
+        Request::Trim(_) | Request::Seal(_) | Request::Reconcile(_) | Request::Restore(_) | Request::ReadEntries(_) => {
+            Permission::Trim
+        }
         Request::Deliver(_) => Permission::Replicate,
     }
 }
@@ -90,7 +92,7 @@ impl Restriction<'_> {
             Request::CommitCursor(commit) => self.require_grant(Cursor, commit.name.as_bytes(), "this cursor"),
             Request::DeleteCursor(deletion) => self.require_grant(Cursor, deletion.name.as_bytes(), "this cursor"),
             Request::ReadEntries(_) => self.require_grant(Read, b"", "all keys"),
-            Request::Trim(_) | Request::Reconcile(_) | Request::Deliver(_) => {
+            Request::Trim(_) | Request::Reconcile(_) | Request::Restore(_) | Request::Deliver(_) => {
                 self.require_grant(Write, b"", "all keys")
             }
             Request::GetLeader(_) => Ok(()),

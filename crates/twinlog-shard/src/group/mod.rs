@@ -20,7 +20,8 @@ use std::mem;
 
 use rand::RngCore;
 use twinlog_consensus::{
-    self as consensus, Context, Defect, DiskWrite, GroupId, LogIndex, LogPosition, Replica, StaleInput, WriteId,
+    self as consensus, Context, Defect, DiskWrite, Generation, GroupId, LogIndex, LogPosition, Replica, StaleInput,
+    WriteId,
 };
 use twinlog_proto::v1 as api;
 use twinlog_state_machine::LeaderState;
@@ -170,12 +171,22 @@ impl Group {
         });
     }
 
+    /// Returns the generation that clients see. A restore raises it without the replica's.
+    #[inline]
+    pub fn get_generation(&self, context: &ShardContext) -> Generation {
+        let leader_state = self.leader_state.as_ref().map(|leader| &leader.state);
+        let state = leader_state.or_else(|| Some(context.storage.get_log(self.id)?.get_state()));
+        let restored_generation =
+            state.and_then(|state| state.get_restored_source()).map_or(0, |source| source.generation);
+        self.replica.get_generation().max(Generation(restored_generation))
+    }
+
     /// Returns the header of this replica's replies.
     pub fn create_header(&self, context: &ShardContext) -> api::ReplyHeader {
         let epoch = self.replica.get_epoch();
         api::ReplyHeader {
             group: self.id.0,
-            generation: self.replica.get_generation().0,
+            generation: self.get_generation(context).0,
             term: epoch.term.0,
             subterm: epoch.subterm.0,
             leader_node_id: self.replica.get_leader().map_or(context.get_node_id(), |leader| leader.node_id).0,

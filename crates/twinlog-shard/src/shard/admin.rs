@@ -70,7 +70,9 @@ impl Shard {
     fn retire_replica(&mut self, request: api::RetireReplicaRequest) -> Result<GroupId, api::Error> {
         let (context, group_id) = (&mut self.context, GroupId(request.group));
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
-        group.check_generation(context, Some(request.generation))?;
+        if request.generation != group.replica.get_generation().0 {
+            group.check_generation(context, Some(request.generation))?;
+        }
         if request.unless_available && group.get_replica_status(context).state() != api::GroupState::Unavailable {
             let message = format!("group {group_id} has become available on this node, so it needs no forced recovery");
             return Err(api::Error::invalid_argument(message));

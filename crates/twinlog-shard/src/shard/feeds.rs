@@ -230,7 +230,9 @@ impl Session {
 impl Watch {
     /// Advances the position past the page that it returns.
     fn check_group(&mut self, context: &ShardContext, group: Option<&Group>, max_bytes: usize) -> WatchResult {
-        let Some(group) = group.filter(|group| group.leader_state.is_some()) else { return WatchResult::Lost };
+        let Some(group) = group.filter(|group| group.leader_state.is_some() && !group.is_locked_for_restore()) else {
+            return WatchResult::Lost;
+        };
         if !group.can_serve_calls(context) {
             let now = context.now.monotonic;
             let has_timed_out = now >= *self.blocked_since.get_or_insert(now) + BLOCKED_LEADER_TIMEOUT;

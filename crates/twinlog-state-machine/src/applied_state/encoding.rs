@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use twinlog_consensus::LogIndex;
 use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_varint};
 
-use super::{AppliedState, LedgerState, TrimPoint};
+use super::{AppliedState, LedgerState, Restore, TrimPoint};
 use crate::recovery_mark::{put_recovery_mark, read_recovery_mark};
 use crate::{Cursors, Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
 
@@ -14,6 +14,8 @@ const VERSION_MARKER: [u8; 2] = [0x80, 0];
 const CURSORS_MARKER: [u8; 2] = VERSION_MARKER;
 /// Precedes the mark of a forced recovery, if there is one. It is a longer padded zero.
 const RECOVERY_MARKER: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0];
+/// Precedes the state of a restore, if there is one.
+const RESTORE_MARKER: [u8; 4] = [0x80, 0x80, 0x80, 0];
 
 impl AppliedState {
     /// Returns the state in the newest version among its commands.
@@ -45,6 +47,10 @@ impl AppliedState {
         if let Some(mark) = &self.recovery_mark {
             output.put_slice(&RECOVERY_MARKER);
             put_recovery_mark(&mut output, mark);
+        }
+        if let Some(restore) = &self.restore {
+            output.put_slice(&RESTORE_MARKER);
+            restore.encode(&mut output);
         }
         if self.logical_time > 0 || self.ledger.is_some() {
             put_varint(&mut output, self.logical_time);
@@ -78,6 +84,12 @@ impl AppliedState {
         {
             decoder.remaining = remaining;
             state.recovery_mark = Some(read_recovery_mark(&mut decoder)?.into());
+        }
+        if state.format_version >= StoredVersion::V5
+            && let Some(remaining) = decoder.remaining.strip_prefix(&RESTORE_MARKER)
+        {
+            decoder.remaining = remaining;
+            state.restore = Some(Restore::decode(&mut decoder)?.into());
         }
         if state.format_version >= StoredVersion::V5 && !decoder.remaining.is_empty() {
             state.logical_time = decoder.read_varint()?;

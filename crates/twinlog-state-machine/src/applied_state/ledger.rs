@@ -222,6 +222,10 @@ impl LedgerState {
         }
     }
 
+    pub(super) fn set_outbox_indexes(&mut self, index: LogIndex) {
+        self.outbox.iter_mut().for_each(|credit| credit.index = index);
+    }
+
     fn add_credit(&mut self, credit: OutboxCredit) {
         self.outbox_bytes += credit.get_memory_bytes();
         self.outbox.push_back(credit);

@@ -3,6 +3,7 @@
 
 mod encoding;
 mod ledger;
+mod restore;
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,8 @@ use twinlog_proto::v1::RecoveryMark;
 
 pub(crate) use self::ledger::TimerQueue;
 pub use self::ledger::{LedgerState, OutboxCredit};
+use self::restore::Restore;
+pub(crate) use self::restore::advance_restore_position;
 use crate::{Command, CommandHeader, Cursors, Producer, ProducerId, RequestResult, TimeMarks, get_command};
 
 /// How much of a group's history is gone. Neither field ever decreases.
@@ -39,6 +42,7 @@ pub struct AppliedState {
     recovery_mark: Option<Box<RecoveryMark>>,
     time_marks: TimeMarks,
     cursors: Cursors,
+    restore: Option<Box<Restore>>,
     expired_producer_count: u64,
     /// No forgotten producer has logged a request with a later `first_attempt_ms`.
     forgotten_attempt_ms: u64,
@@ -59,6 +63,7 @@ impl Default for AppliedState {
             recovery_mark: None,
             time_marks: TimeMarks::default(),
             cursors: Cursors::default(),
+            restore: None,
             expired_producer_count: 0,
             forgotten_attempt_ms: 0,
             producers: Vec::new(),
@@ -79,6 +84,9 @@ impl AppliedState {
     /// Applies the command of the entry at `index`.
     #[inline]
     pub fn apply(&mut self, index: LogIndex, command: &Command<'_>) {
+        if let Some(restore) = &mut self.restore {
+            restore.count_command(command);
+        }
         match command {
             Command::Append { header, records } => {
                 self.next_offset = records.get_offsets().end;
@@ -95,6 +103,8 @@ impl AppliedState {
                 self.format_version = StoredVersion::V5;
                 self.recovery_mark = Some(Box::new(*mark));
             }
+            Command::RestorePhase(state) => self.apply_restore_phase(*state),
+            Command::RestoreBase { part, is_last } => self.apply_base_part(index, part, *is_last),
             Command::Seal { logical_time } => self.raise_logical_time(*logical_time),
             Command::Refusal { header } | Command::Renewal { header, .. } => self.apply_header(index, header, command),
             Command::Trim { before_offset } => {

@@ -69,6 +69,21 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Encodes a [`Command::RestorePhase`]. Needs version 5.
+    pub fn encode_restore_phase(&mut self, state: RestoreState) -> Bytes {
+        start_command(&mut self.scratch, KIND_RESTORE_PHASE);
+        self.scratch.extend(state.encode_to_vec());
+        self.finish_command()
+    }
+
+    /// Encodes a [`Command::RestoreBase`]. Needs version 5.
+    pub(crate) fn encode_restore_base(&mut self, part: &[u8], is_last: bool) -> Bytes {
+        start_command(&mut self.scratch, KIND_RESTORE_BASE);
+        self.scratch.put_u8(is_last.into());
+        self.scratch.put_slice(part);
+        self.finish_command()
+    }
+
     /// Encodes a refusal, whose cause is the outcome of the header's result.
     pub fn encode_refusal(&mut self, header: CommandHeader<'_>) -> Bytes {
         assert!(header.result.is_some(), "a logged refusal has a result");

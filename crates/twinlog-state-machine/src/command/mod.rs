@@ -6,8 +6,10 @@ mod records;
 mod tests;
 
 use bytes::Bytes;
+use prost::Message;
 use twinlog_consensus::{Entry, EntryPayload, LogIndex};
 use twinlog_core::{DecodeError, Decoder, StoredVersion, compute_checksum};
+use twinlog_proto::v1::RestoreState;
 
 pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
@@ -31,6 +33,8 @@ const KIND_FORGET_PRODUCERS: u8 = 9;
 const KIND_SEAL: u8 = 10;
 const KIND_RECOVERY_MARK: u8 = 11;
 const KIND_SET_CURSOR: u8 = 20;
+const KIND_RESTORE_PHASE: u8 = 30;
+const KIND_RESTORE_BASE: u8 = 31;
 /// An append or a refusal, whose low six bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
@@ -183,6 +187,13 @@ pub enum Command<'a> {
         before_index: LogIndex,
     },
     TimeMark(TimeMarkCommand),
+    /// Starts a phase of a restore from a backup.
+    RestorePhase(RestoreState),
+    /// A part of the encoded state of a backup's base. The last one installs that state.
+    RestoreBase {
+        part: &'a [u8],
+        is_last: bool,
+    },
     /// Stores a named cursor. `None` deletes it.
     SetCursor {
         name: &'a str,
@@ -253,6 +264,8 @@ impl<'a> Command<'a> {
                 cursor: (!decoder.remaining.is_empty()).then(|| Cursor::decode(&mut decoder)).transpose()?,
             }),
             KIND_RECOVERY_MARK => crate::recovery_mark::read_recovery_mark(&mut decoder).map(Self::RecoveryMark),
+            KIND_RESTORE_PHASE => decode_restore_state(decoder.remaining).map(Self::RestorePhase),
+            KIND_RESTORE_BASE => Ok(Self::RestoreBase { is_last: decoder.read_u8()? != 0, part: decoder.remaining }),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),
             _ => Err(DecodeError("the kind of a command is unknown")),
         }
@@ -301,6 +314,11 @@ fn read_header<'a>(
     }
     header.has_system_records = flags & REQUEST_HAS_SYSTEM_RECORDS != 0;
     Ok(header)
+}
+
+#[cold]
+pub(crate) fn decode_restore_state(bytes: &[u8]) -> Result<RestoreState, DecodeError> {
+    RestoreState::decode(bytes).map_err(|_| DecodeError("the state of a restore is malformed"))
 }
 
 /// The producers that one command expires.

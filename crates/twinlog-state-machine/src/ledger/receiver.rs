@@ -32,6 +32,7 @@ struct RecentChannel {
 pub struct CreditReceiver {
     generation: u64,
     term: u64,
+    lossless_generation: u64,
     recent_channels: HashMap<u32, RecentChannel, FixedState>,
     /// Outside `recent_channels`, the log has no credit whose debit has a higher logical time.
     evicted_logical_time: u64,
@@ -40,7 +41,13 @@ pub struct CreditReceiver {
 impl CreditReceiver {
     /// `state` is that at the end of the leader's log.
     pub fn new(state: &AppliedState, generation: u64, term: u64) -> Self {
-        Self { generation, term, recent_channels: HashMap::default(), evicted_logical_time: state.get_logical_time() }
+        Self {
+            generation,
+            term,
+            lossless_generation: state.get_lossless_generation(),
+            recent_channels: HashMap::default(),
+            evicted_logical_time: state.get_logical_time(),
+        }
     }
 
     pub fn has_recent_channels(&self) -> bool {
@@ -75,7 +82,7 @@ impl CreditReceiver {
     /// that a later term has acknowledged.
     fn trusts_predecessors(&self, delivery: &Delivery) -> bool {
         matches!(delivery.predecessor, Predecessor::Unnamed { max_term } if max_term <= self.term)
-            && (self.generation, delivery.source_generation) == (1, 1)
+            && [self.generation, delivery.source_generation] == [self.lossless_generation; 2]
     }
 
     /// Returns the channel's position without a lookup, or one that has the same effect on `delivery`.
@@ -127,7 +134,7 @@ impl CreditReceiver {
             if !self.trusts_predecessors(delivery) || received.is_some_and(|received| sequence <= received.sequence) {
                 visit(RowKey::for_rejection(CreditOrigin { source_group, sequence }, position.compute_checksum()));
             }
-            if delivery.source_generation > 1 {
+            if delivery.source_generation != self.lossless_generation {
                 visit(RowKey::for_rejected_hold(CreditOrigin { source_group, sequence }));
             }
         }

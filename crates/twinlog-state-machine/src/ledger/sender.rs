@@ -63,6 +63,7 @@ struct Channel {
 /// What one leader knows about the credits in its outbox. Every `ledger` is the state at the end of its log.
 pub struct CreditSender {
     generation: u64,
+    lossless_generation: u64,
     /// The channels with a pending credit, by destination. Nothing depends on their order.
     channels: HashMap<u32, Channel, FixedState>,
     /// The credits from this sequence on are in no channel yet.
@@ -94,6 +95,7 @@ impl CreditSender {
     pub fn new(state: &AppliedState, generation: u64) -> Self {
         Self {
             generation,
+            lossless_generation: state.get_lossless_generation(),
             channels: HashMap::default(),
             next_sequence: 0,
             sendable_end: 0,
@@ -179,7 +181,8 @@ impl CreditSender {
             byte_count += credit.body.len();
             credits.push(credit);
         }
-        let names_predecessor = channel.names_predecessor || self.generation > 1 || max_term.is_none();
+        let names_predecessor =
+            channel.names_predecessor || self.generation != self.lossless_generation || max_term.is_none();
         let needs_lookup = names_predecessor && channel.acknowledged.is_none();
         if needs_lookup || credits.is_empty() {
             self.unknown_positions.extend(needs_lookup.then_some(destination_group));

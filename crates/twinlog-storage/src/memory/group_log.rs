@@ -68,7 +68,7 @@ impl GroupLog {
         if stored.layout.segments.iter().any(|segment| segment.record_count > segment.end_offset) {
             return Err(DecodeError("a segment has more records than offsets"));
         }
-        let applied = LogEnd { index: stored.layout.last_index, offset: state.get_next_offset(), byte_count: 0 };
+        let applied = LogEnd { index: stored.layout.last_index, offset: state.get_next_offset(), ..LogEnd::default() };
         let mut log = Self {
             memtable: Memtable::new(applied),
             summary: checkpoint.summary.clone(),

@@ -11,6 +11,8 @@ use crate::codec::get_payload_bytes;
 const ENTRY_OVERHEAD_BYTES: u64 = 112;
 /// The memory of one record's row in the key table.
 const RECORD_OVERHEAD_BYTES: u64 = 48;
+/// The encoded size of a record without a key or a value.
+const MIN_RECORD_BYTES: u64 = 2;
 
 /// The end of a log prefix.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,6 +22,8 @@ pub(crate) struct LogEnd {
     pub offset: u64,
     /// The payload bytes since an arbitrary origin.
     pub byte_count: u64,
+    /// An upper bound of the records since that origin. A restored append can take offsets without records.
+    pub record_count: u64,
 }
 
 impl LogEnd {
@@ -27,7 +31,7 @@ impl LogEnd {
     pub fn get_memory_since(self, earlier: Self) -> u64 {
         self.byte_count - earlier.byte_count
             + (self.index.0 - earlier.index.0) * ENTRY_OVERHEAD_BYTES
-            + (self.offset - earlier.offset) * RECORD_OVERHEAD_BYTES
+            + (self.record_count - earlier.record_count) * RECORD_OVERHEAD_BYTES
     }
 }
 
@@ -36,11 +40,17 @@ pub(crate) struct Slot {
     pub entry: Entry,
     end_offset: u64,
     end_byte_count: u64,
+    end_record_count: u64,
 }
 
 impl Slot {
     fn get_end(&self) -> LogEnd {
-        LogEnd { index: self.entry.index, offset: self.end_offset, byte_count: self.end_byte_count }
+        LogEnd {
+            index: self.entry.index,
+            offset: self.end_offset,
+            byte_count: self.end_byte_count,
+            record_count: self.end_record_count,
+        }
     }
 }
 
@@ -120,13 +130,20 @@ impl Memtable {
     /// Appends a copy of `entry`, whose payload then pins no buffer of the caller.
     pub fn push_entry(&mut self, entry: &Entry, end_offset: u64, arena: &mut Arena) {
         self.end.index = entry.index;
-        self.end.byte_count += get_payload_bytes(entry) as u64;
+        let payload_bytes = get_payload_bytes(entry) as u64;
+        self.end.byte_count += payload_bytes;
+        self.end.record_count += (end_offset - self.end.offset).min(payload_bytes / MIN_RECORD_BYTES);
         self.end.offset = end_offset;
         let entry = copy_entry(entry, arena);
         if self.checkpoint_number == arena.checkpoint_number {
             self.active.reserve(std::mem::take(&mut self.expected_slot_count) as usize);
         }
-        self.active.push(Slot { entry, end_offset: self.end.offset, end_byte_count: self.end.byte_count });
+        self.active.push(Slot {
+            entry,
+            end_offset: self.end.offset,
+            end_byte_count: self.end.byte_count,
+            end_record_count: self.end.record_count,
+        });
     }
 
     /// Removes the entries after `last_kept_index`, none of which is frozen.

@@ -26,11 +26,11 @@ use twinlog_net::{FaultInjector, Network, fault::FaultFile, raise_open_file_limi
 use twinlog_witness::get_cas_process_status;
 
 pub(crate) use self::cluster_file::list_tls_arguments;
+pub use self::ports::PortReservation;
 pub use self::{
     cluster_file::{ActiveFault, ClusterFile, ProcessEntry},
     faults::{FaultChanges, Injection},
     options::{ClusterOptions, ClusterSetup, Site},
-    ports::PortReservation,
     process::{ChildProcesses, ProcessHandle, exit_with_parent_if_requested, spawn_process},
 };
 use crate::{

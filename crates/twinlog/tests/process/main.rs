@@ -9,6 +9,7 @@ mod dump;
 mod event_log;
 mod failed_nodes;
 mod faults;
+mod restore;
 mod rollbacks;
 mod slow_nodes;
 mod support;

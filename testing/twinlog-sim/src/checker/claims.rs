@@ -24,6 +24,7 @@ impl Checker {
             Request::CommitCursor(request) => Some(request.group),
             Request::ListCursors(request) => Some(request.group),
             Request::DeleteCursor(request) => Some(request.group),
+            Request::Restore(request) => Some(request.group),
             Request::GetLeader(query) => Some(query.group),
             Request::Seal(seal) => Some(seal.group),
             Request::ListCredits(list) => Some(list.group),

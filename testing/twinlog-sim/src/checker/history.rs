@@ -243,6 +243,7 @@ impl History {
                 Some(cursor) => drop(self.holding_cursors.insert(name.to_owned(), cursor)),
                 None => drop(self.holding_cursors.remove(name)),
             },
+            Command::RestorePhase(_) | Command::RestoreBase { .. } => {}
             // Their outcomes stay here, so none of their sequences may be logged again.
             Command::ForgetProducers(_) => self.has_forgotten_producers = true,
             Command::Trim { before_offset } => {

@@ -55,7 +55,7 @@ impl Group {
             self.start_ledger(context);
             let transfer = Transfer::new(
                 self.id.0,
-                (self.replica.get_generation(), self.replica.get_epoch().term),
+                (self.get_generation(context), self.replica.get_epoch().term),
                 transfer,
                 &context.metadata,
             );

@@ -56,6 +56,7 @@ impl Group {
             uncompacted_bytes: if after_index == LogIndex(0) { log.get_bytes_after(compacted_index) } else { 0 },
             start_offset: log.get_state().get_start_offset().max(log.get_compacted_offset()),
             logical_time: log.get_state().get_logical_time(),
+            min_snapshot_time: self.leader_state.as_ref().map_or(0, |leader| leader.state.get_min_snapshot_time()),
             unix_ms: context.clock.estimate_unix_ms(context.now),
             ..Default::default()
         })

@@ -28,7 +28,7 @@ impl Group {
 
     /// Returns an error unless the group is in `expected_generation`.
     pub fn check_generation(&self, context: &ShardContext, expected_generation: Option<u64>) -> Result<(), api::Error> {
-        let generation = self.replica.get_generation().0;
+        let generation = self.get_generation(context).0;
         match expected_generation {
             Some(expected) if expected != generation => {
                 let message = format!("group {} is in generation {generation}, expected {expected}", self.id);

@@ -9,6 +9,15 @@ use crate::group::Group;
 impl Group {
     /// Appends `command` to the leader's log. Returns its index, or `None` if the replica accepts no command now.
     pub fn append_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
+        if self.is_locked_for_restore() {
+            return None;
+        }
+        self.append_command_unchecked(context, command)
+    }
+
+    /// Like [`Self::append_command`], also while a restore has locked the group.
+    #[inline]
+    pub(super) fn append_command_unchecked(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
         let index = self
             .step_replica(context, |replica, step_context| replica.append_command(step_context, command.clone()))
             .ok()?;

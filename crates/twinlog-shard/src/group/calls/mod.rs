@@ -15,5 +15,6 @@ mod leader_state;
 mod producer_memory;
 mod read;
 mod release;
+mod restore;
 mod scan;
 mod transfer;

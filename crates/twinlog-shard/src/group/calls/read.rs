@@ -43,6 +43,9 @@ impl Group {
             && let Some(Call { caller, request }) = self.calls.pop_unconfirmed_read()
         {
             match request {
+                _ if self.is_locked_for_restore() && !request.is_leader_query() => {
+                    self.reject_during_restore(context, caller)
+                }
                 Request::Get(request) => self.serve_get(context, Call { caller, request }),
                 Request::Read(request) if request.wait_ms > 0 => {
                     let wait = Duration::from_millis(request.wait_ms.into());
@@ -86,7 +89,7 @@ impl Group {
         });
     }
 
-    fn serve_long_polls(&mut self, context: &mut ShardContext, is_due: impl Fn(&LongPoll) -> bool) {
+    pub(super) fn serve_long_polls(&mut self, context: &mut ShardContext, is_due: impl Fn(&LongPoll) -> bool) {
         for poll in self.calls.take_long_polls(is_due) {
             self.serve_read(context, poll.call);
         }

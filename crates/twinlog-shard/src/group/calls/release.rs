@@ -83,7 +83,7 @@ impl Group {
                 false
             }
             Reply::Error(error) => min_copies == 2 && (error.logged || error.code() == ErrorCode::IdempotencyMismatch),
-            reply => min_copies == 2 && matches!(reply, Reply::Append(_)),
+            reply => min_copies == 2 && matches!(reply, Reply::Append(_) | Reply::Restore(_)),
         };
         let now = context.now.monotonic;
         let pending = PendingReply {

@@ -65,8 +65,11 @@ impl Group {
     /// Creates the [`LedgerLeader`] of a leader that has none.
     pub(super) fn start_ledger(&mut self, context: &mut ShardContext) {
         let (None, Some(leader)) = (&self.ledger, &self.leader_state) else { return };
+        if leader.state.is_locked_for_restore() {
+            return;
+        }
         let handle = context.channels.create_handle(self.id);
-        let (generation, term) = (self.replica.get_generation().0, self.replica.get_epoch().term.0);
+        let (generation, term) = (self.get_generation(context).0, self.replica.get_epoch().term.0);
         context.channels.router.initialize_attempt_numbers(|| context.random.random_range(1..1 << 34));
         // The groups that a node takes over together must not settle together.
         let delay = TIMER_PERIOD.mul_f64(context.random.random());

@@ -3,10 +3,11 @@
 mod common;
 mod monitor;
 mod prune;
+mod restore;
 mod run;
 mod verify;
 
-/// Copy a cluster to S3 or a directory, as Parquet files
+/// Copy a cluster to S3 or a directory, as Parquet files, and restore it
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -18,6 +19,7 @@ pub struct Arguments {
 enum Command {
     Run(run::Arguments),
     Verify(verify::Arguments),
+    Restore(restore::Arguments),
     Prune(prune::Arguments),
 }
 
@@ -27,6 +29,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         match arguments.command {
             Command::Run(arguments) => run::run(arguments).await,
             Command::Verify(arguments) => verify::run(arguments).await,
+            Command::Restore(arguments) => restore::run(arguments).await,
             Command::Prune(arguments) => prune::run(arguments).await,
         }
     });

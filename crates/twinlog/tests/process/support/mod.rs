@@ -1,5 +1,7 @@
 //! A cluster of real processes for one test.
 
+mod minio;
+
 use std::ops::Deref;
 use std::process::{Command, Output};
 use std::sync::LazyLock;
@@ -14,6 +16,8 @@ use twinlog_cluster::ClusterStatus;
 use twinlog_tools::local::{ClusterOptions, ClusterSetup, LocalCluster, Ownership, create_temporary_directory};
 use twinlog_tools::wait::wait_until;
 use twinlog_tools::workload::{ClusterShape, FaultSpec};
+
+pub use self::minio::MinioServer;
 
 /// The binary under test.
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_twinlog");
@@ -39,6 +43,15 @@ pub fn create_options(nodes: u32, groups: u32, setup: ClusterSetup) -> ClusterOp
 /// Runs the binary to its end.
 pub fn run_program(arguments: &[&str]) -> Output {
     Command::new(PROGRAM).args(arguments).env_remove("TWINLOG_ENDPOINTS").output().unwrap()
+}
+
+async fn fetch_http_page(address: &str, path: &str) -> std::io::Result<String> {
+    let mut socket = TcpStream::connect(address).await?;
+    let request = format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).await?;
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await?;
+    Ok(response)
 }
 
 /// Set in the process that runs inside the namespace.
@@ -124,12 +137,7 @@ impl TestCluster {
     /// Returns the whole HTTP response of a node's monitoring endpoint at `path`.
     pub async fn fetch_monitoring_page(&self, node_id: usize, path: &str) -> String {
         let address = self.get_layout().processes[node_id].metrics_address.clone().unwrap();
-        let mut socket = TcpStream::connect(address).await.unwrap();
-        let request = format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).await.unwrap();
-        response
+        fetch_http_page(&address, path).await.unwrap()
     }
 
     /// Runs the binary with `arguments` and this cluster's `--dir`.

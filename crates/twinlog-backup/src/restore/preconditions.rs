@@ -1,0 +1,104 @@
+//! What a cluster must have before a backup is restored into it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use twinlog_client::Client;
+use twinlog_cluster::AdminClient;
+use twinlog_core::ClusterVersion;
+use twinlog_proto::v1::{ClusterMetadata, RetentionPolicy};
+
+use crate::{Descriptor, RestorePlan};
+
+/// Segments and the key index add up to this percentage to the commands of payments.
+const STORAGE_OVERHEAD_PERCENT: u64 = 50;
+
+pub(super) fn check_identity(metadata: &ClusterMetadata, backup: &Descriptor) -> Result<()> {
+    ensure!(
+        metadata.cluster_id != backup.cluster_id,
+        "this is the cluster whose data the backup has. Restore into a new cluster"
+    );
+    let (group_count, expected_count) = (metadata.groups.len(), backup.group_count);
+    ensure!(
+        group_count == expected_count as usize,
+        "the cluster has {group_count} groups, but the backup has {expected_count}. Create it with --groups {expected_count}"
+    );
+    ensure!(
+        metadata.allows_format_version(ClusterVersion::V5),
+        "a restore needs format version 5. Run `twinlog cluster finalize-upgrade`"
+    );
+    Ok(())
+}
+
+/// Fails if the cluster would route keys differently, or delete restored records or idempotency keys early.
+pub(super) fn check_settings(metadata: &ClusterMetadata, backed_up: &ClusterMetadata) -> Result<()> {
+    ensure!(metadata.hash_ranges == backed_up.hash_ranges, "the cluster maps keys to other groups than the backup");
+    let options = list_missing_retention_options(metadata.get_retention(), backed_up.get_retention()).join(" ");
+    ensure!(
+        options.is_empty(),
+        "the cluster's retention would delete data that the backed-up cluster kept. Run `twinlog cluster retention \
+         {options}`, and lower the limits after the restore"
+    );
+    Ok(())
+}
+
+fn list_missing_retention_options(actual: RetentionPolicy, expected: RetentionPolicy) -> Vec<String> {
+    let is_lower = |limit: u64, expected: u64| limit != 0 && (expected == 0 || limit < expected);
+    let (age, window) = (Duration::from_millis(expected.max_age_ms), expected.get_idempotency_window());
+    let options = [
+        (is_lower(actual.max_age_ms, expected.max_age_ms), format!("--retention-age {}", format_argument(age))),
+        (is_lower(actual.max_bytes, expected.max_bytes), format!("--retention-size {}B", expected.max_bytes)),
+        (actual.get_idempotency_window() < window, format!("--idempotency-window {}", format_argument(window))),
+    ];
+    options.into_iter().filter_map(|(is_needed, option)| is_needed.then_some(option)).collect()
+}
+
+fn format_argument(duration: Duration) -> String {
+    let milliseconds = duration.as_millis();
+    let units = [(86_400_000, "d"), (3_600_000, "h"), (1000, "s")];
+    let (size, unit) = units.into_iter().find(|(size, _)| milliseconds.is_multiple_of(*size)).unwrap_or((1, "ms"));
+    format!("{}{unit}", milliseconds / size)
+}
+
+pub(super) async fn check_disk_space(client: &Client, plan: &RestorePlan) -> Result<()> {
+    let (metadata, mut node_bytes) = (client.get_metadata(), BTreeMap::<u32, u64>::new());
+    for (&group, plan) in plan.partitions.iter().flat_map(|partition| &partition.groups) {
+        for node_id in metadata.groups[group as usize].list_node_ids() {
+            *node_bytes.entry(node_id).or_default() += plan.byte_count * (100 + STORAGE_OVERHEAD_PERCENT) / 100;
+        }
+    }
+    let reports = AdminClient::new(client.get_config().network.clone()).collect_reports(&metadata).await;
+    for (node_id, needed_bytes) in node_bytes {
+        let status = reports[&node_id].as_ref().map_err(|cause| anyhow!("node {node_id} does not answer: {cause}"))?;
+        let spare_bytes = status.disk_space.map_or(0, |space| space.spare_bytes.max(0) as u64);
+        ensure!(
+            needed_bytes <= spare_bytes,
+            "node {node_id} has too little disk space: its groups need up to {} MB, and {} MB are free. Use larger \
+             disks or more nodes. If trims in the backup free the difference, pass --skip-disk-check",
+            needed_bytes.div_ceil(1_000_000),
+            spare_bytes / 1_000_000
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lower_retention_limits_are_rejected() {
+        let limited = RetentionPolicy { max_age_ms: 90 * 86_400_000, max_bytes: 5000, idempotency_window_ms: 1500 };
+        let lower = RetentionPolicy { max_age_ms: 1, max_bytes: 1, idempotency_window_ms: 1 };
+        let cases = [
+            (RetentionPolicy::default(), limited, ""),
+            (limited, limited, ""),
+            (lower, limited, "--retention-age 90d --retention-size 5000B --idempotency-window 1500ms"),
+            (limited, RetentionPolicy::default(), "--retention-age 0d --retention-size 0B --idempotency-window 7d"),
+        ];
+        for (actual, backed_up, expected) in cases {
+            assert_eq!(list_missing_retention_options(actual, backed_up).join(" "), expected);
+        }
+    }
+}

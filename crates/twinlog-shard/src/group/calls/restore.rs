@@ -1,0 +1,96 @@
+//! Logs the steps of a restore from a backup, and keeps every other call out of the group until it is opened.
+
+use bytes::Bytes;
+use twinlog_consensus::CommitMode;
+use twinlog_proto::v1::call_reply::Result as Reply;
+use twinlog_proto::v1::{self as api, ErrorCode, RestorePhase, RestoreStep};
+use twinlog_state_machine::{RestoreAction, check_restored_command, decide_restore_step};
+
+use super::release::ReplyBasis;
+use crate::calls::{Call, Caller, EntryLocation};
+use crate::context::ShardContext;
+use crate::group::Group;
+
+impl Group {
+    /// Returns whether this replica leads a group that logs only the steps of a restore.
+    #[inline]
+    pub(crate) fn is_locked_for_restore(&self) -> bool {
+        self.leader_state.as_ref().is_some_and(|leader| leader.state.is_locked_for_restore())
+    }
+
+    pub(super) fn reject_during_restore(&self, context: &mut ShardContext, caller: Caller) {
+        let message = format!("group {} is being restored: `twinlog backup restore` must finish first", self.id);
+        let error = api::Error::not_applied(ErrorCode::RestoreInProgress, message);
+        context.refuse_call(caller, error.with_header(self.create_header(context)));
+    }
+
+    /// Every reply but that of `Inspect` waits until the whole log has two copies.
+    pub(super) fn start_restore_step(&mut self, context: &mut ShardContext, call: Call<api::RestoreRequest>) {
+        let Call { caller, request } = call;
+        if let Err(error) = self.log_restore_step(context, &request) {
+            return context.refuse_call(caller, error);
+        }
+        let state = self.get_leader_state();
+        let reply = api::RestoreReply {
+            header: Some(self.create_header(context)),
+            state: Some(state.get_restore_state()),
+            end_offset: state.get_next_offset(),
+            logical_time: state.get_logical_time(),
+        };
+        let entry = EntryLocation::from(self.replica.get_log().get_last_index());
+        let min_copies = if request.step() == RestoreStep::Inspect { 1 } else { 2 };
+        self.queue_reply(context, caller, Reply::Restore(reply.into()), ReplyBasis::ExistingEntries(entry), min_copies);
+    }
+
+    fn log_restore_step(
+        &mut self,
+        context: &mut ShardContext,
+        request: &api::RestoreRequest,
+    ) -> Result<(), api::Error> {
+        let action = decide_restore_step(self.get_leader_state(), request)?;
+        if action != RestoreAction::Nothing && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+            let message = format!("group {} has one copy, and a restore needs both", self.id);
+            return Err(api::Error::not_applied(ErrorCode::InsufficientCopies, message));
+        }
+        match action {
+            RestoreAction::Nothing => Ok(()),
+            RestoreAction::SetPhase(state) => self.log_restore_phase(context, state, request.min_logical_time),
+            RestoreAction::LogCommands(commands) => {
+                self.request_capacity(context, self.get_capacity(context, 2))?;
+                commands.into_iter().try_for_each(|command| {
+                    check_restored_command(self.get_leader_state(), &command)?;
+                    self.log_restore_command(context, command)
+                })
+            }
+        }
+    }
+
+    fn log_restore_phase(
+        &mut self,
+        context: &mut ShardContext,
+        state: api::RestoreState,
+        min_logical_time: u64,
+    ) -> Result<(), api::Error> {
+        if state.phase() == RestorePhase::Open {
+            let command = context.encoder.encode_seal(min_logical_time);
+            self.log_restore_command(context, command)?;
+        }
+        let command = context.encoder.encode_restore_phase(state);
+        self.log_restore_command(context, command)?;
+        if self.is_locked_for_restore() {
+            self.end_ledger(context);
+            self.serve_long_polls(context, |_| true);
+        } else {
+            self.resume_ledger(context);
+        }
+        Ok(())
+    }
+
+    fn log_restore_command(&mut self, context: &mut ShardContext, command: Bytes) -> Result<(), api::Error> {
+        if self.append_command_unchecked(context, command).is_some() {
+            return Ok(());
+        }
+        let error = self.create_leader_error(context, ErrorCode::Unavailable, "no longer leads");
+        Err(api::Error { outcome: api::Outcome::Unknown.into(), ..error })
+    }
+}

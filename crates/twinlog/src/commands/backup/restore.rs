@@ -1,0 +1,104 @@
+//! `twinlog backup restore`.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::Context;
+use twinlog_backup::{
+    RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
+};
+
+use super::common::StoreArguments;
+use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::output::{print_json, print_line};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Fill a new, empty cluster from a backup, or continue an interrupted restore
+///
+/// The cluster needs as many groups as the backup has, on any nodes. It rejects all calls of clients until every group
+/// is restored on two copies.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory. AWS_ variables configure S3
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// Restore the snapshot at this time, in RFC 3339 or Unix milliseconds [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
+    /// Stop once a group has been unavailable, or on one copy, for this long
+    #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Start although the disks cannot hold every backed-up record, because the backed-up trims free enough
+    #[arg(long)]
+    skip_disk_check: bool,
+    #[command(flatten)]
+    store: StoreArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    summary: RestoreSummary,
+    duration_s: f64,
+}
+
+/// An age is not accepted, because a repeated command must name the same snapshot.
+fn parse_time(text: &str) -> anyhow::Result<u64> {
+    let parse_date = || Some(humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64);
+    let time = text.parse().ok().or_else(parse_date);
+    time.context("expected a UTC time such as 2027-01-31T12:00:00Z, or Unix milliseconds")
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { from, until, timeout, skip_disk_check, store, output, cluster } = arguments;
+    let (start_time, progress) = (Instant::now(), Arc::<RestoreProgress>::default());
+    let (backup, client) = (store.open_backup(&from).await?, cluster.connect_client(CONNECT_TIMEOUT).await?);
+    let options = RestoreOptions { until, group_timeout: timeout, skips_disk_check: skip_disk_check };
+    let summary = tokio::select! {
+        result = backup.restore_cluster(&client, options, progress.clone()) => result?,
+        never = print_progress(&progress) => match never {},
+    };
+    let duration_s = start_time.elapsed().as_secs_f64();
+    if output.json {
+        return print_json(&Report { summary, duration_s });
+    }
+    let RestoreSummary { logical_time, generation, group_count, record_count, sent_bytes } = summary;
+    print_line(format_args!(
+        "restored {group_count} groups with {record_count} offsets to the snapshot at {}, on two copies\n\
+         sent {} MB in {duration_s:.1} s\n\
+         the groups are in generation {generation}: offsets that were read after the snapshot now name other records",
+        format_logical_time(logical_time),
+        sent_bytes / 1_000_000
+    ))
+}
+
+async fn print_progress(progress: &RestoreProgress) -> Infallible {
+    let mut last_sent_bytes = 0;
+    loop {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        let RestoreStatus { stage, done_count, total_count, sent_bytes } = progress.get_status();
+        let new_bytes = sent_bytes - std::mem::replace(&mut last_sent_bytes, sent_bytes);
+        let text = match stage {
+            RestoreStage::Planning => "inspecting the cluster and the backup".to_owned(),
+            RestoreStage::Checking => format!("checked {done_count} of {total_count} files"),
+            RestoreStage::Loading => format!(
+                "loaded {} of {} MB ({}%), at {:.0} MB/s",
+                done_count / 1_000_000,
+                total_count / 1_000_000,
+                100 * done_count / total_count.max(1),
+                new_bytes as f64 / 1e6 / PROGRESS_INTERVAL.as_secs_f64()
+            ),
+        };
+        match progress.take_last_failure() {
+            Some(cause) => eprintln!("{text}; retrying: {cause}"),
+            None => eprintln!("{text}"),
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! `twinlog backup restore` on real clusters. The simulator interrupts a restore at every other point.
+
+mod fixture;
+mod rehearsal;
+mod rejections;

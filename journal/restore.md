@@ -1,0 +1,39 @@
+# Restoring a backup
+
+## Problem
+
+An export and an import gave a ledger that was off by 170,320, paid a retried payment again, and had no statements. A restore must reproduce everything that the
+state machine has at one snapshot, on other nodes, at 200 MB/s, and must survive the end of any process.
+
+## How the data gets in
+
+| Option | Assessment |
+|---|---|
+| Appends through the public API | No offsets, timestamps, writers, declined payments or system records. |
+| Data directories that are built offline | One write instead of two. But the tool would run on every node, and would repeat the manifest, the registers and the rollback counters. Not built. |
+| A snapshot transfer from the tool to both replicas | The same gain. The tool would have to act as a peer with a term, which changes the protocol. Not built. |
+| **The original commands through the leader's log** | Replication, failover, flow control and the key index exist already. |
+
+The earlier loader (39093ce) restored only appends and refusals, without producers. With transfers that is not enough for a trimmed group: compaction drops outbox
+records, and only the state has the timer queues. So a base now brings its state, in parts, since one can exceed a message. Unlike there, a resumed restore never takes
+what the backup has gained, because all groups need one snapshot time.
+
+Keeping the original indexes would have saved their translation, but a compacted group can have billions of unused ones. Offsets have the same gaps. One append without
+records covers each, which showed that the memtable charged 48 bytes for each offset rather than each record.
+
+## The generation
+
+Old consumers must notice that offsets after the snapshot are reused, and the generation is what they check.
+
+| Option | Assessment |
+|---|---|
+| A forced recovery of every group, as in 39093ce and the design note | It archives 4,000 empty replicas, and marks all channels for comparison. A node that is killed after its register write leaves a group that answers nothing. Each credit costs two lookups for good. |
+| `cluster init` with a generation | The operator would have to name the backup twice. |
+| **A generation in the replicated state** | No change of the protocol, and no further state in which a kill can happen. The price is that a replica has two generations until its next forced recovery. |
+
+## What was left out
+
+- A resumed run reads the files of unfinished partitions again, and sends only what is missing. Skipping them would need the stream's state in the group. It omits the
+  first run's check instead, so it reads no more than a new run.
+- Expiries of idempotency keys name indexes, and are dropped. A key may thus be remembered for longer, which the API allows.
+- The restore does not edit the metadata, so it needs no access to the witness. It rejects a retention policy that would delete more than the old one.
