@@ -73,7 +73,7 @@ They were not measured one by one. The saturated workload still takes one round 
 rose from 0.4 to 0.7 s in the limited workload, and from 3.0 to 4.2 s in the saturated one.
 
 With the reads that prepare a takeover (`takeover-preparation.md`), the limited workload stalled for 5.3 s in one run. Their second round adds up to 256 calls, so a round now grows
-only as far as the duration of the previous one allows. That was not measured.
+only as far as the duration of the previous one allows. One run of a debug build on a busy machine, at a quarter of the rate, then stalled for 4.9 s.
 
 `many-nodes` on one etcd member still stalls for 3.5 to 5.1 s. The machine has 22 to 27 of its 32 cores busy, and a batch takes 0.3 to 1.5 s. In one run leaders replaced 3,064 holders, so the
 acknowledgement timeout now grows by four round trips of a slow witness. That was not measured.
