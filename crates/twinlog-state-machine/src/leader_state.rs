@@ -13,6 +13,10 @@ use crate::{
 
 /// An overlay with more rows is rebuilt once half of its entries have committed, so that it stays in the CPU's cache.
 const MAX_OVERLAY_ROW_COUNT: usize = 512;
+/// Up to this many unapplied entries, of this size, are searched without an overlay for up to this many keys.
+const MAX_SEARCHED_ENTRY_COUNT: usize = 3;
+const MAX_SEARCHED_COMMAND_BYTES: usize = 2048;
+const MAX_SEARCHED_KEY_COUNT: usize = 16;
 /// The rows of four payments.
 const INITIAL_OVERLAY_CAPACITY: usize = 12;
 
@@ -79,8 +83,13 @@ impl LeaderState {
         values: &mut [Option<IndexValue>],
     ) {
         let applied_index = log.get_applied_state().0;
-        if log.get_entries_after(applied_index).next().is_none() {
-            return;
+        let is_searchable = |(entry_index, entry)| {
+            entry_index < MAX_SEARCHED_ENTRY_COUNT
+                && queries.len() <= MAX_SEARCHED_KEY_COUNT
+                && get_command_bytes(entry).is_none_or(|command| command.len() <= MAX_SEARCHED_COMMAND_BYTES)
+        };
+        if self.overlay.is_none() && log.get_entries_after(applied_index).enumerate().all(is_searchable) {
+            return log.get_entries_after(applied_index).for_each(|entry| search_entry(entry, queries, values));
         }
         let overlay = self.overlay.get_or_insert_with(|| Overlay::new(applied_index.get_next()));
         for entry in log.get_entries_after(overlay.indexes.end.get_previous()) {
@@ -89,6 +98,24 @@ impl LeaderState {
         for (query, value) in queries.iter().zip(values) {
             overlay.update_value(log, query, value);
         }
+    }
+}
+
+/// Replaces the `values` of those `queries` for which `entry` has a row.
+fn search_entry(entry: &Entry, queries: &[IndexQuery<'_>], values: &mut [Option<IndexValue>]) {
+    visit_index_rows(entry, |key, target| {
+        for (query, value) in queries.iter().zip(&mut *values).filter(|(query, _)| query.key == key) {
+            *value = read_row(target, query, get_command_bytes(entry));
+        }
+    });
+}
+
+/// Returns the answer to `query` from a row of `command`.
+fn read_row(target: RowTarget, query: &IndexQuery<'_>, command: Option<&Bytes>) -> Option<IndexValue> {
+    match (target, query.key) {
+        (RowTarget::Tombstone { .. }, _) => None,
+        (_, IndexKey::ExpiredProducer(_)) => target.read_value(None),
+        _ => target.read_value(command.filter(|_| query.needs_entry)),
     }
 }
 
@@ -136,10 +163,7 @@ impl Overlay {
         // A key has two rows if its later one has replaced an applied row of another key with the same hash.
         let rows = self.rows.iter_hash(hash).filter(|row| has_key(row));
         let Some(row) = rows.max_by_key(|row| (row.index, row.key_range.start)) else { return };
-        *value = match row.target {
-            RowTarget::Tombstone { .. } => None,
-            target => target.read_value(row.get_unapplied_command(log).filter(|_| query.needs_entry)),
-        };
+        *value = read_row(row.target, query, row.get_unapplied_command(log));
     }
 
     fn is_redundant(&self, commit_index: LogIndex) -> bool {
