@@ -122,7 +122,11 @@ impl EventLoop {
             Event::Peer(event) => self.io.peers.handle_event(event),
             Event::Calls { client_id, calls, .. } => {
                 let metadata = LazyCell::new(|| self.io.metadata.get_cache().get_current().unwrap_or_default());
-                let find_group = |request: &Request| request.validate_and_resolve_group(&metadata).ok();
+                let find_group = |request: &Request| match request {
+                    // The shard validates the call. Here that would load its records into the cache too early.
+                    Request::Append(append) if append.group.is_some() => append.group,
+                    _ => request.validate_and_resolve_group(&metadata).ok(),
+                };
                 let calls = self.call_queue.admit_calls(now.into_std(), client_id, calls, find_group);
                 Some(Input::Calls { client_id, calls })
             }
