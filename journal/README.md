@@ -28,6 +28,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Runs on separate machines](separate-machines.md)
 - [The deterministic simulation](simulation.md)
 - [Measuring and checking transfers](transfer-benchmark.md)
+- [Cache misses of transfers](transfer-cost.md)
 - [Telling a damaged end of the WAL from a torn one](wal-sector-checksums.md)
 
 ## Protocol and failover

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 const CACHE_LINE_BYTES: usize = 64;
+const PAGE_BYTES: usize = 4096;
 /// The most bytes that one hint loads.
 const MAX_PREFETCH_BYTES: usize = 1280;
 
@@ -29,6 +30,10 @@ pub fn prefetch_front<T>(queue: &VecDeque<T>) {
 
 #[inline]
 fn prefetch_bytes(start: *const u8, byte_count: usize) {
+    // The pointer of an empty collection is unmapped, so each of its hints would walk the page tables.
+    if start.addr() < PAGE_BYTES {
+        return;
+    }
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     for offset in (0..misalignment + byte_count.min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
         branches::prefetch_read_data::<u8, 0>(start.wrapping_sub(misalignment).wrapping_add(offset));

@@ -55,6 +55,17 @@ impl GroupScheduler {
         self.ready_groups.pop_front()
     }
 
+    /// Iterates over the groups that [`Self::pop_ready_group`] returns next.
+    pub fn iterate_ready_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.ready_groups.iter().copied()
+    }
+
+    /// Iterates over the groups of the writes that [`Self::pop_durable_write`] returns next.
+    pub fn iterate_flushed_groups(&self, durable_sequence: WriteSequence) -> impl Iterator<Item = GroupId> {
+        let writes = self.unflushed_writes.iter().take_while(move |write| write.sequence <= durable_sequence);
+        writes.map(|write| write.handle.group_id)
+    }
+
     pub fn push_unflushed_write(&mut self, write: UnflushedWrite) {
         self.unflushed_writes.push_back(write);
     }

@@ -89,7 +89,9 @@ impl Shard {
         context.update_unready_reason(context.peers.rack_cut.is_cut() && self.groups.list_groups().all(is_fenced));
         for group_id in context.scheduler.take_call_timers() {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
-            group.expire_calls(context);
+            if !group.calls.is_empty() {
+                group.expire_calls(context);
+            }
             group.has_call_timer = !group.calls.is_empty();
             if group.has_call_timer {
                 context.scheduler.start_call_timer(group_id);

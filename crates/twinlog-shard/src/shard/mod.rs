@@ -40,6 +40,7 @@ use twinlog_storage::{Event, Storage, WriteSequence};
 use self::feeds::FeedTable;
 use self::generations::GenerationCheck;
 use self::maintenance::MaintenanceState;
+use self::prefetch::PREFETCH_BATCH_SIZE;
 use self::status_requests::StatusRequest;
 use crate::context::ShardContext;
 use crate::group::table::GroupTable;
@@ -237,7 +238,11 @@ impl Shard {
     }
 
     fn advance_ready_groups(&mut self) {
-        while let Some(group_id) = self.context.scheduler.pop_ready_group() {
+        for batch_index in (0..PREFETCH_BATCH_SIZE).cycle() {
+            if batch_index == 0 {
+                self.prefetch_for_ready_groups();
+            }
+            let Some(group_id) = self.context.scheduler.pop_ready_group() else { return };
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.process_changes(&mut self.context);
                 self.feeds.record_change(group_id);
@@ -297,7 +302,11 @@ impl Shard {
     }
 
     fn handle_writes_durable(&mut self, sequence: WriteSequence) {
-        while let Some(write) = self.context.scheduler.pop_durable_write(sequence) {
+        for batch_index in (0..PREFETCH_BATCH_SIZE).cycle() {
+            if batch_index == 0 {
+                self.prefetch_for_durable_writes(sequence);
+            }
+            let Some(write) = self.context.scheduler.pop_durable_write(sequence) else { break };
             if let Some(group) = self.groups.get_by_handle(write.handle) {
                 group.step_replica(&mut self.context, |replica, step_context| {
                     replica.handle_writes_durable(step_context, write.write_id)

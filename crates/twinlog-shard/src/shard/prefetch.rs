@@ -6,7 +6,7 @@ use twinlog_consensus::{GroupId, prefetch_value};
 use twinlog_proto::v1 as api;
 use twinlog_proto::v1::call::Request;
 use twinlog_state_machine::{Delivery, IndexKey, ProducerId};
-use twinlog_storage::{CommitPrefetchStep, GroupLog};
+use twinlog_storage::{CommitPrefetchStep, GroupLog, WriteSequence};
 
 use super::Shard;
 use crate::channels::message::{AttemptTag, DeliveryReply};
@@ -27,14 +27,17 @@ impl Shard {
             _ => None,
         });
         let batch = self.prefetch_groups(appends);
-        for (group, _, append) in &batch {
+        for (group, log, append) in &batch {
+            log.prefetch_for_commit(CommitPrefetchStep::Tables);
             prefetch_value(&append.idempotency_key[..]);
             group.leader_state.as_ref().inspect(|leader| leader.state.prefetch_producers());
             prefetch_value(&append.records[..]);
             prefetch_value(append.producer_id.as_str());
             append.transfer.as_deref().inspect(|transfer| prefetch_value(*transfer));
         }
-        for (group, _, append) in &batch {
+        for (group, log, append) in &batch {
+            log.prefetch_for_commit(CommitPrefetchStep::Command);
+            append.transfer.as_deref().inspect(|transfer| prefetch_value(&transfer.credits[..]));
             for record in append.records.iter().take(MAX_PREFETCHED_KEY_COUNT) {
                 prefetch_value(&record.key[..]);
                 prefetch_value(&record.value[..]);
@@ -65,17 +68,47 @@ impl Shard {
 
     /// Prefetches for the acknowledgements among `replies`.
     pub(crate) fn prefetch_for_delivery_replies(&self, replies: &[(AttemptTag, DeliveryReply)]) {
-        let groups = replies.iter().filter_map(|(tag, _)| self.groups.get(tag.source_group));
-        groups.clone().for_each(Group::prefetch_ledger);
-        groups.flat_map(|group| &group.leader_state).for_each(|leader| leader.state.get_ledger().prefetch_outbox_end());
+        let batch = replies.iter().filter_map(|(tag, _)| Some((self.groups.get(tag.source_group)?, tag)));
+        batch.clone().for_each(|(group, _)| group.prefetch_ledger_pointers());
+        batch.clone().for_each(|(group, _)| group.prefetch_ledger());
+        batch.clone().for_each(|(group, _)| group.prefetch_pending_credits());
+        batch.for_each(|(group, tag)| group.prefetch_channel(tag.destination_group));
     }
 
-    /// Prefetches for the credits of `deliveries`.
+    /// Prefetches the inboxes of `deliveries`. Their keys follow once the groups are ready.
     pub(crate) fn prefetch_for_deliveries(&self, deliveries: &[(AttemptTag, Delivery)]) {
-        let batch = self.prefetch_groups(deliveries.iter().map(|(tag, delivery)| (tag.destination_group, delivery)));
-        self.context.storage.prefetch_lookups(batch.iter().flat_map(|&(_, log, delivery)| {
-            delivery.iterate_keys().take(MAX_PREFETCHED_KEY_COUNT).map(move |key| (log, IndexKey::Record(key)))
-        }));
+        let groups = deliveries.iter().filter_map(|(tag, _)| self.groups.get(tag.destination_group));
+        groups.clone().for_each(Group::prefetch_ledger_pointers);
+        groups.clone().for_each(Group::prefetch_ledger);
+        groups.for_each(Group::prefetch_inbox);
+    }
+
+    /// Prefetches for the next batch of ready groups. An iteration under load has evicted them since their input.
+    pub(crate) fn prefetch_for_ready_groups(&self) {
+        let group_ids = self.context.scheduler.iterate_ready_groups().take(PREFETCH_BATCH_SIZE);
+        let batch = self.prefetch_groups(group_ids.map(|group_id| (group_id, ())));
+        for (group, log, ()) in &batch {
+            log.prefetch_for_commit(CommitPrefetchStep::Tables);
+            group.prefetch_inbox();
+            group.prefetch_pending_credits();
+        }
+        batch.iter().for_each(|(_, log, ())| log.prefetch_for_commit(CommitPrefetchStep::Command));
+        let mut keys = smallvec::SmallVec::<[_; PREFETCH_BATCH_SIZE]>::new();
+        for &(group, log, ()) in &batch {
+            let group_keys = group.iterate_inbox().flat_map(Delivery::iterate_keys).take(MAX_PREFETCHED_KEY_COUNT);
+            group_keys.for_each(|key| keys.push((log, IndexKey::Record(key))));
+        }
+        self.context.storage.prefetch_lookups(keys.iter().copied());
+        batch.iter().for_each(|(group, ..)| group.prefetch_inbox_channel());
+    }
+
+    /// Prefetches for the next batch of the writes up to `sequence`.
+    pub(crate) fn prefetch_for_durable_writes(&self, sequence: WriteSequence) {
+        let group_ids = self.context.scheduler.iterate_flushed_groups(sequence).take(PREFETCH_BATCH_SIZE);
+        let groups: smallvec::SmallVec<[_; PREFETCH_BATCH_SIZE]> =
+            group_ids.filter_map(|group_id| self.groups.get(group_id)).collect();
+        groups.iter().for_each(|group| prefetch_value(*group));
+        groups.iter().for_each(|group| group.replica.prefetch_buffers());
     }
 
     /// Prefetches for a peer's messages about `group_ids`, which usually append or commit entries.

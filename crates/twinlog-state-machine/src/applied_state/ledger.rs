@@ -14,6 +14,9 @@ use crate::{ChannelPosition, CommandHeader, CreditRef, Record, RecordAttributes,
 /// Further rejected credits join the last range, so the age of the oldest one can be overstated.
 const MAX_REJECTED_RANGE_COUNT: usize = 64;
 
+/// A search compares this many of the last credits, before it bisects the outbox.
+const LINEAR_SEARCH_CREDIT_COUNT: usize = 16;
+
 /// A debited credit that its destination has not been logged to have on two copies.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutboxCredit {
@@ -120,10 +123,16 @@ impl LedgerState {
 
     fn count_credits_before(&self, sequence: u64) -> usize {
         // Nearly every search is for one of the last credits, and each step of a binary search misses the CPU's cache.
-        match self.outbox.iter().rev().take(4).position(|credit| credit.sequence < sequence) {
+        match self.outbox.iter().rev().take(LINEAR_SEARCH_CREDIT_COUNT).position(|credit| credit.sequence < sequence) {
             Some(later_count) => self.outbox.len() - later_count,
             None => self.outbox.partition_point(|credit| credit.sequence < sequence),
         }
+    }
+
+    /// Starts to load what the search for one of the newest credits reads.
+    #[inline]
+    pub fn prefetch_last_credits(&self) {
+        self.outbox.iter().rev().take(3).for_each(prefetch_value);
     }
 
     /// Starts to load the last credit and the slot of the next one into the CPU's cache.

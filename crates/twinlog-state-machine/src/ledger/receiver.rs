@@ -50,6 +50,12 @@ impl CreditReceiver {
         }
     }
 
+    /// Loads the channel of `delivery` into the CPU's cache, like [`crate::CreditSender::prefetch_channel`].
+    #[inline]
+    pub fn prefetch_channel(&self, delivery: &Delivery) {
+        self.recent_channels.get(&delivery.source_group).inspect(|channel| twinlog_core::prefetch_value(*channel));
+    }
+
     pub fn has_recent_channels(&self) -> bool {
         !self.recent_channels.is_empty()
     }

@@ -111,6 +111,12 @@ impl CreditSender {
         }
     }
 
+    /// Loads a channel into the CPU's cache. The map exposes no address, but the misses of consecutive calls overlap.
+    #[inline]
+    pub fn prefetch_channel(&self, destination_group: u32) {
+        self.channels.get(&destination_group).inspect(|channel| twinlog_core::prefetch_value(*channel));
+    }
+
     /// Adds the new credits of the outbox to their channels. Call it after each debit.
     pub fn add_new_credits(&mut self, ledger: &LedgerState) {
         for credit in ledger.iterate_credits_from(self.next_sequence) {

@@ -24,6 +24,8 @@ const MAX_UNINDEXED_RECORD_COUNT: u64 = 4 * MAX_UNINDEXED_ENTRY_COUNT;
 
 /// About the size of a payment's command up to its last key.
 const COMMAND_PREFIX_BYTES: usize = 128;
+/// About the size of the balances and system records that end a transfer's command.
+const COMMAND_SUFFIX_BYTES: usize = 160;
 
 /// The steps of [`GroupLog::prefetch_for_commit`], in order.
 #[derive(Clone, Copy, Debug)]
@@ -124,7 +126,11 @@ impl GroupLog {
     pub(crate) fn prefetch_command(&self, index: LogIndex) {
         if let Some(command) = self.memtable.get_entries_after(index.get_previous()).next().and_then(get_command_bytes)
         {
-            prefetch_value(&command[..command.len().min(COMMAND_PREFIX_BYTES)]);
+            let (prefix, rest) = command.split_at(command.len().min(COMMAND_PREFIX_BYTES));
+            prefetch_value(prefix);
+            if self.state.has_ledger() {
+                prefetch_value(&rest[rest.len().saturating_sub(COMMAND_SUFFIX_BYTES)..]);
+            }
         }
     }
 

@@ -74,8 +74,11 @@ impl Memtable {
     /// Starts to load the slot after `index`. If `index` is the last, that is the memory of the next entry.
     #[inline]
     pub fn prefetch_slot_after(&self, index: LogIndex) {
-        let position = index.0.saturating_sub(self.get_frozen_index().0) as usize;
-        prefetch_address(self.active.as_ptr().wrapping_add(position));
+        let (slots, position) = match index.0.checked_sub(self.get_frozen_index().0) {
+            Some(position) => (&self.active[..], position),
+            None => (self.get_frozen(), index.0.saturating_sub(self.start.index.0)),
+        };
+        prefetch_address(slots.as_ptr().wrapping_add(position as usize));
     }
 
     /// Returns the end of the log before the first entry.

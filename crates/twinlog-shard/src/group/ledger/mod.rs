@@ -116,6 +116,14 @@ impl Group {
         }
     }
 
+    /// Starts to load what [`Self::prefetch_ledger`] reads.
+    #[inline]
+    pub fn prefetch_ledger_pointers(&self) {
+        prefetch_value(&self.ledger);
+        prefetch_value(&self.leader_state);
+        prefetch_value(&self.is_ready);
+    }
+
     /// Starts to load what [`Self::advance_ledger`] needs into the CPU's cache.
     #[inline]
     pub fn prefetch_ledger(&self) {

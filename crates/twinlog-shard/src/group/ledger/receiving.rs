@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::task::Poll;
 
-use twinlog_consensus::{LogIndex, NodeId, ReadRound, ReadStatus};
+use twinlog_consensus::{LogIndex, NodeId, ReadRound, ReadStatus, prefetch_front};
 use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery};
 
 use super::LedgerLeader;
@@ -75,6 +75,27 @@ impl LedgerLeader {
 }
 
 impl Group {
+    /// Starts to load the first delivery and the first acknowledgement. It follows [`Self::prefetch_ledger`].
+    #[inline]
+    pub fn prefetch_inbox(&self) {
+        if let Some(ledger) = &self.ledger {
+            prefetch_front(&ledger.inbox.deliveries);
+            prefetch_front(&ledger.acknowledgements);
+        }
+    }
+
+    /// Loads the channel of the first delivery. It follows [`Self::prefetch_inbox`].
+    #[inline]
+    pub fn prefetch_inbox_channel(&self) {
+        if let (Some(ledger), Some(delivery)) = (&self.ledger, self.iterate_inbox().next()) {
+            ledger.receiver.prefetch_channel(delivery);
+        }
+    }
+
+    pub fn iterate_inbox(&self) -> impl Iterator<Item = &Delivery> {
+        self.ledger.iter().flat_map(|ledger| &ledger.inbox.deliveries).map(|(_, delivery)| delivery)
+    }
+
     /// Queues `delivery` for the end of the loop iteration, so that all deliveries of that iteration share one entry.
     pub fn accept_delivery(&mut self, context: &mut ShardContext, address: ReplyAddress, delivery: Delivery) {
         self.start_ledger(context);

@@ -95,6 +95,10 @@ impl Progress {
         let keys = self.keys.as_slice();
         let keys = self.single_key_index.map_or(keys, |index| &keys[index..=index]);
         let queries: SmallVec<[_; 4]> = keys.iter().map(RowKey::to_query).collect();
+        if queries.len() > 1 {
+            let log = context.get_log(group_id);
+            context.storage.prefetch_lookups(queries.iter().map(|query| (log, query.key)));
+        }
         match context.storage.read_index(group_id, &queries, keys.len() * MAX_ROW_BYTES) {
             Ok(Lookup::Ready(values)) => Some(Ok(values)),
             Ok(Lookup::Pending(read_id)) => {

@@ -43,6 +43,22 @@ impl LedgerLeader {
 }
 
 impl Group {
+    /// Starts to load the newest credits, if one is pending. It follows [`Self::prefetch_ledger`].
+    #[inline]
+    pub fn prefetch_pending_credits(&self) {
+        if let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state)
+            && ledger.sender.get_pending_count() > 0
+        {
+            leader.state.get_ledger().prefetch_last_credits();
+        }
+    }
+
+    /// Loads the channel to `destination_group`. It follows [`Self::prefetch_ledger`].
+    #[inline]
+    pub fn prefetch_channel(&self, destination_group: GroupId) {
+        self.ledger.as_ref().inspect(|ledger| ledger.sender.prefetch_channel(destination_group.0));
+    }
+
     /// Follows each command that may have changed the outbox.
     #[inline]
     pub(in crate::group) fn track_outbox(&mut self, context: &mut ShardContext) {

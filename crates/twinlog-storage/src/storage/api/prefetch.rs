@@ -17,7 +17,7 @@ impl Storage {
         let mut hashed_keys = SmallVec::<[_; 64]>::new();
         keys.for_each(|(log, key)| {
             let hash = self.context.disk.key_hasher.hash_index_key(key);
-            let is_cacheable = matches!(key, IndexKey::Record(_));
+            let is_cacheable = matches!(key, IndexKey::Record(_) | IndexKey::System(_));
             log.keys.prefetch_slot(hash);
             prefetch_value(&*log.stored.layout);
             if is_cacheable {
