@@ -146,6 +146,8 @@ fn convert_page(mut series: Series, page: ReadEntriesReply) -> Result<(Series, V
         items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
     }
     (series.last_index, series.last_epoch) = (page.last_index, page.last_epoch.map(convert_epoch));
+    // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
+    series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
     Ok((series, items))
 }
 

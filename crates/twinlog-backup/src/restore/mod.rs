@@ -40,6 +40,8 @@ pub struct RestoreSummary {
     /// That of the snapshot.
     pub logical_time: u64,
     pub generation: u64,
+    /// Whether the backup has seen a forced recovery or an earlier restore, so that the channels need a comparison.
+    pub had_recovery: bool,
     pub group_count: usize,
     /// The sum of the groups' next offsets.
     pub record_count: u64,
@@ -138,6 +140,7 @@ impl Backup {
         Ok(RestoreSummary {
             logical_time: source.logical_time,
             generation: source.generation,
+            had_recovery: source.had_recovery,
             group_count: replies.len(),
             record_count: replies.iter().map(|reply| reply.end_offset).sum(),
             sent_bytes: target.progress.get_status().sent_bytes,

@@ -11,10 +11,13 @@ use twinlog_backup::{
 
 use super::common::StoreArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
+use crate::commands::data::repair::{RepairOptions, repair_channels};
 use crate::output::{print_json, print_line};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Rejects Unix seconds, which would restore the empty snapshot of 1970.
+const MIN_UNIX_MS: u64 = 100_000_000_000;
 
 /// Fill a new, empty cluster from a backup, or continue an interrupted restore
 ///
@@ -47,12 +50,14 @@ struct Report {
     #[serde(flatten)]
     summary: RestoreSummary,
     duration_s: f64,
+    /// Those that the repair has corrected.
+    channels: Vec<serde_json::Value>,
 }
 
 /// An age is not accepted, because a repeated command must name the same snapshot.
 fn parse_time(text: &str) -> anyhow::Result<u64> {
     let parse_date = || Some(humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64);
-    let time = text.parse().ok().or_else(parse_date);
+    let time = text.parse().ok().filter(|time| *time >= MIN_UNIX_MS).or_else(parse_date);
     time.context("expected a UTC time such as 2027-01-31T12:00:00Z, or Unix milliseconds")
 }
 
@@ -66,10 +71,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         never = print_progress(&progress) => match never {},
     };
     let duration_s = start_time.elapsed().as_secs_f64();
-    if output.json {
-        return print_json(&Report { summary, duration_s });
+    if !output.json {
+        print_summary(summary, duration_s)?;
     }
-    let RestoreSummary { logical_time, generation, group_count, record_count, sent_bytes } = summary;
+    let (mut channels, mut repair_result) = (Vec::new(), Ok(()));
+    // The snapshot can be from between the loss of a forced recovery and its repair.
+    if summary.had_recovery {
+        repair_result = repair_channels(&client, RepairOptions::default(), output.json.then_some(&mut channels)).await;
+    }
+    if output.json {
+        print_json(&Report { summary, duration_s, channels })?;
+    }
+    repair_result
+        .context("the groups are restored, but the trial balance can be wrong until `twinlog credits repair` succeeds")
+}
+
+fn print_summary(summary: RestoreSummary, duration_s: f64) -> anyhow::Result<()> {
+    let RestoreSummary { logical_time, generation, group_count, record_count, sent_bytes, .. } = summary;
     print_line(format_args!(
         "restored {group_count} groups with {record_count} offsets to the snapshot at {}, on two copies\n\
          sent {} MB in {duration_s:.1} s\n\

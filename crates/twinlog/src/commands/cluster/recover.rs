@@ -1,12 +1,12 @@
 //! `twinlog cluster recover`.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use twinlog_cluster::{
-    AdminClient, ClusterError, GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
+    AdminClient, ClusterError, GroupSelection, NodeReports, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
     execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
     select_unavailable_groups, wait_for_tail_checks,
 };
@@ -17,6 +17,10 @@ use super::inspect_selected_cluster;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::commands::data::repair::{RepairOptions, repair_channels};
 use crate::output::{print_json, print_line};
+
+/// How long the repair waits for a group without a leader, which may only be changing it.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Make unavailable groups continue from one replica. With --accept-data-loss, this can lose acknowledged writes
 ///
@@ -169,13 +173,30 @@ struct ChannelRepairStep<'a> {
 }
 
 impl ChannelRepairStep<'_> {
+    /// Returns the reports once every group has a leader, no repair needs that, or [`LEADER_TIMEOUT`] has passed.
+    async fn wait_for_leaders(&self, metadata: &ClusterMetadata) -> NodeReports {
+        let start_time = Instant::now();
+        loop {
+            let reports = self.admin.collect_reports(metadata).await;
+            let mut statuses = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
+            if self.is_skipped
+                || statuses.all(|status| status.ledger_group_count == 0)
+                || index_leaders(metadata, &reports).len() == metadata.groups.len()
+                || start_time.elapsed() >= LEADER_TIMEOUT
+            {
+                return reports;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Repairs the channels of the recovered groups if all groups are available, and otherwise says that this is due.
     async fn run_repair(
         &self,
         metadata: &ClusterMetadata,
         json_channels: Option<&mut Vec<Value>>,
     ) -> anyhow::Result<()> {
-        let reports = self.admin.collect_reports(metadata).await;
+        let reports = self.wait_for_leaders(metadata).await;
         let statuses = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
         let has_transfers = statuses.clone().any(|status| status.ledger_group_count > 0);
         let unavailable_count = metadata.groups.len() - index_leaders(metadata, &reports).len();

@@ -1,10 +1,10 @@
-//! The clusters and backups that a restore rejects, and the continuation of an interrupted one.
+//! The clusters and backups that a restore rejects, its choice of a snapshot, and its continuation.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use twinlog_client::{AppendRequest, Client, ErrorCode, NewRecord, ReadRequest};
-use twinlog_proto::v1::{RestoreReply, RestoreRequest, RestoreSource, RestoreStep};
+use twinlog_proto::v1::{RestoreReply, RestoreRequest, RestoreSource, RestoreStep, TrimReply, TrimRequest};
 use twinlog_tools::wait::wait_until;
 
 use super::fixture::{TestBackup, assert_failure, wait_for_report};
@@ -63,6 +63,7 @@ async fn rejected_restore_leaves_the_cluster_unchanged() {
     let client = cluster.connect_client().await;
     assert_failure(backup.start_restore(&cluster, &["--until", "2999-01-01T00:00:00Z"]), "has no snapshot at 2999")
         .await;
+    assert_failure(backup.start_restore(&cluster, &["--until", "1799510761"]), "Unix milliseconds").await;
     let path = directory.path().join("log/0000/000000000001.parquet");
     let intact_contents = std::fs::read(&path).unwrap();
     std::fs::write(&path, [&intact_contents[..10], &[!intact_contents[10]], &intact_contents[11..]].concat()).unwrap();
@@ -100,4 +101,35 @@ async fn interrupted_restore_continues_at_its_snapshot_after_the_backup_has_grow
     let is_late = |output: &&std::process::Output| String::from_utf8_lossy(&output.stderr).contains("is complete");
     assert!(!successes.is_empty() && failures.iter().all(is_late), "{outputs:?}");
     assert_eq!(read_end_offset(&client).await, Ok(2));
+}
+
+#[tokio::test]
+async fn snapshot_excludes_a_later_trim_of_an_idle_group() {
+    let directory = TempDir::new().unwrap();
+    let (original, backup, _) = create_backup(&directory).await;
+    let until = UNIX_EPOCH.elapsed().unwrap().as_millis().to_string();
+    // This exceeds the error of the nodes' clocks.
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let trim = TrimRequest { before_offset: 2, ..Default::default() };
+    TrimReply::try_from(original.connect_client().await.execute(trim, CONDITION_TIMEOUT).await).unwrap();
+    backup.copy_once(&original).await;
+    let cluster = TestCluster::start(2, GROUP_COUNT).await;
+    wait_for_report(backup.start_restore(&cluster, &["--until", &until])).await;
+    assert_eq!(read_end_offset(&cluster.connect_client().await).await, Ok(2));
+}
+
+#[tokio::test]
+async fn backup_that_starts_before_a_restore_has_no_earlier_snapshot() {
+    let [directory, new_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (_, backup, first_time) = create_backup(&directory).await;
+    let new_backup = TestBackup { url: new_directory.path().display().to_string(), environment: Vec::new() };
+    let cluster = TestCluster::start(2, GROUP_COUNT).await;
+    new_backup.copy_once(&cluster).await;
+    wait_for_report(backup.start_restore(&cluster, &[])).await;
+    new_backup.copy_once(&cluster).await;
+    drop(cluster);
+    let cluster = TestCluster::start(2, GROUP_COUNT).await;
+    assert_failure(new_backup.start_restore(&cluster, &["--until", &first_time]), "has no snapshot at").await;
+    wait_for_report(new_backup.start_restore(&cluster, &[])).await;
+    assert_eq!(read_end_offset(&cluster.connect_client().await).await, Ok(2));
 }
