@@ -30,7 +30,8 @@ with one seed. The scenario `omit_last_calls` shows that the checker can fail.
 
 ## Bugs
 
-1. A restore to a time between the loss of a rack and its repair succeeded with a trial balance of -13,427,965 and 64 disagreeing channels. The command now ends with the repair.
+1. A restore to a time between the loss of a rack and its repair succeeded with a trial balance of -13,427,965 and 64 disagreeing channels. The command now ends with a repair of all channels. A first fix that
+   compared only the unchecked groups failed the same test.
 2. A restore to a time before a mistaken trim lacked the records, because a trim has no logical time. A leader with a holding cursor now seals the group before each trim.
    Giving the trim the time of the next entry would need a look-ahead across files, and would not correct a base.
 3. A backup that started before a restore offered snapshots from before its end, which are empty or have only some groups. Each page now raises the series' first time.
@@ -41,7 +42,8 @@ with one seed. The scenario `omit_last_calls` shows that the checker can fail.
 
 ## Open
 
-- A restore that is killed after it has opened the groups and before its repair ends reports "is complete" when repeated. `twinlog credits repair` must then follow.
+- A restore that is killed after it has opened the groups and before its repair ends reports "is complete" when repeated. `twinlog credits repair --all` must then follow.
+  Restored groups do not report the original's recovery marks, so only `TwinlogChannelStopped` can alert, and a repair of trimmed logs lacks the time of the loss.
 - Clients can reach the new cluster before the restore locks it. The retry of a paid transfer got `OVERDRAFT` there, and its original reply after the restore.
 - The expiry of a producer and the commit of a cursor have no logical time either, so a snapshot of an idle group can have a later one.
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
+use clap::{Args, Command, FromArgMatches};
 use twinlog_backup::{
     RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
 };
@@ -77,13 +78,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (mut channels, mut repair_result) = (Vec::new(), Ok(()));
     // The snapshot can be from between the loss of a forced recovery and its repair.
     if summary.had_recovery {
-        repair_result = repair_channels(&client, RepairOptions::default(), output.json.then_some(&mut channels)).await;
+        // A restored group does not report the recoveries of the original cluster, so all channels are compared.
+        let matches = RepairOptions::augment_args(Command::new("repair")).try_get_matches_from(["repair", "--all"])?;
+        let options = RepairOptions::from_arg_matches(&matches)?;
+        repair_result = repair_channels(&client, options, output.json.then_some(&mut channels)).await;
     }
     if output.json {
         print_json(&Report { summary, duration_s, channels })?;
     }
-    repair_result
-        .context("the groups are restored, but the trial balance can be wrong until `twinlog credits repair` succeeds")
+    repair_result.context(
+        "the groups are restored, but the trial balance can be wrong until `twinlog credits repair --all` succeeds",
+    )
 }
 
 fn print_summary(summary: RestoreSummary, duration_s: f64) -> anyhow::Result<()> {
