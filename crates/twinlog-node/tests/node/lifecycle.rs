@@ -70,10 +70,11 @@ async fn metrics_count_calls_and_cover_the_alert_rules() {
         assert!(metrics.contains(expected), "{expected} is not in {metrics}");
     }
     let alert_words = include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
-    // The tests of the CAS service and of the relays cover the metrics of those processes.
-    for name in alert_words.filter(|word| {
-        word.starts_with("twinlog_") && !word.starts_with("twinlog_cas_") && !word.starts_with("twinlog_relay_")
-    }) {
+    // The tests of the CAS service, of the relays and of the backup cover the metrics of those processes.
+    let other_prefixes = ["twinlog_cas_", "twinlog_relay_", "twinlog_backup_"];
+    for name in alert_words
+        .filter(|word| word.starts_with("twinlog_") && !other_prefixes.iter().any(|prefix| word.starts_with(prefix)))
+    {
         assert!(
             metrics.contains(&format!("\n{name} ")) || metrics.contains(&format!("\n{name}{{")),
             "{name} is missing"
