@@ -38,6 +38,14 @@ Three alternating runs on a quiet machine with 32 cores and 8 nodes, without LTO
 
 Payments gain nothing measurable. The CPU time at a fixed rate does not fall, probably because faster iterations take smaller batches.
 
+Each change's own gain is unknown. Two saturated nodes on a busy machine, with temporary switches, showed no gain at all, and their rates followed the steal time.
+Change 2 has unsafe code, so it should be measured alone on a quiet machine, and removed if it gains nothing.
+
+| Changes | None | 1 | 1 and 2 | 1 to 3 | All |
+|---|---|---|---|---|---|
+| Completed calls (1,000/s) | 59, 62 | 63, 46 | 64, 54 | 60, 59 | 57, 51 |
+| Steal time (%) | 2.1, 1.3 | 0.8, 23 | 1.1, 15 | 2.6, 10 | 3.5, 4.9 |
+
 ## Not built
 
 - A trial balance still builds the records of its scans on the shard's thread (`shard/disk_reads.rs`), although reads use `UnbuiltReadReply`. Its last step reads the whole log since the scan, and it does not yield to payments.
