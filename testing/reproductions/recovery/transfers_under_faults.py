@@ -12,9 +12,13 @@ Expected: every balance matches the replies, and the trial balance is 0. Duratio
 """
 
 import contextlib
+import json
 import sys
+import time
+from pathlib import Path
 
 from rollback_support import flip_bit
+from support import wait_until
 from transfers_support import GROUP_COUNT, NODE_COUNT, run_scenario
 
 RACK_CUT = "local fault cut --from rack-a --to rack-b"
@@ -71,6 +75,7 @@ def reboot_rack_and_lose_survivor(run):
 
 
 def lose_rack_during_cut(run):
+    run.may_lose_protected_writes = True  # The tails are in the lost rack.
     run.run_step(RACK_CUT, 4)
     run.run_step("local fault wipe --target rack-a", 1)
     run.run_step("local heal", 3)
@@ -129,6 +134,121 @@ def lose_rack_after_corruption(run):
     lose_rack_while_node_is_down(run)
 
 
+def lose_rack_without_repair(run):
+    run.run_step("local fault kill --target node:1", 4)
+    run.run_step("local fault wipe --target rack-a", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups("--accept-data-loss --skip-repair")
+    run.cluster.wait_until_paired()
+    assert "  reverse " in run.run_command("credits repair --dry-run").stdout, "the plan has no reversal"
+
+
+def kill_repair(run, delay_s):
+    """Kills a repair delay_s after the first line of its plan."""
+    with run.start_command("credits repair") as process:
+        print(f"killed repair: {process.stdout.readline()}", end="")
+        time.sleep(delay_s)
+        process.kill()
+
+
+def kill_and_duplicate_repair(run):
+    lose_rack_without_repair(run)
+    run.run_step("local fault slow_disk --target node:3 --delay-ms 40")
+    for delay_s in (0, 0.002, 0.005):
+        kill_repair(run, delay_s)
+    for process in [run.start_command("credits repair") for _ in range(3)]:
+        print(process.communicate()[0].splitlines()[-1:])
+        run.check_condition(process.returncode == 0, "repair: a concurrent run has failed")
+    run.run_step("local heal")
+    run.check_repair()
+
+
+def repeat_calls_before_repair(run):
+    lose_rack_without_repair(run)
+    for operation in run.operations[::3]:
+        if not operation.request.credit_wait_ms:
+            run.send_request("Append", operation.request, 1)
+    run.run_step("credits repair")
+    run.check_repair()
+
+
+def repair_during_cut(run):
+    lose_rack_without_repair(run)
+    run.run_step(RACK_CUT, 3)
+    run.run_step("credits repair")
+    run.check_repair()
+    run.run_step("local fault wipe --target node:0", 2)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+
+
+def lose_rack_during_repair(run):
+    """The second loss includes corrections of the first."""
+    lose_rack_without_repair(run)
+    run.run_step("local fault kill --target node:3", 2)
+    with run.start_command("credits repair") as process:
+        process.stdout.readline()
+        run.run_step("local fault wipe --target rack-a", 1)
+        run.run_step("local heal", 3)
+        run.recover_groups()
+        process.communicate()
+    run.check_repair()
+
+
+def stop_holder_after_loss_of_survivor(run):
+    """The seal at a graceful stop keeps the tails complete through a reboot."""
+    run.run_step(RACK_CUT, 4)
+    run.run_step("local fault wipe --target node:0")
+    for node in (2, 4):
+        process = run.cluster.get_process(node)
+        run.cluster.inject_fault("stop", "--target", f"node:{node}")
+        assert wait_until(lambda pid=process["pid"]: not Path(f"/proc/{pid}/fd/0").exists(), 20), f"node {node} runs"
+        Path(process["marker_file"]).unlink()
+    run.run_step("local heal", 4)
+    run.recover_groups("")
+
+
+def replace_holder(run):
+    """Returns the former holder of node 0. Needs shard.catch_up_bytes_per_second=1000000 for a slow backfill."""
+    run.run_step(RACK_CUT, 4)
+    groups = json.loads(run.run_command("cluster status --json").stdout)["single_copy_groups"]
+    group = next(group for group in groups if group["leader_node_id"] == 0)
+    run.append_large_values(group["group"], 40)
+    run.run_step(f"local fault kill --target node:{group['holder_node_id']} --duration-s 1", 3)
+    return group["holder_node_id"]
+
+
+def lose_survivor_during_backfill(run):
+    replace_holder(run)
+    run.run_step("local fault wipe --target node:0", 1)
+    run.run_step("local heal", 3)
+    assert "append   the tails on node" in run.recover_groups(), "the recovery has needed no former holder"
+
+
+def remove_former_holder(run):
+    """The holder has no replica, so only its tail can delay its removal."""
+    for group in range(GROUP_COUNT):
+        run.run_step(f"cluster move-group {group} --to 0")
+        run.run_step(f"cluster move-leader {group} --to 0")
+    run.cluster.wait_until_paired()
+    result = run.run_step(f"cluster remove-node {replace_holder(run)} --stall-timeout 2s")
+    run.check_condition("still holds tails" in result.stderr, "removal: it has not waited for the tail")
+    run.run_step("local fault wipe --target node:0", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+
+
+def recover_without_former_holder(run):
+    holder = replace_holder(run)
+    run.run_step("local fault wipe --target node:0", 1)
+    run.run_step("local heal", 6)
+    run.run_step(f"local fault kill --target node:{holder}", 2)
+    output = run.recover_groups()
+    run.check_condition(f"node {holder} is unreachable or inactive" in output, "plan: no warning names the holder")
+    run.run_step("local heal", 3)
+    run.check_repair()
+
+
 def fill_disks(run):
     for targets in (["node:0", "node:1"], ["rack-b", "node:2"], ["nodes"]):
         for target in targets:
@@ -162,6 +282,14 @@ SCENARIOS = (
     lose_rack_twice,
     lose_rack_with_retention,
     lose_rack_after_corruption,
+    kill_and_duplicate_repair,
+    repeat_calls_before_repair,
+    repair_during_cut,
+    lose_rack_during_repair,
+    stop_holder_after_loss_of_survivor,
+    lose_survivor_during_backfill,
+    remove_former_holder,
+    recover_without_former_holder,
     fill_disks,
     reboot_all_nodes,
     add_without_transfer,

@@ -32,6 +32,7 @@ class ScenarioRun:
         self.operations, self.violations, self.snapshot_totals = [], [], []
         self.is_stopping, self.checks_logs = threading.Event(), True
         self.error_counts = Counter()
+        self.may_lose_protected_writes = False
 
     def run_command(self, command):
         arguments = [TWINLOG, *command.split(), "--dir", self.cluster.directory]
@@ -41,6 +42,15 @@ class ScenarioRun:
         result = self.run_command(command)
         print(f"$ {command}: {result.returncode}\n{result.stdout[-1500:]}{result.stderr[-600:]}", end="")
         time.sleep(delay_s)
+        return result
+
+    def start_command(self, command):
+        arguments = [TWINLOG, *command.split(), "--dir", self.cluster.directory]
+        return subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True)
+
+    def check_condition(self, condition, violation):
+        if not condition:
+            self.violations.append(violation)
 
     def send_request(self, method, request, timeout_s):
         deadline = time.monotonic() + timeout_s
@@ -88,6 +98,13 @@ class ScenarioRun:
                     b"%s/%d" % (key, index), group, hold_id=key, credits=generator.choice([credits, []])
                 )
 
+    def append_large_values(self, group, mebibyte_count):
+        for index in range(mebibyte_count):
+            request = log_pb2.AppendRequest(
+                group=group, idempotency_key=b"large/%d" % index, records=[{"value": bytes(1 << 20)}]
+            )
+            self.send_request("Append", request, 5)
+
     def read_trial_balance(self):
         totals = self.snapshot_totals  # A repair replaces the list.
         result = self.run_command("scan --all --summary --timeout 3s")
@@ -119,7 +136,11 @@ class ScenarioRun:
         is_recovered = self.generations[operation.request.group] > 1
         if not first.is_applied():
             is_correct = old is None or old == new or is_recovered
-        elif old.copies == 1 and old.header.generation < self.generations[operation.request.group]:
+        elif (
+            old.copies == 1
+            and old.header.generation < self.generations[operation.request.group]
+            and (self.may_lose_protected_writes or not old.tail_protected)
+        ):
             is_correct = True
         else:
             fields = ("first_offset", "payer_balance", "credit_sequences")
@@ -190,15 +211,16 @@ class ScenarioRun:
             self.compare_counts("hold", hold_counts, logged_resolutions)
         self.violations += [f"trial balance: {total}" for total in self.snapshot_totals if total]
 
-    def recover_groups(self):
-        for node in (1, 3, 5, 0, 2, 4):
-            self.run_step(f"cluster recover --all-unavailable --keep-node {node} --accept-data-loss")
+    def recover_groups(self, flags="--accept-data-loss"):
+        """Returns the standard output of all commands."""
+        commands = (f"cluster recover --all-unavailable --keep-node {node} {flags}" for node in (1, 3, 5, 0, 2, 4))
+        return "".join(self.run_step(command).stdout for command in commands)
 
     def check_repair(self):
         """Requires that `cluster recover` has repaired every channel. Only the later trial balances count."""
         if (result := self.run_command("credits repair --all --dry-run")).returncode:
             self.violations.append(f"not repaired: {result.stdout[-600:]}{result.stderr}")
-        self.snapshot_totals = []
+        self.snapshot_totals, self.may_lose_protected_writes = [], True
 
     def trim_groups(self):
         self.checks_logs = False
