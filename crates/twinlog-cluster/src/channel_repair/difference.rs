@@ -27,6 +27,7 @@ pub struct ChannelRepair {
     pub is_in_doubt: bool,
     /// That of the destination.
     pub(super) generation: u64,
+    pub(super) source_generation: u64,
     pub(super) received_offset: Option<u64>,
     pub(super) logical_time: u64,
     /// Keeps the channel stopped between two corrections: no credit has it, and no outcome has a higher sequence.
@@ -38,7 +39,7 @@ impl ChannelRepair {
     /// Returns `None` if the channel needs no correction.
     pub(super) fn from_window(
         (source_group, destination_group): ChannelId,
-        generation: u64,
+        [source_generation, generation]: [u64; 2],
         window: ChannelWindow,
     ) -> Option<Self> {
         let ChannelWindow { ref debits, start_sequence, .. } = window;
@@ -104,6 +105,7 @@ impl ChannelRepair {
             is_complete: window.has_all_debits && window.has_all_outcomes,
             is_in_doubt: pending_debits.into_iter().any(may_have_unread_outcome),
             generation,
+            source_generation,
             received_offset: window.received.offset,
             logical_time: window.logical_time,
             interim_position: convert_position(Position { generation: u64::MAX, ..position.max(received) }),

@@ -68,7 +68,9 @@ pub async fn plan_repair(
         compared_channel_count: comparison.channel_count,
         channels: windows
             .into_iter()
-            .filter_map(|(id, window)| ChannelRepair::from_window(id, groups[&id.1].generation, window))
+            .filter_map(|(id, window)| {
+                ChannelRepair::from_window(id, [id.0, id.1].map(|group| groups[&group].generation), window)
+            })
             .collect(),
         unavailable_groups: (0..group_count).filter(|group| !groups.contains_key(group)).collect(),
         unchecked_groups: unchecked_groups.map(|(group, view)| (*group, view.generation)).collect(),
@@ -86,7 +88,7 @@ pub async fn execute_repair(
     let (channels, skipped_channels): (Vec<_>, Vec<_>) =
         plan.channels.iter().partition(|channel| channel.is_complete || accepts_incomplete);
     let corrections = stream::iter(channels).map(|channel| correct_channel(caller, channel));
-    // The failure of one channel, such as the conflict of a repeated call with itself, does not end the others.
+    // The failure of one channel, such as a conflict with another repair, does not end the others.
     let results: Vec<_> = corrections.buffer_unordered(CONCURRENT_CALL_COUNT).collect().await;
     let logical_times = results.into_iter().collect::<Result<Vec<_>, _>>()?;
     if !plan.unavailable_groups.is_empty() {
@@ -117,6 +119,7 @@ async fn correct_channel(caller: &impl GroupCaller, channel: &ChannelRepair) -> 
                 .map(|outcome| outcome.reversal.clone())
                 .collect(),
             logical_time: channel.logical_time,
+            source_generation: channel.source_generation,
             in_doubt: channel.is_in_doubt,
             ..Default::default()
         };

@@ -3,17 +3,19 @@
 pub(crate) mod message;
 mod router;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime};
-use twinlog_proto::v1::RecoveryMark;
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
+use twinlog_proto::v1::{ReconcileReply, RecoveryMark};
 use twinlog_storage::ReadId;
 
 pub(crate) use self::router::{ChannelRouter, DeliveryTask};
 
 /// An idle node runs the timers of its groups together, at most this late.
 const TIMER_SLACK: Duration = Duration::from_millis(50);
+/// A cache miss only costs the repair a new plan.
+const MAX_CORRECTION_REPLY_COUNT: usize = 1024;
 
 /// Identifies one leadership of a group, so that what an earlier one has scheduled is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +37,8 @@ pub(crate) struct NodeChannels {
     pub next_outbox_count_at: MonotonicTime,
     /// The marks that the leaders of new generations have yet to log.
     pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
+    /// By leadership and fingerprint, so that a resent correction does not conflict with its uncommitted first attempt.
+    correction_replies: VecDeque<((LedgerHandle, u128), LogIndex, ReconcileReply)>,
 }
 
 impl NodeChannels {
@@ -59,6 +63,17 @@ impl NodeChannels {
 
     pub fn take_lookup(&mut self, read_id: ReadId) -> Option<GroupId> {
         self.lookups.remove(&read_id)
+    }
+
+    /// Returns the reply to the correction of `key` if its entry is after `commit_index`.
+    pub fn find_correction_reply(&self, key: (LedgerHandle, u128), commit_index: LogIndex) -> Option<ReconcileReply> {
+        let (_, index, reply) = self.correction_replies.iter().find(|(other_key, ..)| *other_key == key)?;
+        (*index > commit_index).then_some(*reply)
+    }
+
+    pub fn add_correction_reply(&mut self, key: (LedgerHandle, u128), index: LogIndex, reply: ReconcileReply) {
+        self.correction_replies.truncate(MAX_CORRECTION_REPLY_COUNT - 1);
+        self.correction_replies.push_front((key, index, reply));
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -22,6 +22,23 @@ impl<'a> Correction<'a> {
         Self { request, source_group: group, position: ChannelPosition { sequence, generation, term } }
     }
 
+    /// Returns a hash of the whole request.
+    pub fn compute_fingerprint(&self) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(&prost::Message::encode_to_vec(self.request))
+    }
+
+    /// Fails after a further forced recovery of the source. That may have lost the debits of the plan, and its own repair
+    /// may have ended already.
+    pub fn check_source_generation(&self, metadata: &api::ClusterMetadata) -> Result<(), api::Error> {
+        let (source_group, expected) = (self.source_group, self.request.source_generation);
+        let generation = metadata.get_generation(source_group);
+        if generation > expected {
+            let message = format!("source group {source_group} is in generation {generation}, expected {expected}");
+            return Err(api::Error::not_applied(ErrorCode::ConditionFailed, message));
+        }
+        Ok(())
+    }
+
     /// Visits the keys that the correction needs.
     pub fn visit_keys(&self, mut visit: impl FnMut(RowKey)) {
         visit(RowKey::for_received_position(self.source_group));

@@ -341,6 +341,34 @@ fn repair_that_is_killed_within_a_channel_continues_in_the_next_run() -> TestRes
 }
 
 #[test]
+fn delayed_repair_replays_no_debit_that_a_second_recovery_has_lost() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let pairs: Vec<_> = (0..4).map(|group| simulation.find_pair(group).unwrap()).collect();
+    let source = find_group_outside(&simulation, 4, pairs[0]);
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+    let mut plans = Vec::new();
+    for lost_pair in [pairs[0], pairs[source as usize]] {
+        simulation.run_for(3 * SECOND)?;
+        for node_id in lost_pair {
+            simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
+        }
+        simulation.run_for(3 * SECOND)?;
+        for (group, _) in (0..).zip(&pairs).filter(|(_, pair)| pair.iter().all(|id| lost_pair.contains(id))) {
+            assert!(simulation.recover_group(group, lost_pair[0], None)?);
+        }
+        wait_until_paired(&mut simulation)?;
+        simulation.run_for(3 * SECOND)?;
+        plans.push(simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap());
+    }
+    assert_eq!((plans[0].channels[0].replays.len(), plans[1].channels.len()), (1, 0));
+    simulation.execute_channel_repair(&plans[1], usize::MAX)?.unwrap();
+    let result = simulation.execute_channel_repair(&plans[0], usize::MAX)?;
+    simulation.finish()?;
+    assert_eq!(result.unwrap_err().code(), ErrorCode::ConditionFailed);
+    Ok(())
+}
+
+#[test]
 fn holds_resolve_once_while_all_clocks_jump_ahead_and_back() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 2, 2, 200.0))?;
     for node_id in 0..2 {

@@ -104,7 +104,8 @@ impl Group {
         }
         let Some(correction) = request.correction else {
             let index = self.log_channel_check(context, request.checked_logical_time);
-            return self.finish_reconciliation(context, caller, index.map(|_| Ok(())));
+            let result = index.map(|_| Ok(self.create_reconcile_reply(context)));
+            return self.finish_reconciliation(context, caller, result);
         };
         match self.request_capacity(context, self.get_capacity(context, 1)) {
             Ok(()) => self.queue_correction(context, Call { caller, request: correction }),
@@ -112,22 +113,31 @@ impl Group {
         }
     }
 
-    /// Answers a `Reconcile` that has logged the last entry, has failed, or for `None` could not log its entry.
+    /// Returns the reply to the `Reconcile` that has logged the last entry.
+    pub(in crate::group) fn create_reconcile_reply(&self, context: &ShardContext) -> api::ReconcileReply {
+        let state = self.leader_state.as_ref().map(|leader| &leader.state);
+        let (end_offset, logical_time) =
+            state.map_or((0, 0), |state| (state.get_next_offset(), state.get_logical_time()));
+        api::ReconcileReply { header: Some(self.create_header(context)), end_offset, logical_time }
+    }
+
+    /// Answers a `Reconcile` whose entry is in the log, that has failed, or that for `None` could not log its entry.
     pub(in crate::group) fn finish_reconciliation(
         &mut self,
         context: &mut ShardContext,
         caller: Caller,
-        result: Option<Result<(), api::Error>>,
+        result: Option<Result<api::ReconcileReply, api::Error>>,
     ) {
-        let header = self.create_header(context);
-        if let Some(Err(error)) = result {
-            return self.reject_after_confirmation(context, caller, error.with_header(header));
+        match result.transpose() {
+            Err(error) => {
+                let error = error.with_header(self.create_header(context));
+                self.reject_after_confirmation(context, caller, error);
+            }
+            Ok(reply) => {
+                let index = reply.map(|_| self.replica.get_log().get_last_index());
+                self.reply_after_commit(context, caller, index, Reply::Reconcile(reply.unwrap_or_default()), 1);
+            }
         }
-        let state = self.leader_state.as_ref().map(|leader| &leader.state);
-        let (end_offset, logical_time) =
-            state.map_or((0, 0), |state| (state.get_next_offset(), state.get_logical_time()));
-        let reply = Reply::Reconcile(api::ReconcileReply { header: Some(header), end_offset, logical_time });
-        self.reply_after_commit(context, caller, result.map(|_| self.replica.get_log().get_last_index()), reply, 1);
     }
 
     fn reject_after_confirmation(&mut self, context: &mut ShardContext, caller: Caller, error: api::Error) {

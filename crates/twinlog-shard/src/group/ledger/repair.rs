@@ -4,7 +4,7 @@ use std::task::Poll;
 
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, RecoveryMark};
-use twinlog_state_machine::{Correction, create_recovery_mark};
+use twinlog_state_machine::{Correction, Rows, create_recovery_mark};
 
 use crate::calls::{Call, convert_storage_error};
 use crate::context::ShardContext;
@@ -90,13 +90,33 @@ impl Group {
                 Poll::Pending => return ledger.corrections.push_front(call),
                 Poll::Ready(Err(error)) => context.refuse_call(call.caller, convert_storage_error(error)),
                 Poll::Ready(Ok(rows)) => {
-                    let result = self.log_transaction(context, &rows, |ledger, _, transaction| {
-                        ledger.receiver.apply_correction(transaction, &correction)
-                    });
+                    let result = self.log_correction(context, &rows, &correction);
                     self.finish_reconciliation(context, call.caller, result);
                 }
             }
         }
+    }
+
+    /// Logs `correction` unless it awaits its commit already. Returns `None` if the replica accepts no command.
+    fn log_correction(
+        &mut self,
+        context: &mut ShardContext,
+        rows: &Rows,
+        correction: &Correction<'_>,
+    ) -> Option<Result<api::ReconcileReply, api::Error>> {
+        let key = (self.ledger.as_ref()?.handle, correction.compute_fingerprint());
+        if let Some(reply) = context.channels.find_correction_reply(key, self.replica.get_commit_index()) {
+            return Some(Ok(reply));
+        }
+        if let Err(error) = correction.check_source_generation(&context.metadata) {
+            return Some(Err(error));
+        }
+        let result = self.log_transaction(context, rows, |ledger, _, transaction| {
+            ledger.receiver.apply_correction(transaction, correction)
+        })?;
+        let result = result.map(|()| self.create_reconcile_reply(context));
+        let index = self.replica.get_log().get_last_index();
+        Some(result.inspect(|reply| context.channels.add_correction_reply(key, index, *reply)))
     }
 }
 

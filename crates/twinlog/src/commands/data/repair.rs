@@ -49,10 +49,12 @@ pub async fn repair_channels(
 ) -> anyhow::Result<()> {
     let caller = async |_, request| client.execute(request, client.get_config().timeout).await;
     let scope = if options.all { RepairScope::AllGroups } else { RepairScope::UncheckedGroups };
-    let (mut first_conflict_time, mut report) = (None, Report::new());
+    let (mut first_conflict_time, mut report, mut compared_channel_count) = (None, Report::new(), 0);
     let plan = loop {
         let mut result = plan_repair(&caller, client.get_metadata().groups.len() as u32, scope).await;
         if let Ok(plan) = &result {
+            // A later plan omits the groups that a concurrent repair has checked.
+            compared_channel_count = plan.compared_channel_count.max(compared_channel_count);
             // After a conflict, the next plan has the rest of a channel that is reported already.
             let mut new_channels = plan.channels.iter().filter(|channel| add_to_report(&mut report, channel, options));
             match &mut json_channels {
@@ -74,7 +76,7 @@ pub async fn repair_channels(
         }
     };
     if json_channels.is_none() {
-        print_summary(&plan, &report, options)?;
+        print_summary(compared_channel_count, &report, options)?;
     }
     check_agreement(&plan, options)
 }
@@ -105,12 +107,12 @@ fn add_to_report(report: &mut Report, channel: &ChannelRepair, options: RepairOp
     previous_count != Some(report[&id].len())
 }
 
-fn print_summary(plan: &RepairPlan, report: &Report, options: RepairOptions) -> anyhow::Result<()> {
+fn print_summary(compared_channel_count: u64, report: &Report, options: RepairOptions) -> anyhow::Result<()> {
     let count_actions = |expected| report.values().flatten().filter(|(action, _)| *action == expected).count();
     print_line(format_args!(
         "{} of {} compared channels disagreed: {} credits {verb} reversed, and {} {verb} replayed",
         report.len(),
-        plan.compared_channel_count,
+        compared_channel_count,
         count_actions("reverse"),
         count_actions("replay"),
         verb = if options.dry_run { "would be" } else { "were" },
