@@ -51,6 +51,7 @@ Every node had a link to every leader, which makes 4 million connections at 2,00
 | **The grid of `credit-delivery.md`** | Chosen. The entry node sends the call with forwarding allowed, and the relay runs the usual search, so no message changed. It costs a hop, which `limits.max_mesh_nodes` trades against connections. |
 
 The group's primary selects the relay, so a failover changes no route of an entry node. In a rack cut, a relay also connects to the peers of its destinations.
+If a relay reaches no leader, the entry node asks the second relay. Relays need format version 5.
 An append without a key or a producer now has one more node whose failure makes its outcome unknown.
 
 One quiet run each of `scripts/measure-cluster-changes BINARY forward --nodes 150 --groups 1000`, on loopback, where a hop costs little:

@@ -1,6 +1,7 @@
 //! Decides whether a caller may make a request.
 
 use twinlog_net::{ConnectionInfo, Permission};
+use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Read, TransferIn, TransferOut, Write};
 use twinlog_proto::v1::{
     AppendRequest, ClusterMetadata, Error, ErrorCode, ScanScope, Transfer, call::Request, transfer::Funding,
@@ -9,6 +10,10 @@ use twinlog_shard::AdminRequest;
 
 use super::replies::ReplyFilter;
 use super::restriction::Restriction;
+
+/// The largest `add` to a key that the caller may not read. A whole append of these overflows no balance within ±2^62.
+/// Otherwise the `failed_index` of refused appends would allow a binary search for the balance.
+const MAX_UNREADABLE_DELTA: u64 = (1 << 62) / MAX_APPEND_RECORDS as u64;
 
 /// Returns the permission that `method` of the `Admin` service needs.
 pub(crate) fn get_admin_permission(method: &str) -> Permission {
@@ -92,9 +97,11 @@ impl Restriction<'_> {
             Request::CommitCursor(commit) => self.require_grant(Cursor, commit.name.as_bytes(), "this cursor"),
             Request::DeleteCursor(deletion) => self.require_grant(Cursor, deletion.name.as_bytes(), "this cursor"),
             Request::ReadEntries(_) => self.require_grant(Read, b"", "all keys"),
-            Request::Trim(_) | Request::Reconcile(_) | Request::Restore(_) | Request::Deliver(_) => {
-                self.require_grant(Write, b"", "all keys")
+            // A reconciliation from filtered reads would miss the credits of other keys.
+            Request::Reconcile(_) => {
+                [Write, Read].into_iter().try_for_each(|operation| self.require_grant(operation, b"", "all keys"))
             }
+            Request::Trim(_) | Request::Restore(_) | Request::Deliver(_) => self.require_grant(Write, b"", "all keys"),
             Request::GetLeader(_) => Ok(()),
         };
         result.map(|()| ReplyFilter::default())
@@ -112,6 +119,9 @@ impl Restriction<'_> {
             self.require_grant(operation, &record.key, format_args!("records[{index}]"))?;
             if let Some(change) = record.add.filter(|_| !self.may_read(&record.key)) {
                 filter.hides_balances = true;
+                if change.delta.unsigned_abs() > MAX_UNREADABLE_DELTA {
+                    self.require_grant(Read, &record.key, format_args!("the delta beyond 2^52 of records[{index}]"))?;
+                }
                 // Any other minimum than an overdraft limit only tests the balance.
                 if change.minimum.is_some_and(|minimum| minimum > 0 || change.delta >= 0) {
                     self.require_grant(Read, &record.key, format_args!("the minimum of records[{index}]"))?;

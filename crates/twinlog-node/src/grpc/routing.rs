@@ -235,6 +235,7 @@ impl RoutedCall<'_> {
     async fn execute_through_grid(&mut self) -> Option<CallResult> {
         let primary_node_id = self.metadata.find_placement(self.group)?.primary_node_id;
         let next_hops = self.caller.get_backend().forwarder.list_next_hops(&self.metadata, primary_node_id, 0);
+        let mut is_leader_unreachable = false;
         for node_id in next_hops.take_while(|node_id| *node_id != primary_node_id) {
             if self.get_link_state(node_id) != LinkState::Responsive {
                 continue;
@@ -242,11 +243,22 @@ impl RoutedCall<'_> {
             let error = match self.execute_attempt(node_id, Recipient::GridRelay).await {
                 // A relay that has searched for the leader names a node.
                 CallResult::Error(error) if is_routing_error(&error) && error.leader_node_id.is_none() => error,
+                // Only this relay may be cut off. If a second one agrees, a link to the leader would probably fail too.
+                CallResult::Error(error)
+                    if is_routing_error(&error)
+                        && error.leader_unreachable
+                        && !is_leader_unreachable
+                        && (self.is_repeatable() || error.is_not_applied()) =>
+                {
+                    is_leader_unreachable = true;
+                    error
+                }
                 result => return Some(result),
             };
             self.has_unknown_outcome |= self.request.is_write() && !error.is_not_applied();
             if !self.can_repeat() || Instant::now() >= self.attempt_deadline {
-                return Some(self.create_redirection(error, primary_node_id));
+                let leader_node_id = error.leader_node_id.unwrap_or(primary_node_id);
+                return Some(self.create_redirection(error, leader_node_id));
             }
         }
         None

@@ -1,0 +1,209 @@
+"""Records appends, histories and restricted reads through relays while nodes fail, and compares them with the final logs."""
+
+import itertools
+import json
+import random
+import threading
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+from access_support import AccessCluster, call_method, is_denied, is_error
+from support import create_payment, log_pb2, report_result
+
+GROUP_COUNT = 4
+ACCOUNTS = [(group, b"%s/%d" % (prefix, group)) for group in range(GROUP_COUNT) for prefix in (b"shop", b"secret")]
+FAULTS = [
+    "kill --target node:2",
+    "pause --target node:1",
+    "cut --from rack-a --to rack-b",
+    "stop --target node:0",
+    "wipe --target node:3",
+]
+RETRY_CODES = {
+    0,
+    *(
+        log_pb2.ErrorCode.Value(f"ERROR_CODE_{name}")
+        for name in ("NOT_LEADER", "UNAVAILABLE", "OVERLOADED", "DEADLINE_EXCEEDED")
+    ),
+}
+stopped, violations, counts = threading.Event(), [], Counter()
+acknowledged_offsets, appends, histories = defaultdict(lambda: [-1]), [], []
+
+
+def check_promise(name, is_kept, details):
+    counts[name] += 1
+    if not is_kept:
+        violations.append(f"{name}: {details}"[:400])
+
+
+def call_any_node(stubs, method_name, request):
+    deadline = time.monotonic() + 90
+    while (
+        is_error(result := call_method(getattr(random.choice(stubs), method_name), request, 1))
+        and result.code in RETRY_CODES
+    ):
+        assert time.monotonic() < deadline, f"{method_name} fails for 90 s: {result}"
+        counts["retried calls"] += 1
+        time.sleep(0.02)
+    return result
+
+
+def send_append(request, account=None):
+    request.idempotency_key = random.randbytes(8).hex().encode()
+    reply = call_any_node(owner, "Append", request)
+    assert not is_error(reply), reply
+    appends.append((request, reply))
+    if account:
+        acknowledged_offsets[account].append(reply.first_offset)
+
+
+def write_account():
+    group, key = account = random.choice(ACCOUNTS)
+    credits = [{"group": group, "key": key, "amount": 2} for group, key in random.sample(ACCOUNTS, 2)]
+    payer, hold_id = {"key": key, "minimum": -(10**9)}, random.randbytes(8)
+    match random.randrange(6):
+        case 0:
+            record = random.choice([{"key": key, "value": b"7"}, {"key": key, "tombstone": True}])
+            send_append(log_pb2.AppendRequest(group=group, records=[record]), account)
+        case 1:
+            records = [{"key": key, "add": {"delta": delta}} for delta in range(1, 6)]
+            send_append(log_pb2.AppendRequest(group=group, records=records), account)
+        case 2:
+            send_append(log_pb2.AppendRequest(group=group, transfer={"payer": payer, "credits": credits}), account)
+        case 3:
+            hold = {"id": hold_id, "amount": random.choice([4, 9]), "timeout_ms": random.choice([50, 600_000])}
+            send_append(log_pb2.AppendRequest(group=group, transfer={"payer": payer, "new_hold": hold}), account)
+            if hold["timeout_ms"] > 50:
+                send_append(log_pb2.AppendRequest(group=group, transfer={"hold_id": hold_id, "credits": credits}))
+        case _:
+            records = [{"key": b"secret/padding", "value": random.randbytes(8000)} for _ in range(5)]
+            send_append(log_pb2.AppendRequest(group=group, records=records))
+
+
+def read_history(account, page_size, **times):
+    request, changes = log_pb2.HistoryRequest(group=account[0], key=account[1], max_changes=page_size, **times), []
+    while True:
+        page = call_any_node(owner, "History", request)
+        assert not is_error(page), page
+        check_promise("page size", len(page.changes) <= page_size, request)
+        changes += page.changes
+        if not page.HasField("next_cursor"):
+            return changes[::-1], page.trimmed
+        request.cursor.CopyFrom(page.next_cursor)
+
+
+def record_history():
+    account = random.choice(ACCOUNTS)
+    acknowledged_offset = max(acknowledged_offsets[account])
+    histories.append((account, acknowledged_offset, *read_history(account, random.choice([7, 33, 1000]))))
+
+
+def check_restricted_calls():
+    group = random.randrange(GROUP_COUNT)
+    own_key, other_key = b"shop/%d" % group, b"secret/%d" % group
+    for name, request in [
+        ("Read", log_pb2.ReadRequest(group=group, from_offset=max(0, acknowledged_offsets[group, own_key][-1] - 30))),
+        ("History", log_pb2.HistoryRequest(group=group, key=own_key)),
+        ("Scan", log_pb2.ScanRequest(group=group, prefix=b"shop/", scope="SCAN_SCOPE_SNAPSHOT")),
+        ("Scan", log_pb2.ScanRequest(group=group, scope="SCAN_SCOPE_HOLDS")),
+        ("ListCredits", log_pb2.ListCreditsRequest(group=group)),
+    ]:
+        reply = call_any_node(shop, name, request)
+        check_promise("filtered reply", not is_error(reply) and b"secret" not in reply.SerializeToString(), reply)
+    transfer = {"payer": {"key": own_key}, "credits": [{"key": other_key, "amount": 1}]}
+    for name, request in [
+        ("Append", create_payment(group, key=other_key)),
+        ("Append", log_pb2.AppendRequest(group=group, idempotency_key=b"denied", transfer=transfer)),
+        ("Get", log_pb2.GetRequest(group=group, keys=[own_key, other_key])),
+        ("History", log_pb2.HistoryRequest(group=group, key=other_key)),
+        ("Scan", log_pb2.ScanRequest(group=group, prefix=b"s")),
+        ("CommitCursor", log_pb2.CommitCursorRequest(group=group, name="secret")),
+    ]:
+        check_promise("denied call", is_denied(call_any_node(shop, name, request)), request)
+
+
+def repeat_until_stopped(function):
+    while not stopped.is_set():
+        function()
+
+
+def read_log(group):
+    records = []
+    while page := call_any_node(owner, "Read", log_pb2.ReadRequest(group=group, from_offset=len(records))).records:
+        records += page
+    return records
+
+
+def list_records(account):
+    return [record for record in logs[account[0]] if record.key == account[1]]
+
+
+def check_time_ranges(start_offsets):
+    for account, _ in itertools.product(ACCOUNTS, range(8)):
+        records, start_offset = list_records(account), start_offsets[account[0]]
+        bounds = [random.choice(records), random.choice([random.choice(records), logs[account[0]][start_offset]])]
+        from_time, to_time = sorted(record.timestamp + random.randrange(2) for record in bounds)
+        selected = [record for record in records if from_time <= record.timestamp <= to_time]
+        expected = [record for record in selected if record.offset >= start_offset]
+        changes, is_trimmed = read_history(account, 23, from_time=from_time, to_time=to_time + 1)
+        details = (account, from_time, to_time, start_offset, len(changes), len(expected), is_trimmed)
+        check_promise("time range", [change.record for change in changes] == expected, details)
+        check_promise("trimmed flag", is_trimmed or selected == expected, details)
+        is_after_trim = start_offset == 0 or logs[account[0]][start_offset].timestamp < from_time
+        check_promise("no false trimmed flag", not (is_trimmed and is_after_trim), details)
+    for group, key in ACCOUNTS:
+        output = json.loads(cluster.run_command("history", key.decode(), "--group", group, "--json"))
+        expected = [record.offset for record in list_records((group, key)) if record.offset >= start_offsets[group]]
+        offsets = [change["record"]["offset"] for change in reversed(output["changes"])]
+        check_promise("command line", offsets == expected and output["trimmed"] == (start_offsets[group] > 0), key)
+
+
+with AccessCluster(GROUP_COUNT) as cluster:
+    owner = cluster.create_stubs("payments", "operator")
+    shop = cluster.create_stubs("shop", "client", "read,write,cursor", "shop/")
+    cluster.wait_until_paired()
+    with ThreadPoolExecutor(16) as executor:
+        functions = [write_account] * 10 + [record_history] * 4 + [check_restricted_calls] * 2
+        futures = [executor.submit(repeat_until_stopped, function) for function in functions]
+        try:
+            for fault in FAULTS:
+                time.sleep(2)
+                cluster.inject_fault(*fault.split())
+                time.sleep(2)
+                cluster.run_command("local", "heal")
+                cluster.wait_until_paired()
+        finally:
+            stopped.set()
+        for future in futures:
+            future.result()
+    time.sleep(3)
+    logs = [read_log(group) for group in range(GROUP_COUNT)]
+    requests = {request.idempotency_key: request for request, _ in appends}
+    for request, reply in appends:
+        record = logs[request.group][reply.first_offset]
+        check_promise("writer", record.writer == "payments", record)
+    for account, acknowledged_offset, changes, is_trimmed in histories:
+        expected = list_records(account)
+        is_prefix = [change.record for change in changes] == expected[: len(changes)]
+        is_current = all(record.offset > acknowledged_offset for record in expected[len(changes) :])
+        check_promise("history", is_prefix and is_current and not is_trimmed, (account, is_prefix, is_current))
+    for account in ACCOUNTS:
+        for change in read_history(account, 1000)[0]:
+            is_cause = change.idempotency_key and not change.record.HasField("source_group")
+            transfer = requests[change.idempotency_key].transfer if is_cause else log_pb2.Transfer()
+            is_equal = list(change.credits) == list(transfer.credits) and change.new_hold.id == transfer.new_hold.id
+            check_promise("cause", is_equal and change.closed_hold.id == transfer.hold_id, change)
+    for share in (0, 0.3, 0.95):
+        start_offsets = [int(len(log) * share) for log in logs]
+        for group, offset in enumerate(start_offsets):
+            reply = call_any_node(owner, "Trim", log_pb2.TrimRequest(group=group, before_offset=offset))
+            start_offsets[group] = reply.start_offset
+        check_time_ranges(start_offsets)
+        cluster.inject_fault("stop", "--target", "rack-a")
+        check_time_ranges(start_offsets)
+        cluster.run_command("local", "heal")
+        cluster.wait_until_paired()
+    print(dict(counts), "records:", [len(log) for log in logs], *violations[:10], sep="\n")
+
+report_result("no violation", f"{len(violations)} violations", not violations)
