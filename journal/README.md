@@ -20,6 +20,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Injecting silent cuts without root](link-faults.md)
 - [The load generator](load-generator.md)
 - [Checking the real consensus code](model-check.md)
+- [An outside check of access lists, histories and relays](outside-check-of-access.md)
 - [An outside check of tail replicas](outside-check-of-tails.md)
 - [An outside check of transfers, holds and snapshots](outside-check-of-transfers.md)
 - [An outside check of the witness, the metadata deltas and lost racks](outside-check-of-witness.md)

@@ -38,14 +38,15 @@ def check_promise(name, is_kept, details):
 
 
 def call_any_node(stubs, method_name, request):
-    deadline = time.monotonic() + 90
+    deadline, delay_s = time.monotonic() + 90, 0.0002
     while (
         is_error(result := call_method(getattr(random.choice(stubs), method_name), request, 1))
         and result.code in RETRY_CODES
     ):
         assert time.monotonic() < deadline, f"{method_name} fails for 90 s: {result}"
         counts["retried calls"] += 1
-        time.sleep(0.02)
+        time.sleep(delay_s)
+        delay_s = min(delay_s * 2, 0.02)
     return result
 
 
@@ -139,6 +140,17 @@ def list_records(account):
     return [record for record in logs[account[0]] if record.key == account[1]]
 
 
+def check_restricted_streams(group, stub):
+    replies = stub.Consume(log_pb2.ConsumeRequest(groups=[group]), timeout=60)
+    consumed_pages = (page for reply in replies for page in reply.pages)
+    for pages in (consumed_pages, stub.Subscribe(log_pb2.SubscribeRequest(group=group), timeout=60)):
+        records = list(itertools.islice((record for page in pages for record in page.records), len(logs[group])))
+        for record, expected in zip(records, logs[group], strict=True):
+            is_redacted = record.redacted and record.offset == expected.offset
+            is_correct = is_redacted if b"secret" in expected.SerializeToString() else record == expected
+            check_promise("streamed record", is_correct and b"secret" not in record.SerializeToString(), record)
+
+
 def check_time_ranges(start_offsets):
     for account, _ in itertools.product(ACCOUNTS, range(8)):
         records, start_offset = list_records(account), start_offsets[account[0]]
@@ -194,6 +206,8 @@ with AccessCluster(GROUP_COUNT) as cluster:
             transfer = requests[change.idempotency_key].transfer if is_cause else log_pb2.Transfer()
             is_equal = list(change.credits) == list(transfer.credits) and change.new_hold.id == transfer.new_hold.id
             check_promise("cause", is_equal and change.closed_hold.id == transfer.hold_id, change)
+    for group in range(GROUP_COUNT):
+        check_restricted_streams(group, shop[0])
     for share in (0, 0.3, 0.95):
         start_offsets = [int(len(log) * share) for log in logs]
         for group, offset in enumerate(start_offsets):
