@@ -39,9 +39,13 @@ with one seed. The scenario `omit_last_calls` shows that the checker can fail.
 5. A restore dropped every cursor named `backup-*`. Found by reading, and fixed by its author.
 6. `cluster recover` skipped its repair with a warning and status 0, because one group had no leader in one round of reports. No further recovery was needed, so the trial balance
    stayed at -125,680,631. The cause of that short outage was not recorded. A return to the preferred rack is likely. The command now waits up to 5 s for leaders. No test forces this race.
+7. In one run of the test `restore::rehearsal`, the first backup of a restored cluster failed for 120 s with "entry 6 starts at offset 0, not 189". `compute_compacted_offset`
+   subtracts a segment's records from its end offset, so it takes the restore's appends without records for compaction. A series of a log without compaction now starts at offset 0.
+   The cause was found by reading, and no test forces it.
 
 ## Open
 
+- Bug 7 remains possible if compaction has reached only some of a restored group's appends without records. The complete fix belongs in `compute_compacted_offset`.
 - A restore that is killed after it has opened the groups and before its repair ends reports "is complete" when repeated. `twinlog credits repair --all` must then follow.
   Restored groups do not report the original's recovery marks, so only `TwinlogChannelStopped` can alert, and a repair of trimmed logs lacks the time of the loss.
 - Clients can reach the new cluster before the restore locks it. The retry of a paid transfer got `OVERDRAFT` there, and its original reply after the restore.

@@ -75,7 +75,8 @@ impl SeriesReader {
             first_unix_ms: status.unix_ms,
             compacted_index: status.compacted_index,
             last_index: status.compacted_index,
-            next_offset: status.compacted_offset,
+            // `compacted_offset` also counts the offsets that a restore has logged without records.
+            next_offset: if status.compacted_index == 0 { 0 } else { status.compacted_offset },
             min_snapshot_time: status.min_snapshot_time.max(first_held_time).max(first_new_time),
             ..series
         };
