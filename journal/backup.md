@@ -27,9 +27,25 @@ The store, the directory writer and the column helpers come from commit 39093ce.
 
 ## Measurements
 
-Both are from a busy, shared machine, with `authorizations.toml` reduced to 200,000 accounts and no preload. **The targets are not verified.**
+The first two are from a busy, shared machine, with `authorizations.toml` reduced to 200,000 accounts and no preload.
 
 | Offered calls/s | Result |
 |---|---|
 | 15,000, debug build | At most 12.5 s behind. 37 files with 124 MB for 964,000 records, verified in 0.4 s. |
 | 175,000 | The machine was overloaded: 14% of the calls failed without a backup, and 28% with one, which was up to 37 s behind at 124,000 calls/s. One run each. |
+
+### On a quiet machine
+
+Commit d49d324d without LTO, 32 cores, `authorizations.toml` (150,500 payments/s and 24,500 reads/s) with 500,000 preloaded payments instead of 5 million, for 35 s.
+The destination was a directory on the same machine. The runs alternated with runs of 19 s without a backup, which had a rack cut, so their healthy phase is the baseline.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Payment p99 with the backup, ms | 9.4 | 6.9 | 7.1 |
+| Healthy p99 without it, ms | 6.8 | 7.2 | 6.1 |
+| Seconds of 35 with a p99 of 10 ms or more (the highest p99) | 5 (12.7) | 0 (8.3) | 1 (10.6) |
+| Maximum lag, s | 14.0 | 13.0 | 14.0 |
+| CPU steal with the backup, % | 1.2 | 0.0 | 0.1 |
+
+All three meet both targets, without a failed call or a violation. The lag is what the backup process reports, and stayed near 12 s. `backup verify` accepted each backup, 21 million records in 1.7 GB, in 4 to 5 s.
+Not measured: the full 150 s and preload, S3 at this rate, and a base or a fault during the backup. In runs 2 and 3 the p99 of a second rose by about 1 ms over the run, and the baseline is too short to attribute that.

@@ -52,3 +52,23 @@ remedy is more space or the deletion of the cursor, and the simulated operator n
 Then 3,000 seeds passed.
 
 A first mutation only removed the client's comparison of generations, and survived: `Read` and the feed compare them too. The kept one adopts the new generation.
+
+## Measurements
+
+Commit 87f4d02f without LTO on a quiet machine with 32 cores. `authorizations.toml` (150,500 payments/s and 24,500 reads/s) ran for 19 s with 500,000 preloaded payments instead of 5 million,
+and a rack cut from second 10 to 14. Runs with and without `--consumer client` alternated. Each cell has the three runs in order, and latencies are in ms.
+
+| | No consumer | One consumer of 4,000 groups |
+|---|---|---|
+| Commit to delivery, healthy, p99 | | 5.1, 4.6, 4.8 |
+| Commit to delivery, fault, p99 | | 7.8, 8.7, 7.9 |
+| Commit to delivery, maximum | | 24.8, 27.6, 22.0 |
+| Commit p99, healthy | 6.8, 7.2, 6.1 | 7.3, 6.6, 6.9 |
+| Commit p99, on one copy | 10.9, 9.5, 7.7 | 11.2, 9.1, 8.2 |
+| Commit p99, catching up | 15.1, 21.0, 16.3 | 22.5, 18.8, 18.0 |
+| Payment p99, whole run | 12.3, 14.6, 11.8 | 17.5, 14.5, 14.1 |
+| Until all groups have two copies again | 1,118, 1,168, 1,033 | 1,361, 1,263, 1,246 |
+| CPU of the nodes per call, µs | 68.0, 68.1, 66.9 | 72.4, 71.4, 70.9 |
+
+The consumer meets its target: each run verified 7.1 million records without a gap or a repeat, and no call failed. It costs the nodes about 5% more CPU, and lengthens the catch-up by 0.1 to 0.2 s.
+Payments miss 10 ms during the catch-up and over these short runs, with and without it. `--consumer grpc` and a silent leader were not measured.
