@@ -29,6 +29,7 @@ CHECKS = {
     "simulation": ["-p", "twinlog-sim", "--tests"],
     "transfers": ["-p", "twinlog-sim", "--test", "simulation", "transfers::"],
     "consumers": ["-p", "twinlog-sim", "--test", "simulation", "consumers::"],
+    "backup": ["-p", "twinlog-sim", "--test", "simulation", "backups::"],
     "storage": ["-p", "twinlog-storage", "--tests"],
     "cas service": ["-p", "twinlog-cas-server", "--tests"],
     "processes": ["-p", "twinlog", "--test", "process", "faults::", "--", "--skip", "tools::"],
@@ -66,8 +67,8 @@ class Mutation:
             return ["cas service"]
         if self.uses_real_processes:
             return ["processes"]
-        if self.rule == "consumers":
-            return ["consumers"]
+        if self.rule in ("consumers", "backup"):
+            return [self.rule]
         if self.rule.startswith("X"):
             return ["transfers"]
         if self.file.startswith("twinlog-storage/"):

@@ -11,7 +11,7 @@ const DIGIT_COUNT: usize = 32;
 pub(crate) const CHECKSUM_PLACEHOLDER: &str = "xxh3-128:00000000000000000000000000000000";
 
 /// Returns the position of the digits in `contents`, and the checksum of all other bytes.
-fn compute_checksum(contents: &[u8]) -> Option<(usize, String)> {
+pub(crate) fn compute_checksum(contents: &[u8]) -> Option<(usize, String)> {
     let position = memchr::memmem::rfind(contents, MARKER.as_bytes())? + MARKER.len();
     let mut hasher = Xxh3Default::new();
     hasher.update(&contents[..position]);

@@ -20,6 +20,7 @@ pub use catalog::{
     Backup, CURSOR_PREFIX, Catalog, CreationOptions, Descriptor, format_logical_time, format_time_ranges,
 };
 pub use copier::{Cluster, Copier, CopierOptions, CopierStatus};
+pub use data_file::decode_data_file_bytes;
 pub use item::{GroupItems, Item, Payload};
 pub use manifest::{Base, ChainKind, FileId};
 pub use plan::{GroupPlan, PartitionPlan, RestorePlan};

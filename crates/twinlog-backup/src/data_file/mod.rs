@@ -16,7 +16,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
 use self::rows::{RowGroupBuilder, SCHEMA};
-use crate::checksum::{CHECKSUM_PLACEHOLDER, set_checksum, verify_checksum};
+use crate::checksum::{CHECKSUM_PLACEHOLDER, compute_checksum, set_checksum, verify_checksum};
 use crate::item::{GroupItems, Item};
 use crate::manifest::Manifest;
 
@@ -90,4 +90,10 @@ fn create_properties(manifest: &Manifest) -> Result<WriterProperties> {
             .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
     }
     Ok(builder.build())
+}
+
+/// Decodes `bytes` as a data file whose checksum matches, since a fuzzer cannot guess one.
+pub fn decode_data_file_bytes(bytes: &[u8]) -> Result<GroupItems> {
+    compute_checksum(bytes).context("the file has no checksum")?;
+    DataFile::open(set_checksum(bytes.to_vec()).0)?.decode_items()
 }
