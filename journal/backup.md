@@ -49,3 +49,8 @@ The destination was a directory on the same machine. The runs alternated with ru
 
 All three meet both targets, without a failed call or a violation. The lag is what the backup process reports, and stayed near 12 s. `backup verify` accepted each backup, 21 million records in 1.7 GB, in 4 to 5 s.
 Not measured: the full 150 s and preload, S3 at this rate, and a base or a fault during the backup. In runs 2 and 3 the p99 of a second rose by about 1 ms over the run, and the baseline is too short to attribute that.
+
+## Fuzzing
+
+The target `backup_file` recomputes the checksum of its input. In about a minute it found one panic, which is not fixed: a subtraction overflows in the delta decoder of parquet 60.3.0
+(`encodings/decoding.rs:746`) if a page declares no values. That needs overflow checks, which release builds lack, and a file that was changed together with its checksum.
