@@ -137,7 +137,12 @@ impl Simulation {
 
     /// Ends the consumers and deletes their cursors. One that has stopped at a lost record would hold retention for ever.
     pub(crate) fn stop_consumers(&mut self) -> Result<(), Violation> {
-        for Consumer { name, is_holding: holding, .. } in std::mem::take(&mut self.consumers).consumers {
+        let mut consumers = std::mem::take(&mut self.consumers).consumers;
+        if consumers.last().is_some_and(|consumer| !consumer.is_holding) {
+            // The request of `delete_holding_cursor` times out in a group without a leader, which keeps the cursor.
+            consumers.push(Consumer { name: HOLDING_CURSOR_NAME.into(), is_holding: true, ..Default::default() });
+        }
+        for Consumer { name, is_holding: holding, .. } in consumers {
             self.run_for(COMMIT_TIMEOUT)?;
             for group in 0..self.config.group_count {
                 let request = DeleteCursorRequest { group, name: name.clone(), holding, no_forward: true };
