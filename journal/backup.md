@@ -54,3 +54,8 @@ Not measured: the full 150 s and preload, S3 at this rate, and a base or a fault
 
 The target `backup_file` recomputes the checksum of its input. In about a minute it found one panic, which is not fixed: a subtraction overflows in the delta decoder of parquet 60.3.0
 (`encodings/decoding.rs:746`) if a page declares no values. That needs overflow checks, which release builds lack, and a file that was changed together with its checksum.
+
+## Mutations
+
+The simulator's backup tests catch `backup-cursor-does-not-hold-retention`. **`backup-continues-a-lost-history` survives them**, so none of them checks the comparison of epochs in `continues_series`.
+Probably the comparison of indexes hides it. The missing test stops the copier, forces a recovery that loses copied entries, and restarts the copier only after the new log has passed the copied index.
