@@ -46,3 +46,24 @@ a record round that started after the request, the copy would have to be from th
 - The changed Python reproductions, shard tests and golden frames, and the other changed simulator tests.
 
 After this review, `a929bf9d` was reverted, so the loss with a reverted holder cannot occur on a node (`tail-replicas.md`).
+
+## The changes to the failover
+
+Another model that wrote none of them read `ec11b539` to `cfad87f8` in about 10 minutes. It found no loss and no wrong answer.
+
+| Change | Verdict |
+|---|---|
+| Prepared campaign | Safe. The conditions for skipping the read are those of the branch that writes the vote, on the version that was read. Any fence or rejoin since then fails that CAS, and `claim_witness_vote` repeats the admission test. The leader's commit rule is unchanged. |
+| Timestamp entry during the fence | Safe, as an ordinary entry. But a write that only waited now keeps the peer from taking over by default. `guarantees.md` says so now. |
+| Limited reads, early `NOT_LEADER` | Safe: only calls that are not logged are refused. If the peer died after some of its fences, clients are sent to it until the group's read leaves the queue. The early refusal has no test. `witness.md` had the old rule. |
+| Busy nodes keep their leaders | Safe: a role only selects times. In 30 simulated cuts (4 nodes, one seed, 5 sets of busy nodes, 6 sets of faults), each group had a solo leader after 250 ms, and a rack without clients or the witness led none. If only one rack is busy, the preferred one takes everything. Mixed racks split 87 to 12%. Three cases are now a test. |
+| Its cost | The role ignores whether clients reach both racks, and forwarded reads and consumers. A client that is confined to the preferred rack loses half of the groups if the other rack has clients too, and no setting forces one rack. Open, and now in the known issues. |
+| 0.4.0 | No new message or field. Preparations and roles need format version 5, as tails do. The limited reads and the early `NOT_LEADER` apply before it. No mixed cluster ran. |
+| Model | It has the preparation, but only random walks combine it with restarts, lost replies or reads. `prepared-rejoin` has no budget for a campaign, so only the long `prepared-outdated` combines a rejoin with one. The mutation removes the vote altogether, so it shows only that the path is reached. The other changes are in the shard, which the model lacks. |
+
+| Changed test | Verdict |
+|---|---|
+| Campaign reads | Accepted. It asserts both sides of the new limit, but not its growth. |
+| History seeds | Accepted. The 60 seeds and the oracle are the same, and further seeds can only add violations. The floor of coverage per seed is up to a quarter lower. |
+| The load of `busy_nodes_without_transfers_...`, the append of `prepared-rejoin`, the inputs in `policy/rack.rs` | Accepted. The first has a control with transfers, the second only adds states, and the third keeps its expected values. |
+| `metrics_count_calls_and_cover_the_alert_rules` | Accepted. It exempts one name, which the smoke test `minio_backup_under_faults.py` reads from the backup process. Nothing compares that name with `alerts.yml`. |

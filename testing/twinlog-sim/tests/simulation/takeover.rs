@@ -218,3 +218,22 @@ fn nodes_resynchronize_one_after_another() -> TestResult {
     assert_eq!((0..400).filter(|group| is_solo(*group)).count(), 4);
     Ok(())
 }
+
+#[test]
+fn every_group_fails_over_if_only_some_nodes_are_busy() -> TestResult {
+    for busy_node_ids in [[0, 2], [1, 3], [0, 1]] {
+        let mut simulation = start_cluster(SimulationConfig { transfer_share: 0.0, ..create_config(0, 4, 2500.0) })?;
+        for index in 0..22_000 {
+            let request = GetRequest { group: Some(0), no_forward: true, ..GetRequest::new(["key-0"]) };
+            simulation.submit_call(busy_node_ids[index % 2], 0, Request::Get(request));
+        }
+        simulation.run_for(SECOND / 10)?;
+        simulation.start_fault(RACK_CUT);
+        simulation.run_for(SECOND / 4)?;
+        // Each percentage is rounded down, and one group is over 3%.
+        let percentages = measure_solo_percentages(&simulation);
+        assert!((99..=100).contains(&(percentages[0] + percentages[1])), "{busy_node_ids:?}: {percentages:?}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
