@@ -61,6 +61,14 @@ async fn metrics_count_calls_and_cover_the_alert_rules() {
     let mut client = cluster.nodes[0].create_client();
     client.append(create_append("")).await.unwrap();
     client.append(create_append(vec![0; 2 << 20])).await.unwrap_err();
+    // The lag metrics have one sample per cursor.
+    let cursor = twinlog_proto::v1::CommitCursorRequest {
+        name: "backup-test".into(),
+        generation: 1,
+        holding: true,
+        ..Default::default()
+    };
+    client.commit_cursor(cursor).await.unwrap();
     let metrics = fetch_http(&cluster.nodes[0], "/metrics").await;
     for expected in [
         "twinlog_call_duration_seconds_count{method=\"append\"} 1\n",
