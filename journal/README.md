@@ -24,6 +24,8 @@ One file for each design decision, with the options that were tried and their fi
 - [An outside check of tail replicas](outside-check-of-tails.md)
 - [An outside check of transfers, holds and snapshots](outside-check-of-transfers.md)
 - [An outside check of the witness, the metadata deltas and lost racks](outside-check-of-witness.md)
+- [Outside check of backup, restore and consumers](outside-check-of-backup.md)
+- [An outside check of retained tails and the repair of channels](outside-check-of-repair.md)
 - [Outside checks of 0.5](outside-checks-0.5.md)
 - [Review of the protocol changes of 0.5.0](review-of-protocol-0.5.md)
 - [Runs on separate machines](separate-machines.md)
@@ -80,6 +82,13 @@ One file for each design decision, with the options that were tried and their fi
 - [Merging a node's cached metadata into the store](metadata-merge.md)
 - [The migration of formats 1 to 3](migration.md)
 - [Placement, moves and the controller](placement-and-controller.md)
+- [Access lists](access-lists.md)
+- [The backup and its files](backup.md)
+- [Consumers and named cursors](consumers.md)
+- [2,000 nodes on one machine](design-size.md)
+- [Restoring a backup](restore.md)
+- [Revoking a certificate](revocation.md)
+- [History and reads from a time](statements.md)
 - [Slow nodes](slow-nodes.md)
 
 ## Storage

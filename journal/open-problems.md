@@ -4,18 +4,21 @@ Every known fault, failing seed and missed target, with its figure. 0.5.0 is in 
 
 ## Next steps for 0.5.0
 
-1. **Conservation, before any speed work.** A tail at its budget drops debits whose credits were sent, so one lost disk then breaks the trial balance. Let it keep its oldest
-   entries. Turn `repair_channels` of `transfers_support.py` into a command that also finds idle channels, since `credits reconcile` without the documented subtraction
-   can apply a credit twice (`outside-check-of-transfers.md`). Finish `bugs/outdated-leader-skips-credit.md`.
-2. **Regressions.** The fair queue costs a quarter of the capacity in overload (`poll-pacing.md`), which probably lengthens the stall of a cut. T9's record calls
-   are serial (`slow-witness.md`). The CAS service's p99 rose (`cas-service-throughput.md`).
-3. **Scale.** `design-size` ends at its cut, when the benchmark runs out of descriptors. Nodes wrote 2.9 GB during one status there. Each node's memory and CPU per edit still grow
-   with the cluster, and forwarded unary calls form a full mesh. Separate machines wait for that local run.
-4. **Transfers at 150,000/s** need more than eight shard threads (`shard-threads.md`).
-5. **Not started:** backup, restore, statements, consumers and access lists. A restore must keep offsets, generations and `AppliedState`.
+1. **Wrong answers and outages of the restore, before any speed work** (`outside-check-of-backup.md`).
+   - A restore that is killed during its repair of channels reports "is complete" when repeated. The trial balance can be wrong until `credits repair --all`.
+   - A restored group hides an unchecked recovery of the original. By reading, a snapshot near a recovery with a loss can mix both histories.
+   - Before the restore locks a new cluster, the retry of a paid transfer gets `OVERDRAFT` there.
+   - The first backup of a restored cluster can stall after a compaction, because `compute_compacted_offset` counts the restore's empty appends.
+   - By reading: a snapshot can include later cursor commits and producer expiries, and `credits repair` ignores `redacted`.
+2. **Checks.** The mutation `backup-continues-a-lost-history` survives. A second reader is due for the testers' fixes of the restore, the repair and the access lists.
+   `.ci/run --release` has not run as a whole, and the reproductions have not run since tails were sealed at their budget.
+3. **Failover.** Bisect the stall of `many-nodes` (suspects: 1b544a3d, and the `nice` that 2c1cee39 removed). In the catch-up the shards are about 92% busy, so
+   the cost of a payment limits it (`takeover-preparation.md`). Measure `block_cache.rs` alone, and remove it if it gains nothing (`transfer-cost.md`).
+4. **Scale.** `design-size` completes only with five times the default timers, and 33 to 56% of its calls fail, because the CAS service loses its majority in the cut.
+   Try the witness on its own disk (`design-size.md`). `scripts/run-machine` is ready for separate machines, which wait for that local run.
+5. **Transfers at 150,000/s** need more than eight shard threads (`shard-threads.md`). A trial balance does not yield to payments.
 6. **Structure.** Not built: private components in `ShardContext`, one source selection for repairs, `classify_disk` in the simulator, shared history rules, merged support
-   modules of the reproductions, and the fixtures of format 5. The cycle check covers only `crates/`. `.ci/run --release` has not run as a whole. The pipeline of record writes
-   is off in nodes, but on in the simulator, where one capacity test fails without it (`pipelined-record.md`). No test pins the nodes' value.
+   modules of the reproductions, and the fixtures of format 5. The cycle check covers only `crates/`, and the simulator has cycles through `event.rs` and `checker/history.rs`.
 
 Latencies are p99 in ms. Figures are medians of three quiet runs, and those marked ~ are single, shortened, from a busy machine or from an earlier commit.
 
@@ -27,22 +30,26 @@ Latencies are p99 in ms. Figures are medians of three quiet runs, and those mark
 | Its node CPU per payment | 35 µs | 60 | 67 |
 | `node-shape`, one copy and catch-up | 7, 8 | 6.2, 6.8: within both, but not alternated with 0.4.0 | 18.0, 55.5 in earlier runs |
 | Its node CPU per call | 380 µs | 576 | 564 |
-| `many-nodes`, one copy, catch-up and stall | 7, 10, 120 | ~**47**, 345, **726: regressions** | 15.0, 544, 460 |
-| The same on etcd, one copy and stall | 15, 500 | ~170, 3,159 | 130, over 2,000 |
+| `many-nodes`, one copy, catch-up and stall | 7, 10, 120 | ~**36**, 92, **1,078: regressions** | 15.0, 544, 460 |
+| The same on etcd, one copy and stall | 15, 500 | ~170, 3,500 to 5,100, once with 481 failed calls | 130, over 2,000 |
 | Two nodes, one copy | 10 | ~9.8 | |
 | Stall of a killed and of a paused holder | 200 | ~104, 306 to 524 | |
-| `authorizations-rebuild`, worst second | 10 | ~9.0 | 28 |
-| Limited and saturated witness | 5 s, 12 s | ~6.7 s, 19.2 s | 8.2 s, unsettled |
-| Transfers at 150,000/s, healthy | 10 | ~133, and 6.3 at 75,000/s. With the faults a quarter of the calls fail. | |
+| `authorizations-rebuild` and `-long-cut`, catch-up | 10 in each second | ~13.0, 12.5 | 28 |
+| Limited and saturated witness | 5 s, 12 s | ~5.3 s, 13.2 s | 8.2 s, unsettled |
+| Transfers at 150,000/s, healthy | 10 | ~30, and 6.3 at 75,000/s. With the faults a quarter of the calls fail. | |
+| Backup at 150,000/s: lag, commit | 30 s, 10 | ~14 s, 7.1 | |
+| Consumer at 150,000/s, healthy delivery | 10 | ~4.8 | |
+| Statements of 100 and 15,000 rows, median | 20, 1,000 | ~8 to 18, 382 | |
 | Highest rate under 10 ms, and with unary calls | 700,000/s, 150,000/s | ~Under 400,000, under 130,000 | |
 | Forwarded `Batch` stream | 70% | ~55 to 62% | 10% |
 | Groups beside a saturated one | 10 | ~9.5 to 13.8 | 150 |
 | Python at 50,000/s, Java at 100,000/s | 10 | ~6.4, 19.7 on tmpfs | |
-| CAS service at 100,000 writes/s | 10 | ~22, **up from 13** before its WAL | |
-| Replacing one node of 600: sent, written | 5 MB, 40 MB | ~3.4, 52 with idle writes. About 11 MB sent on MinIO. | 553, 759 |
-| Idle witness process, 600 idle nodes | 0.5 MB/s, 3 cores | ~0.4 with synthetic writers, 3.9 | 11, 10 |
+| CAS service at 100,000 writes/s | 10 | ~5 to 10, and 13 to 36 in the first 3 s | |
+| Replacing one node of 600: sent, written | 5 MB, 40 MB | ~1.5, 19 without idle writes. About 11 MB sent on MinIO. | 553, 759 |
+| Idle witness process, 600 idle nodes | 0.5 MB/s, 3 cores | ~0.4, 3.1 | 11, 10 |
+| 10,000 clients in one group; reads per payment | 10; 1.2 | ~2.3; 1.03 at a twentieth of the keys | |
 | Drain of 10,000 replicas | 30 s | ~8.7 s | 220 s |
-| Status, first call and move at 2,000 nodes | 2 s | ~3.4, 0.24, 8.2 s | |
+| Status, first call and move at 2,000 nodes | 2 s | ~0.9, 0.1, 5.8 s | |
 
 The other targets of 0.5.0 are not measured.
 
@@ -65,19 +72,24 @@ A proof is two executions that no process can tell apart.
 
 ## New in 0.5.0, without a failing test
 
-- **Conservation breaks** if a rack is lost while a node of the other is down or catching up, and in the cases of step 1 above.
+- **A recovery with a loss reverses credits** instead of restoring their debits, which can overdraw a payee. After a trim or corruption inside the lost range, the repair
+  is incomplete and exits with 1, and the trial balance can stay wrong. A replayed credit is decided again. A killed `credits repair --json` prints no reversal.
+- A holding cursor, such as the backup's, blocks trims on a full disk too. Entries that both copies lost before their backup stop all later snapshots, and the remedy is untested.
+  `backup verify` accepts a complete older state. parquet 60.3.0 overflows on a crafted file with a valid checksum. `cluster status` shows no unfinished restore.
+- A silent leader stalls a consumer for about 1 s. A group that restarts empty loses its cursors. A late commit recreates a deleted cursor.
+- A node that misses a change of an access list applies the old one until it reaches the witness. All names share idempotency keys and hold IDs.
+  A name that may debit can find a balance from overdrafts. The capture of a whole hold is no row of a statement.
 - **Loss windows of tails**, as in a pair: a survivor that is reverted with its memory and does not reach its holder, and a takeover of writes from a holder that is reverted with its marker.
-- `tail_protected` is revoked when the holder fails, until the backfill ends. A trimmed tail protects nothing for the rest of its epoch.
-- After the clocks of both racks were ahead, holds do not expire until that time. Only leaders bound the memory of outboxes.
-- A lost survivor with a rebooted holder needs `--accept-data-loss`. An idle group once waited for `recover` instead of its takeover. A clone that wins the node record blocks
-  its group until it stops. A retired leader sends its seal only once. `outside-check-of-tails.md` has more.
+- `tail_protected` is revoked when the holder fails, until the backfill ends. Retained tails keep their space on a full holder. A recovery from several tails needs `--accept-data-loss`.
+- A lost survivor whose holder loses power before it seals the tail needs `--accept-data-loss`. A clone that wins the node record blocks
+  its group until it stops. `outside-check-of-tails.md` has more.
 - 2 of 120 simulated cuts at a low load left leaders in both racks, and so does `many-nodes`.
 - An isolated pair with a filling disk trims by its cached limit, although a raise was reported as unconfirmed.
 - A client whose clock is behind by more than `producer_idle_timeout` got unknown outcomes for 56 of 320 appends during failovers. None was applied.
-- A crash just after the fence that completes a withdrawn move stops the group. The model finds it, and that scenario is not in the catalog.
 - `/readyz` succeeds after 30 s if a leader stays unreachable. A wrong volume in place of an unmounted disk looks like a replaced disk.
 - An etcd user without `root` cannot compact. That is reported, and its script was changed to expect the report. `etcd-versions.md` and `metadata-merge.md` have further remainders.
-- Model scenarios that did not finish: `tail-backfill`, four further long ones of tails (five more were not run again) and `move-withdrawal-old-disk`, and in their last runs `move-rebuild`, `reboot-solo` and `solo-memory-copies`.
+- `move-rebuild`, `move-withdrawal-old-disk` and `solo-memory-copies` finish only with smaller bounds. `move-reboots` did not finish in 60 s. The long scenarios of tails
+  passed before the prepared campaigns, and most other long ones were not run again. The model has no transfers, so only the simulator checks their rules.
 - `outside-checks-0.5.md` and `review-of-protocol-0.5.md` list what was attacked or only read, and the changed tests. The history runs mostly predate tails.
   Not reviewed: the two `removal_deletes_*conflicting*` scripts now pause the holder, and the stored clusters run with a `producer_idle_timeout` of 100 years.
 - Looser tests: a cut may take 4 register calls per group instead of 3, and 3 of 64 leaders may change on a slow witness. The takeover test has 400 calls/s because it failed
@@ -87,9 +99,10 @@ A proof is two executions that no process can tell apart.
 - Changed after they failed, and not reviewed: the `lost_rack` tests. The simulated one pairs the groups before each loss and has no power loss while the rack is down, and the process
   tests do not report the rack fault to the checker. The simulated rack cut with transfers went from 6 to 18 groups, and from 4 seeds to 2. Three upgrade tests failed once
   beside a run of 600 nodes, and passed without it.
-- The proof of leadership before a delivery, and the seal at a retirement, are not in the model. The choice of holders on other machines has only unit tests.
-- The outside checks of tails, transfers and the witness ran at about 1,000 calls/s or less, on the CAS service. The last fixes of tails had no model check.
-  The link decoder of tail files has no fuzz target, and `witness_wal` has not run.
+- Looser after failures: the simulated operator deletes holding cursors on full disks, the checker's hold time has no lower bound under future timestamps, and the replay of a backup
+  accepts later trims and ignores `trim_logical_time`. The `outside-check-of-*.md` files list what was not tested. The choice of holders on other machines has only unit tests.
+- Ran fewer than 20 times: the process test of the repair, and most new reproductions of the repair, the restore, consumers and access lists.
+- The outside checks ran at about 1,000 calls/s or less, on the CAS service.
 
 The sections below are from 0.4.0. Items that need a program of 0.1 to 0.3 no longer apply.
 
@@ -109,9 +122,9 @@ The sections below are from 0.4.0. Items that need a program of 0.1 to 0.3 no lo
 
 ## Failing seeds
 
-The six failing seeds of 0.4.0 are fixed (`bugs/late-second-copy.md`, `bugs/recover-refuses-after-lost-learner.md`). So are 20011800 and six of 64,000 later ones, two of them only
-in part (`bugs/outdated-leader-skips-credit.md`, `bugs/retired-leader-blocks-tail.md`). With one record write in flight, 5,000 further seeds pass, and 9154 fails:
-a survivor is rolled back to before a forced recovery and stays `Superseded`, while its peer stays fenced.
+The six failing seeds of 0.4.0 are fixed (`bugs/late-second-copy.md`, `bugs/recover-refuses-after-lost-learner.md`). So are 9154, 20011800 and six of 64,000 later ones.
+With `--transfers`, 32002208 fails liveness: full disks fill again just after the pairing. 3288, 4527 and 32001212 failed on full disks too, and 268 with `--consumers` did not pair.
+These four pass now, but their causes are not known to be fixed.
 
 ## Leads
 
@@ -247,9 +260,9 @@ The median of three runs, with the worst in parentheses, from `release-compariso
 
 ## Not built
 
-- Data for years: the archive and its restore, `History`, `from_time`, `twinlog import`, `export --all` and `trim --wait`.
-- Teams: named logs, streams over many groups, cursors, the log of administrative actions, `java_package` and `go_package`, and a Node example.
-- Fleet: revoking a certificate, the status for a read-only certificate, and the witness's line in the status. The dashboard's queries
+- Data for years: `twinlog import`, `export --all` and `trim --wait`.
+- Teams: named logs, and a Node example.
+- Fleet: the witness's line in the status. The dashboard's queries
   run in Prometheus, but it was never opened in Grafana, and the systemd units were never started.
 - Structure: one downloader for snapshots and repairs, one failure detector, one process fixture,
   and the scripted fault tests with production timeouts. The product has more lines than 0.2.0, not fewer.
