@@ -5,8 +5,8 @@ from ._client import Client
 from ._error import TwinlogError
 from ._native import (
     AppendReply,
-    CommitCursorReply,
     Change,
+    CommitCursorReply,
     Condition,
     Credit,
     Cursor,
