@@ -121,6 +121,10 @@ impl Backup {
         }
         let plan = self.plan_restore(&catalog, until).await?;
         preconditions::check_settings(&target.client.get_metadata(), &catalog.get_settings()?)?;
+        // Without TLS no caller has a name.
+        if target.client.get_config().network.get_certificate_expiry_s() > 0 {
+            preconditions::check_access_lists(&target.client.get_metadata(), &catalog.get_settings()?)?;
+        }
         Ok(plan)
     }
 

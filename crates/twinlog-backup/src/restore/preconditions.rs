@@ -43,6 +43,29 @@ pub(super) fn check_settings(metadata: &ClusterMetadata, backed_up: &ClusterMeta
     Ok(())
 }
 
+/// Fails if a name that the backed-up cluster restricted would have all rights of its role.
+pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &ClusterMetadata) -> Result<()> {
+    let quote_argument = |bytes: &[u8]| format!("$'{}'", bytes.escape_ascii());
+    let mut commands = Vec::new();
+    for (name, list) in &backed_up.access_lists {
+        if list.removed || metadata.access_lists.contains_key(name) {
+            continue;
+        }
+        let name = quote_argument(name.as_bytes());
+        commands.extend(list.grants.is_empty().then(|| format!("twinlog cluster access withdraw-all {name}")));
+        commands.extend(list.grants.iter().map(|grant| {
+            let (operation, prefix) = (grant.operation().get_short_name(), quote_argument(&grant.prefix));
+            format!("twinlog cluster access grant {name} {operation} --prefix={prefix}")
+        }));
+    }
+    ensure!(
+        commands.is_empty(),
+        "the cluster lacks access lists of the backed-up one. Run in bash:\n{}",
+        commands.join("\n")
+    );
+    Ok(())
+}
+
 fn list_missing_retention_options(actual: RetentionPolicy, expected: RetentionPolicy) -> Vec<String> {
     let is_lower = |limit: u64, expected: u64| limit != 0 && (expected == 0 || limit < expected);
     let (age, window) = (Duration::from_millis(expected.max_age_ms), expected.get_idempotency_window());
@@ -86,6 +109,18 @@ pub(super) async fn check_disk_space(client: &Client, plan: &RestorePlan) -> Res
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn missing_access_list_is_rejected_with_its_commands() {
+        use twinlog_proto::v1::{AccessList, AccessOperation, Grant};
+        let list = AccessList { grants: vec![Grant::new(AccessOperation::Credit, "it's/")], ..Default::default() };
+        let access_lists = [("*".into(), AccessList::default()), ("points".into(), list)].into();
+        let backed_up = ClusterMetadata { access_lists, ..Default::default() };
+        let message = check_access_lists(&ClusterMetadata::default(), &backed_up).unwrap_err().to_string();
+        let expected_commands = "withdraw-all $'*'\ntwinlog cluster access grant $'points' credit --prefix=$'it\\'s/'";
+        assert!(message.ends_with(expected_commands), "{message}");
+        check_access_lists(&backed_up, &backed_up).unwrap();
+    }
 
     #[test]
     fn only_lower_retention_limits_are_rejected() {

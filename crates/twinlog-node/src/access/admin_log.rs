@@ -1,7 +1,7 @@
 //! Describes administrative actions for the log. No description contains a key.
 
 use twinlog_net::{ConnectionInfo, Role};
-use twinlog_proto::v1::{AccessList, ClusterMetadata, call::Request};
+use twinlog_proto::v1::{AccessList, ClusterMetadata, RestoreStep, call::Request};
 use twinlog_shard::AdminRequest;
 
 /// Returns the description of `request` if it is administrative.
@@ -18,6 +18,9 @@ pub(crate) fn describe_call(request: &Request) -> Option<String> {
             ),
             None => format!("mark the channels of group {} as checked", reconcile.group),
         }),
+        Request::Restore(restore) if restore.step() == RestoreStep::Begin => {
+            Some(format!("restore group {}", restore.group))
+        }
         Request::CommitCursor(commit) if commit.rewind => {
             Some(format!("set cursor {:.64} of group {} to offset {}", commit.name, commit.group, commit.offset))
         }

@@ -58,6 +58,7 @@ fn each_request_needs_exactly_its_grants() {
         (HistoryRequest::new("a/1").into(), vec![(Read, "a/")]),
         (ScanRequest::default().into(), vec![(Read, "")]),
         (ReadEntriesRequest::default().into(), vec![(Read, "")]),
+        (RestoreRequest::default().into(), vec![(Write, "")]),
         (TrimRequest::default().into(), vec![(Write, "")]),
         (ReconcileRequest::default().into(), vec![(Write, ""), (Read, "")]),
         (commit.clone().into(), vec![(cursor, "a/")]),
