@@ -10,9 +10,9 @@ Every known fault, failing seed and missed target, with its figure. 0.5.0 is in 
    - Before the restore locks a new cluster, the retry of a paid transfer gets `OVERDRAFT` there.
    - The first backup of a restored cluster can stall after a compaction, because `compute_compacted_offset` counts the restore's empty appends.
    - By reading: a snapshot can include later cursor commits and producer expiries, and `credits repair` ignores `redacted`.
-2. **Checks.** The mutation `backup-continues-a-lost-history` survives. A second reader is due for the testers' fixes of the restore, the repair and the access lists.
+2. **Checks.** The simulator does not run restores, and the rate of a restore is not measured (`scripts/measure-restore`). The mutation `backup-continues-a-lost-history` survives. A second reader is due for the testers' fixes of the restore, the repair and the access lists.
    `.ci/run --release` has not run as a whole, and the reproductions have not run since tails were sealed at their budget.
-3. **Failover.** Bisect the stall of `many-nodes` (suspects: 1b544a3d, and the `nice` that 2c1cee39 removed). In the catch-up the shards are about 92% busy, so
+3. **Failover.** `authorizations-rack-cut` is slower in every phase than at decf5b06, and costs more CPU time. Find out why. Bisect the stall of `many-nodes` (suspects: 1b544a3d, and the `nice` that 2c1cee39 removed). In the catch-up the shards are about 92% busy, so
    the cost of a payment limits it (`takeover-preparation.md`). Measure `block_cache.rs` alone, and remove it if it gains nothing (`transfer-cost.md`).
 4. **Scale.** `design-size` completes only with five times the default timers, and 33 to 56% of its calls fail, because the CAS service loses its majority in the cut.
    Try the witness on its own disk (`design-size.md`). `scripts/run-machine` is ready for separate machines, which wait for that local run.
@@ -24,10 +24,10 @@ Latencies are p99 in ms. Figures are medians of three quiet runs, and those mark
 
 | Measure | Target | Now | 0.4.0 |
 |---|---|---|---|
-| `authorizations-rack-cut`, one copy | 7, and 1.25 times healthy | 7.9, 1.25 times | 16.3 |
-| Its catch-up, and the time to pair | 8, 3 s | 14.9, **3.3 s, a regression** | 26.2, 2.0 s |
-| Its stalls | 80, 150 | **260, a regression**, 208 (~336 for the preferred rack) | 99, 236 |
-| Its node CPU per payment | 35 µs | 60 | 67 |
+| `authorizations-rack-cut`, one copy | 7, and 1.25 times healthy | **9.9**, 1.2 times (7.9 at decf5b06) | 19.1 |
+| Its catch-up, and the time to pair | 8, 3 s | **23.9** (14.9 at decf5b06), 1.8 s | 27.9, 2.4 s |
+| Its stalls | 80, 150 | 98 (~210 with transfers), **248** (208 at decf5b06) | 107, 227 |
+| Its node CPU per payment | 35 µs | **68** (60 at decf5b06) | 68 |
 | `node-shape`, one copy and catch-up | 7, 8 | 6.2, 6.8: within both, but not alternated with 0.4.0 | 18.0, 55.5 in earlier runs |
 | Its node CPU per call | 380 µs | 576 | 564 |
 | `many-nodes`, one copy, catch-up and stall | 7, 10, 120 | ~**36**, 92, **1,078: regressions** | 15.0, 544, 460 |

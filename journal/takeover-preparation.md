@@ -60,3 +60,21 @@ With its nodes at the lowest priority, `many-nodes` had a catch-up p99 of 491 ms
 | One CAS for the vote and the fence | Not built. The fence needs a durable entry of the new term, and a term that is raised in vain deposes the winner. |
 | `client_poll_interval = 0`, with resynchronizations five times slower | No lower catch-up p99. |
 | Transfers from 2 KiB | Flushes in the catch-up took 1.1 ms instead of 1.8, but p99 was no lower: the survivors' shards are 92% busy either way. |
+
+## The whole workload
+
+Commit 25b716c5 with LTO and default settings, alternating with 0.4.0 on the benchmark machine. Latencies are p99 in ms. No run had a violation or a failed call.
+
+| `authorizations-rack-cut` | 0.4.0 | 25b716c5 |
+|---|---|---|
+| CPU steal (%) | 4.7, 0.2, 0.1 | 10.0, 0.4, 0.4 |
+| Healthy | 12.2, 7.1, 7.2 | 33.7, 6.8, 8.2 |
+| One copy | 32.9, 17.4, 19.1 | 24.1, 9.0, 9.9 |
+| Catch-up | 41.2, 27.2, 27.9 | 42.1, 23.9, 17.0 |
+| Whole run | 39.1, 23.5, 25.9 | 39.6, 13.4, 20.0 |
+| Stall of the cut | 110, 102, 107 | 130, 98, 91 |
+| Stall of the hung rack | 322, 226, 227 | 239, 248, 293 |
+| Node CPU per payment (µs) | 68, 69, 68 | 67, 68, 70 |
+
+Against decf5b06 (`failover-to-one-rack.md`), the cut's stall and the pairing are shorter, but each phase is slower, also in the runs without steal. The cause is not measured.
+Candidates: eight leaders take smaller batches than four, the timer of 1b544a3d, the key directory of segments, and the block cache.
