@@ -6,6 +6,8 @@ Every known fault, failing seed and missed target, with its figure. 0.5.0 is in 
 
 1. **Wrong answers and outages of the restore, before any speed work** (`outside-check-of-backup.md`).
    - A restore that is killed during its repair of channels reports "is complete" when repeated. The trial balance can be wrong until `credits repair --all`.
+   - In an unmerged simulation of restores, seed 384 expires a restored idempotency key after 1.84 s of a 2 s window. The suspect is a smaller `max_clock_offset` in the new cluster.
+     The simulator's two `restore.rs` files are not compiled yet.
    - A restored group hides an unchecked recovery of the original. By reading, a snapshot near a recovery with a loss can mix both histories.
    - Before the restore locks a new cluster, the retry of a paid transfer gets `OVERDRAFT` there.
    - The first backup of a restored cluster can stall after a compaction, because `compute_compacted_offset` counts the restore's empty appends.
