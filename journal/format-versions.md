@@ -66,7 +66,7 @@ New protobuf fields of the API seemed to need no gate beyond the new leader's re
 directly, and a leader of 0.1.0 drops `idempotency_key` and appends every repeat. So the client refuses such an append while
 its metadata has version 1. Refusing at once was wrong too: only errors make the client fetch metadata, so a client that
 connected before the finalization would have been refused after it. The append therefore waits for one refresh. A generated
-client that calls a node of 0.1.0 cannot be protected, and `docs/api.md` says so.
+client that calls a node of 0.1.0 cannot be protected, and `docs/reference/api.md` says so.
 
 ## Programs that drop fields of the metadata
 

@@ -99,7 +99,7 @@ Two nodes pinned to one CPU of the busy machine, 8 clients, a timeout of 1.5 s. 
 
 The guess was that calls expire because they all advance together. But in the collapse the profile is all HTTP/2: each
 payment makes three attempts, and accepting and discarding them takes the whole CPU. A limit on streams does not slow
-the client, because a cancelled stream no longer counts. Only the client can end that, so docs/api.md asks for a limit there.
+the client, because a cancelled stream no longer counts. Only the client can end that, so docs/reference/api.md asks for a limit there.
 The node now reads only the connections that it can serve (`unary-overload.md`).
 
 ## The descriptor table

@@ -66,7 +66,7 @@ finished, and ran none of them.
 
 | Change | As strict? | Reason |
 |---|---|---|
-| Simulation: a backup of the store is restored only in clusters without moves. | Yes, for what is promised | The failure is a limit in `docs/guarantees.md`. The exclusion was wider than that limit, and has since been narrowed to it ([simulation.md](simulation.md#changes-to-the-schedules)). |
+| Simulation: a backup of the store is restored only in clusters without moves. | Yes, for what is promised | The failure is a limit in `docs/reference/guarantees.md`. The exclusion was wider than that limit, and has since been narrowed to it ([simulation.md](simulation.md#changes-to-the-schedules)). |
 | Simulation: schedules that lose the store force no voluntary recovery. | Yes, for what is promised | No party that survived knew the generation. This exclusion was wider than the limit too, and has been narrowed in the same way. |
 | Simulation: the lowest drawn transfer rate rose from 128 KiB/s to 1 MiB/s. | **No** | The test was right. The product had changed: while flushes are slow, it uses an eighth of the configured rate, and catch-up then never ended under a load and a retention at which it had ended before. The new rate hid that. The product was then fixed, and 128 KiB/s is back. |
 | Simulation: `needs_forced_recovery` also accepts a lost member of a register that names both. | Yes | It still requires destroyed storage and no intact, verified member, which is the case of R12. It trusts the replica's own report of being unverified. |
@@ -81,7 +81,7 @@ Another reader, who wrote none of them, read the later changes and the recovery 
 |---|---|---|
 | Simulation: an attested node is wiped after a recovery request that timed out. | Yes | Starting it on its old disk breaks the attestation, which is a documented limit. It is wiped only if the kept replica is still recovering and the register has not excluded the node in time. A request that is still in flight gets no such allowance, so that case can only fail a seed. |
 | Simulation: a recovery may skip a generation when the store is rebuilt during it. | Nearly | Going beyond any stored generation is what keeps one from repeating, and a plan names only the lowest. Order, fences and histories are still checked. The allowance applies to any solo write over a register of another store identity in a group that was ever recovered, so one unrequested generation there would pass. It now also requires that no running replica has reached the replaced generation. |
-| Simulation: the exclusions of `limits.rs`. | Yes | Each is a limit in `docs/guarantees.md`, and narrower than the rule that it replaces. Members of a paired group get no exclusion, which is stricter than the limit. Any other replica that has not seen the newer register skips a restore, even one that cannot campaign. |
+| Simulation: the exclusions of `limits.rs`. | Yes | Each is a limit in `docs/reference/guarantees.md`, and narrower than the rule that it replaces. Members of a paired group get no exclusion, which is stricter than the limit. Any other replica that has not seen the newer register skips a restore, even one that cannot campaign. |
 | `full_disks_refuse_writes_and_recover` asserts `copies = 2` after the load. | Yes | It only adds an assertion, for every group and without a retry. |
 
 ## Result on the final code
@@ -242,7 +242,7 @@ Kept: no scrub reads the manifest's base. It has two copies, and the loss of bot
 |---|---|---|
 | `transfer_keeps_to_its_rate` averages over 5 s instead of 1 s. | **No, restored** | Only the lower bound needs that. Each second has the old upper bound again. |
 | `runs_of_version_1_are_read_and_rewritten` | **No, restored** | It no longer required filters for those runs, which a full disk keeps. |
-| `random_faults` accepts a group that needs the operator, and failing keys on its stale replica. | Weaker for liveness, stricter for safety | The old rule was met by overwriting intact records, which each installation now checks. The exception needs losses that may include the key index, and is a limit in `docs/damage.md`. It accepts any peer that is behind, which is wider than that limit. |
+| `random_faults` accepts a group that needs the operator, and failing keys on its stale replica. | Weaker for liveness, stricter for safety | The old rule was met by overwriting intact records, which each installation now checks. The exception needs losses that may include the key index, and is a limit in `docs/reference/corruption.md`. It accepts any peer that is behind, which is wider than that limit. |
 | `random_faults` accepts `SlowLookups`, and drops the snapshot event of a removed replica. | Yes | The refusal is documented, and the final reads do not accept it. Storage withdraws that event too. |
 | `trim_makes_room_on_a_full_disk` counts the reserve file apart. | Yes | The reserve grew from 32 to 48 KiB by design, so the old sum failed for 527 of 2,999 boot IDs. The other files keep their 68 KiB. |
 | `full_disk_stalls_writes_across_a_restart_and_recovers` writes 1,000 keys instead of 200. The test of a foreign file also deletes the manifest. | Yes | Both are preconditions, and the assertions are the same. |
@@ -300,7 +300,7 @@ average of 20 to 260. No run lost a write or gave a wrong answer.
 | The retry loop in a cut, idle subscriptions, moves off a slow node | Three new scenarios. Each fails on 0.2.0, as it must. |
 | A rolling upgrade and its reversal, with catch-up and repair between the releases | `--previous-program`, with each rack in turn on the new release |
 | Full disks, etcd and S3 | `remote` against nodes on tmpfs mounts that another program fills, with kills and pauses, on each of the three stores |
-| The deployment guide, certificate renewal, restart waves, `move-group`, `move-leader` | Its configurations and commands on 2 cores, without systemd. The retry loop of `docs/api.md` ran meanwhile with grpcio and TLS, also through a paused rack and a wipe. Each of 8,623 and 10,869 payments is in the log once. |
+| The deployment guide, certificate renewal, restart waves, `move-group`, `move-leader` | Its configurations and commands on 2 cores, without systemd. The retry loop of `docs/reference/api.md` ran meanwhile with grpcio and TLS, also through a paused rack and a wipe. Each of 8,623 and 10,869 payments is in the log once. |
 | Programs for 0.2.0 keep working. | 34 data commands of its CLI print the same against both releases. Its Python example and tests, its ledger, and configurations with every key work. |
 | Data of 0.1.0 opens. | `migrate`, then the same records, keys and producer result |
 

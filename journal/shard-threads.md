@@ -61,7 +61,7 @@ Reconsider B only if operators cannot run several nodes per machine. A productio
 
 | Engineer | Step | Files |
 |---|---|---|
-| 1 | Prefer holders on another machine. | `twinlog-proto/src/metadata.rs`, `docs/deployment.md` |
+| 1 | Prefer holders on another machine. | `twinlog-proto/src/metadata.rs`, `docs/reference/deployment.md` |
 | 1 | Measure copies of both workloads with 12, 16 and 24 nodes, also with `client_threads = 0`. That tests the estimates of B too. | `docs/performance.md` |
 | 2 | Alternate with 0.4.0, which completed 780,000 of 900,000 payments/s. Bisect any regression, starting with the fair queue and pacing. | Node: `event_loop/call_queue.rs`, `runtime.rs`, `client_threads.rs` |
 | 2 | Profile a saturated node against `shard_bench`. Prefetch for expiries and settlements. | Shard: `shard/prefetch.rs`, `shard/channels.rs` |

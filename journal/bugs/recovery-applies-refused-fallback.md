@@ -9,5 +9,5 @@
   attempt, also if the leader had acknowledged it with two copies before its commit index was durable, and B must drop it. Only
   withholding `logged` from every decline on one copy avoids that, and then a declined payment has no result for the length of a
   rack cut. `min_copies = 2` selects that behaviour per request. The comment on `logged` now has the limit that
-  `docs/guarantees.md` states for all promises.
+  `docs/reference/guarantees.md` states for all promises.
 - **Test:** The script, which is expected to fail.

@@ -11,4 +11,4 @@
 - **Tests:** `versioned_bucket_keeps_one_version_of_a_record_per_interval`, `kept_history_spaces_the_calls_of_solo_leaders` and `history_is_compacted_only_while_writes_succeed`.
   In 8 minutes on one copy with 51,000 revisions of 180 B, etcd stayed between 2.2 and 2.6 MB from the second minute on.
 - **Cost:** A versioned bucket needs `s3:DeleteObjectVersion`, and gets a `DELETE` per batch. With `keep_etcd_history`, a call on one copy waits up to 75 ms longer.
-- **Remains:** A history that the operator keeps for longer than the quota allows still fills etcd. `docs/witness.md` has the sizes.
+- **Remains:** A history that the operator keeps for longer than the quota allows still fills etcd. `docs/reference/witness.md` has the sizes.

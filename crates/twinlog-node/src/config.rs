@@ -1,4 +1,4 @@
-//! The settings of a node. docs/configuration.md describes each.
+//! The settings of a node. docs/reference/configuration.md describes each.
 
 use std::{path::PathBuf, time::Duration};
 

@@ -5,7 +5,7 @@ Steps:
 2. Reject the connections of one Unix group ID to the nodes' own client addresses. --control omits this.
 3. With that group ID, and haproxy as the only endpoint, pay with generated stubs, the Python client and `twinlog append`.
 
-Expected: all three succeed. docs/cli.md says of --endpoints: "Any nodes. One that answers is enough."
+Expected: all three succeed. docs/reference/cli.md says of --endpoints: "Any nodes. One that answers is enough."
 Duration: about 20 s. Needs root, unshare, nft and haproxy.
 """
 

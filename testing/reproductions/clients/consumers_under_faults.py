@@ -47,7 +47,7 @@ def read_tail_rows(name):
 
 
 def consume_stream():
-    """Follows docs/consumers.md, and reconnects at least every 3 s."""
+    """Follows docs/reference/consumers.md, and reconnects at least every 3 s."""
     positions = {}
     while True:
         try:

@@ -1,6 +1,6 @@
-"""In a rack cut, a leader with a stalled disk is replaced. The retry loop of docs/api.md starts at that former leader.
+"""In a rack cut, a leader with a stalled disk is replaced. The retry loop of docs/reference/api.md starts at that former leader.
 
-The loop is read from docs/api.md, and runs unchanged.
+The loop is read from docs/reference/api.md, and runs unchanged.
 With --control the rack cut is the only fault.
 """
 
@@ -35,7 +35,7 @@ def load_documented_loop(addresses):
     """Returns a function that runs the documented loop, with its first attempt at addresses[0]."""
     block = next(
         block
-        for block in re.findall(r"```python\n(.*?)```", Path("docs/api.md").read_text(), re.S)
+        for block in re.findall(r"```python\n(.*?)```", Path("docs/reference/api.md").read_text(), re.S)
         if "Append(" in block
     )
     setup, separator, loop = block.partition("payment = ")

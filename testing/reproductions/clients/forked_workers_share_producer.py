@@ -1,4 +1,4 @@
-"""Workers of a forking server each connect a new Python client, as docs/python.md advises, and append deposits.
+"""Workers of a forking server each connect a new Python client, as docs/reference/python.md advises, and append deposits.
 
 The parent connects once before the fork, and closes that client. With --control the parent never connects.
 """

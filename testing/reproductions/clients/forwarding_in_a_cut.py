@@ -3,7 +3,7 @@
 Steps:
 1. Start 4 nodes with 16 groups, and send a payment to each group through each node.
 2. Cut rack-a from rack-b. Clients still reach all nodes. Send one untimed payment to each group through node 0.
-3. 3 s into the cut, send 4 payments to each group with the retry loop of docs/api.md. Each starts at another node, and cycles
+3. 3 s into the cut, send 4 payments to each group with the retry loop of docs/reference/api.md. Each starts at another node, and cycles
    through the nodes 0 and 2 of rack-a and the nodes 1 and 3 of rack-b.
 
 Expected: every payment succeeds in under 500 ms.

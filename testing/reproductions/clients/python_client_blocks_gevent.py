@@ -5,7 +5,7 @@ Steps:
 2. Run a program that applies gevent's monkey patches, as a gevent worker of gunicorn or Celery does. --control omits them.
 3. In it, one thread follows a subscription, and the main thread sends 10 payments with the same client.
 
-Expected: 10 payments within 15 s. docs/python.md says to share a client between threads, and does not exclude gevent.
+Expected: 10 payments within 15 s. docs/reference/python.md says to share a client between threads, and does not exclude gevent.
 Duration: about 20 s. Needs gevent.
 """
 

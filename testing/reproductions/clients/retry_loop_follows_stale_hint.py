@@ -1,6 +1,6 @@
-"""The retry loop of docs/api.md starts at a node that is cut off from the cluster, while the group's first leader is down.
+"""The retry loop of docs/reference/api.md starts at a node that is cut off from the cluster, while the group's first leader is down.
 
-The other replica leads, and every other node serves the group. The loop is read from docs/api.md, and runs unchanged.
+The other replica leads, and every other node serves the group. The loop is read from docs/reference/api.md, and runs unchanged.
 With --control the first leader is not killed.
 """
 
@@ -36,7 +36,7 @@ def load_documented_loop(addresses):
     """Returns a function that runs the documented loop, with its first attempt at addresses[0]."""
     block = next(
         block
-        for block in re.findall(r"```python\n(.*?)```", Path("docs/api.md").read_text(), re.S)
+        for block in re.findall(r"```python\n(.*?)```", Path("docs/reference/api.md").read_text(), re.S)
         if "Append(" in block
     )
     setup, separator, loop = block.partition("payment = ")

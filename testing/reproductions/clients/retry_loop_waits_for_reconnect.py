@@ -1,4 +1,4 @@
-"""The retry loop of docs/api.md sends nothing to a node that has returned, until gRPC's reconnect backoff ends.
+"""The retry loop of docs/reference/api.md sends nothing to a node that has returned, until gRPC's reconnect backoff ends.
 
 Steps:
 1. Start 2 nodes. Run the documented loop, unchanged and with its own channels.
@@ -36,7 +36,7 @@ MAX_DELAY_S = 4
 
 
 def load_documented_loop(addresses):
-    blocks = re.findall(r"```python\n(.*?)```", Path("docs/api.md").read_text(), re.S)
+    blocks = re.findall(r"```python\n(.*?)```", Path("docs/reference/api.md").read_text(), re.S)
     setup, separator, loop = next(block for block in blocks if "Append(" in block).partition("payment = ")
     scope = {
         **vars(log_pb2),

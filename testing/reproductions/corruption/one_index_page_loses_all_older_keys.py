@@ -1,7 +1,7 @@
 # Covered by: damaged_page_of_a_small_run_costs_only_the_keys_of_that_run
 """One corrupt page of a small key run, beside one corrupt block, makes every older key of the group count as lost.
 
-docs/damage.md promises about 200 keys for each damaged page. With --control the corrupt page is in the large key run.
+docs/reference/corruption.md promises about 200 keys for each damaged page. With --control the corrupt page is in the large key run.
 """
 
 import os

@@ -9,7 +9,7 @@ Steps, with default settings, 4 nodes and 1 group:
 3. Wait until node 1 logs that it keeps an orphaned file with lost records.
 4. Run `cluster move-group 0 --to 3`, and observe the orphaned files for 45 s.
 
-Expected: "Files with entries of a lost range are logged and kept" (docs/damage.md).
+Expected: "Files with entries of a lost range are logged and kept" (docs/reference/corruption.md).
 Duration: about 70 s.
 """
 

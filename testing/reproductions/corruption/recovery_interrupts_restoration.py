@@ -6,7 +6,7 @@ Steps:
 3. Start the follower. The rack link has a round trip of 300 ms, or of 0 with --control, so the gap takes about 4 s.
 4. At once run `recover --all-unavailable` for each node in turn, until one command succeeds.
 
-Expected (docs/damage.md#corrupt-wal-records): a recovery that keeps the better log loses nothing.
+Expected (docs/reference/corruption.md#corrupt-wal-records): a recovery that keeps the better log loses nothing.
 Duration: about 20 s.
 """
 

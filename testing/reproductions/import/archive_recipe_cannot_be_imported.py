@@ -1,4 +1,4 @@
-"""The archives that the recipe of docs/cli.md writes cannot be imported, alone or together, if --to is inside an append.
+"""The archives that the recipe of docs/reference/cli.md writes cannot be imported, alone or together, if --to is inside an append.
 
 Steps:
 1. Append 10 transfers of 3 records each.

@@ -4,7 +4,7 @@ Steps:
 1. Append 1,024 records, each with a header of 2,040 bytes, in one request.
 2. Read and subscribe from offset 0, without max_records and max_bytes.
 
-Expected: both replies have all 1,024 records. docs/api.md says that the default limits never cut an append.
+Expected: both replies have all 1,024 records. docs/reference/api.md says that the default limits never cut an append.
 Duration: about 2 s.
 """
 

@@ -1,5 +1,5 @@
 # Covered by: lines_before_the_first_marker_are_one_append_or_an_error
-"""A hand-written input marks the last line of each transfer with "last_in_append":true, as docs/cli.md describes.
+"""A hand-written input marks the last line of each transfer with "last_in_append":true, as docs/reference/cli.md describes.
 
 The file's first transfer has a record of 600 kB. With --control another append comes before that transfer.
 """

@@ -5,7 +5,7 @@ Steps:
 1. Group 0 has 30 transfers from alice to bob. Pipe its export into group 1, and stop the import after 60 of its 61 lines.
    --control omits this.
 2. Start the same pipe again at line 1, which is the default. This time the export fails after 20 lines.
-3. Send the whole export with --resume, as docs/cli.md says for a failed export.
+3. Send the whole export with --resume, as docs/reference/cli.md says for a failed export.
 
 Expected: the balances of group 0, or a refusal.
 """

@@ -1,6 +1,6 @@
 """A node's resident memory stays near its memory budget, so that a container limit can be derived from it.
 
-docs/configuration.md describes storage.memory_budget_mb as "The memory of the node". The script sets no kernel limit.
+docs/reference/configuration.md describes storage.memory_budget_mb as "The memory of the node". The script sets no kernel limit.
 
 Steps:
 1. Start 2 nodes with 16 groups and a budget of 128 MiB.

@@ -1,4 +1,4 @@
-"""After a cut between a generated client and the nodes, the retry loop of docs/api.md waits for TCP's retransmission timer.
+"""After a cut between a generated client and the nodes, the retry loop of docs/reference/api.md waits for TCP's retransmission timer.
 
 Steps:
 1. Start 2 nodes. Run the documented loop with its own channel options, and open a connection to each node.
@@ -40,7 +40,7 @@ def create_tls_channel(address, options=()):
 
 
 def load_documented_loop(addresses):
-    blocks = re.findall(r"```python\n(.*?)```", Path("docs/api.md").read_text(), re.S)
+    blocks = re.findall(r"```python\n(.*?)```", Path("docs/reference/api.md").read_text(), re.S)
     setup, separator, loop = next(block for block in blocks if "Append(" in block).partition("payment = ")
     scope = {
         **vars(log_pb2),

@@ -2,7 +2,7 @@
 
 Steps:
 1. Start 2 nodes without TLS. Open 256 connections to the client port of node 0, and send nothing.
-2. Wait up to 150 s for the node to close them. docs/security.md gives 60 s.
+2. Wait up to 150 s for the node to close them. docs/reference/security.md gives 60 s.
 3. Run `twinlog append` from the same address against node 0.
 
 Expected: no connection is open, and the append succeeds.

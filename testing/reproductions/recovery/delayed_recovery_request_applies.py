@@ -9,7 +9,7 @@ Steps:
 3. Start node 0 with its disk intact. More than --timeout after the command's exit, it acknowledges a payment in group 1.
 4. Stop dropping packets. The kernel retransmits the request of the exited command.
 
-Expected: group 1 keeps the acknowledged balance in generation 1 (runbook.md#lost-survivor: "The node abandons a recovery
+Expected: group 1 keeps the acknowledged balance in generation 1 (operations.md#lost-survivor: "The node abandons a recovery
 after --timeout, so an interrupted run can take effect for that long").
 Needs: root or user namespaces. Duration: about 70 s.
 """

@@ -4,7 +4,7 @@ Steps:
 1. Start 2 nodes with 1 group, and append 24 records with two copies.
 2. Stop node 1, and append one record on node 0. Flip one bit of record 5 on node 0, unless --control is set.
 3. Lose the store. Start node 1 with --old-disk, and run `rebuild-store`.
-4. The group stays unpaired, so follow step 4 of runbook.md#lost-witness-store: "If the group has a leader, keep that node,
+4. The group stays unpaired, so follow step 4 of operations.md#lost-witness-store: "If the group has a leader, keep that node,
    which loses nothing".
 
 Expected: record 5 is readable afterwards, or the command refuses, or its plan names the record.

@@ -4,7 +4,7 @@ Steps:
 1. Start 4 nodes with 16 groups. Restart both replicas of group 0 with --old-disk, force a recovery, and wait until it is paired.
 2. Through a node without a replica of group 0, send a payment to another group of the same leader.
 3. Pause that leader. Through the same node, send a payment with an idempotency key and generation = 0 to group 0, with the
-   retry loop of docs/api.md.
+   retry loop of docs/reference/api.md.
 
 Expected: the payment succeeds with the balance 100, because generation = 0 means any generation.
 Duration: about 30 s.

@@ -6,7 +6,7 @@ Steps:
 3. Stop node 0, and empty the store. Start node 1, and run `rebuild-store`.
 4. Start node 0 on its disk with new ports, or with --control with its old ones. Run `add-node --no-rebalance` and `rebuild-store`.
 
-Expected: the group has all 24 records (runbook.md: "A node that has higher retention limits restores them when it returns").
+Expected: the group has all 24 records (operations.md: "A node that has higher retention limits restores them when it returns").
 Duration: about 40 s.
 """
 

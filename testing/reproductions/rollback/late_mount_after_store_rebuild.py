@@ -6,7 +6,7 @@ Steps:
 1. Start 2 nodes with 1 group. The data of node 0 is on a mounted disk.
 2. Power off node 0. The store is lost, and the operator runs `rebuild-store`. With --control the store is not lost.
 3. Start node 0 before its disk is mounted.
-4. If it runs: pair the group by step 4 of runbook.md#lost-witness-store, mount the disk, kill node 1, and append on node 0 alone.
+4. If it runs: pair the group by step 4 of operations.md#lost-witness-store, mount the disk, kill node 1, and append on node 0 alone.
 5. Restart both nodes with the disk mounted, recover the group if step 4 has not, and read the balance.
 
 Expected: node 0 exits in step 3, or else the balance includes every acknowledged payment.

@@ -4,7 +4,7 @@ The script runs in its own mount namespace, so it needs root or user namespaces.
 
 Steps:
 1. Start 4 nodes of release 0.4.0 with 1 group. The data of node 0 is on a mounted disk.
-   Drain node 0, as runbook.md#rolling-upgrade suggests. With --control, it is not drained.
+   Drain node 0, as operations.md#rolling-upgrade suggests. With --control, it is not drained.
 2. Reboot node 0 into the current release, and start it before the disk is mounted.
 3. If it runs: end the drain, move the group back, mount the disk, kill node 1, and append on node 0 alone.
 4. Restart both nodes with the disk mounted, and read the balance.

@@ -1,7 +1,7 @@
 # Expected failure: see journal/open-problems.md.
 """A survivor and the store that are restored from one snapshot lose writes that had two copies, without an error.
 
-No row of docs/guarantees.md#limits covers this: both nodes confirm records for many periods after the snapshot, and the
+No row of docs/reference/guarantees.md#limits covers this: both nodes confirm records for many periods after the snapshot, and the
 witness records the rejoin.
 
 Steps:

@@ -1,7 +1,7 @@
 # Smoke test: the merge check of this area.
 """A CA file that OpenSSL accepts works for twinlog too.
 
-docs/security.md replaces a CA through a file that holds both CAs. Operators build that file with `cat`.
+docs/reference/security.md replaces a CA through a file that holds both CAs. Operators build that file with `cat`.
 
 Steps:
 1. Start 2 nodes with TLS, and create a second CA.

@@ -2,7 +2,7 @@
 
 Steps:
 1. A client connects with relative paths. The process changes its directory. --control omits that.
-2. Rotate the client's certificate as docs/security.md says: add a second CA, replace the files, remove the first CA.
+2. Rotate the client's certificate as docs/reference/security.md says: add a second CA, replace the files, remove the first CA.
 3. Append.
 
 Expected: the append succeeds. Duration: about 25 s.

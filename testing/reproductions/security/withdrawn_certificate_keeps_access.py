@@ -19,7 +19,7 @@ with TlsCluster() as cluster:
     cluster.create_pki(new_directory)
     old_ca, new_ca = ((directory / "ca.pem").read_bytes() for directory in (old_directory, new_directory))
 
-    # The three steps of docs/security.md#what-is-not-covered.
+    # The three steps of docs/reference/security.md#what-is-not-covered.
     cluster.trust_path.write_bytes(old_ca + new_ca)
     time.sleep(3)
     shutil.copytree(new_directory, old_directory, dirs_exist_ok=True)

@@ -120,7 +120,7 @@ def create_payment(group, idempotency_key=None, key=b"alice", delta=1):
 
 
 def append_with_retries(stubs, request, timeout_s=30, attempt_timeout_s=2):
-    """The retry loop of docs/api.md. Raises the last error after timeout_s."""
+    """The retry loop of docs/reference/api.md. Raises the last error after timeout_s."""
     deadline = time.monotonic() + timeout_s
     for stub in itertools.cycle(stubs):
         try:

@@ -5,7 +5,7 @@ Steps:
 1. Start the three CAS processes, each behind a TCP proxy at its entry in `addresses`.
 2. Store 2 MiB (the limit is 60 MiB), and send 2,600 further writes, so that the service has taken a snapshot.
 3. Limit the link to one follower to 10 Mbit/s, on which the snapshot needs 1.7 s.
-4. Restart that follower on an empty directory, as docs/witness.md says for a new disk.
+4. Restart that follower on an empty directory, as docs/reference/witness.md says for a new disk.
 
 Expected: the follower is ready within 60 s.
 --control does not limit the link.

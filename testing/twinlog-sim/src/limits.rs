@@ -1,4 +1,4 @@
-//! The states in which a fault would exceed the limits of docs/guarantees.md. Schedules skip the fault only then.
+//! The states in which a fault would exceed the limits of docs/reference/guarantees.md. Schedules skip the fault only then.
 
 use twinlog_consensus::{Generation, GroupId, HardState, StoreId};
 

@@ -1,4 +1,4 @@
-//! Reads all groups at one logical time, while writes go on. docs/api.md describes the steps.
+//! Reads all groups at one logical time, while writes go on. docs/reference/api.md describes the steps.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;

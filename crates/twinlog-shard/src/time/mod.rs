@@ -1,7 +1,7 @@
 //! The time with which entries are stamped, and the age of entries. One rack's wrong clocks change no age.
 //!
 //! [`NodeClock`] knows whether the other rack confirms the time. A leader writes that into its log as time marks, from
-//! which any later leader derives ages. docs/guarantees.md has the resulting bounds.
+//! which any later leader derives ages. docs/reference/guarantees.md has the resulting bounds.
 
 mod group_clock;
 mod node_clock;

@@ -1,4 +1,4 @@
-//! A client that behaves as generated stubs do: unary calls to any node, and the retry loop of docs/api.md.
+//! A client that behaves as generated stubs do: unary calls to any node, and the retry loop of docs/reference/api.md.
 
 use std::{
     sync::{

@@ -1,4 +1,4 @@
-//! The report of a run, as JSON, text or HTML. docs/benchmark.md defines each key.
+//! The report of a run, as JSON, text or HTML. docs/reference/benchmark.md defines each key.
 
 mod backup;
 mod comparison;

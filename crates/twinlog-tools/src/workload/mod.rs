@@ -34,7 +34,7 @@ const MAX_RATE: f64 = 100_000_000.0;
 const MAX_SECONDS: f64 = 86_400.0;
 const SHARE_TOLERANCE: f64 = 1e-6;
 
-/// A parsed workload file. docs/benchmark.md describes each key.
+/// A parsed workload file. docs/reference/benchmark.md describes each key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {

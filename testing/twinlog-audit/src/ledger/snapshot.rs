@@ -1,4 +1,4 @@
-//! Reads a snapshot of the ledger's groups, in the steps that `docs/transfers.md` gives for generated stubs.
+//! Reads a snapshot of the ledger's groups, in the steps that `docs/reference/transfers.md` gives for generated stubs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

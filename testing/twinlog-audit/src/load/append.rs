@@ -118,7 +118,7 @@ impl Load {
         (id, AppendRequest { group: Some(group.id), records, generation, ..Default::default() })
     }
 
-    /// Sends one append with the retry loop of `docs/api.md` until it succeeds, as a client that knows only `node_id`.
+    /// Sends one append with the retry loop of `docs/reference/api.md` until it succeeds, as a client that knows only `node_id`.
     pub async fn run_documented_retry_loop(&self, group: &Group, node_id: u32) {
         let (id, request) = self.create_keyless_request(group);
         let idempotency_key = format!("{}/order{id}", self.run_id).into_bytes();

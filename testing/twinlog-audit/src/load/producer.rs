@@ -1,4 +1,4 @@
-//! Assigns producer IDs and sequences as `docs/api.md` describes.
+//! Assigns producer IDs and sequences as `docs/reference/api.md` describes.
 
 use std::collections::BTreeSet;
 

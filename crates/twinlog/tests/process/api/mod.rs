@@ -1,4 +1,4 @@
-//! The public API and the data commands, on clusters of real processes. docs/api.md is the specification.
+//! The public API and the data commands, on clusters of real processes. docs/reference/api.md is the specification.
 
 mod access;
 mod backups;
