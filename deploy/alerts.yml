@@ -1,4 +1,4 @@
-# Prometheus alert rules for the scrape jobs of prometheus.yml. docs/reference/operations.md has the procedures.
+# Prometheus alert rules for the scrape jobs of prometheus.yml. docs/runbook.md has the procedures.
 # The label `cluster` separates the clusters of one Prometheus.
 groups:
   - name: twinlog

@@ -2,9 +2,9 @@
 
 Steps (needs root, for a tmpfs):
 1. Append records without keys until the disk of node 1 is full, and node 0 commits alone.
-2. Lose the store, and follow docs/reference/operations.md#lost-witness-store. Its step 4 prescribes `recover --keep-node 0` for a
+2. Lose the store, and follow docs/runbook.md#lost-witness-store. Its step 4 prescribes `recover --keep-node 0` for a
    replica that "lacks disk space". --control omits that command.
-3. Trim the whole log, as docs/reference/operations.md#full-disk says. Append 40 MB, a fifth of that disk.
+3. Trim the whole log, as docs/runbook.md#full-disk says. Append 40 MB, a fifth of that disk.
 4. If the status names an archive, delete it, as the same section says.
 
 Expected: the full disk ends, and the group is paired.

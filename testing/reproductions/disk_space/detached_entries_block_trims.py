@@ -4,7 +4,7 @@ Steps (needs root, for a tmpfs):
 1. Append 150 MB to group 1, and let a checkpoint follow. Append 20 MB to group 0, which stay in the WAL.
 2. Another program fills the disk of node 1, and then stops.
 3. Kill node 1, and corrupt the first record of group 0 in its WAL, unless --control is given. Start it.
-4. Trim group 1 completely, as docs/reference/operations.md#full-disk says.
+4. Trim group 1 completely, as docs/runbook.md#full-disk says.
 """
 
 import contextlib

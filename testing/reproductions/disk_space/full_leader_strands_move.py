@@ -3,7 +3,7 @@
 Steps (needs root, for a tmpfs), with 4 nodes and 1 group on the nodes 0 and 1:
 1. Start `cluster move-group 0 --to 3`. While it copies, another program fills the disk of node 0, the leader.
 2. Append one record. With --control, do that only after the move.
-3. Run `cluster rebalance`, as docs/reference/operations.md#full-disk says. Node 2 is in the rack of node 0, and has space.
+3. Run `cluster rebalance`, as docs/runbook.md#full-disk says. Node 2 is in the rack of node 0, and has space.
 """
 
 import sys

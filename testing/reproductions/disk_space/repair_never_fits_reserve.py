@@ -3,7 +3,7 @@
 Steps (needs root, for a tmpfs):
 1. Append 80 MB without keys. Another program fills the disk of node 1, and then stops.
 2. Corrupt one byte of a segment on node 1, unless --control is given. The scrub finds it. Node 0 is intact.
-3. Trim the whole log, as docs/reference/operations.md#full-disk says.
+3. Trim the whole log, as docs/runbook.md#full-disk says.
 """
 
 import contextlib

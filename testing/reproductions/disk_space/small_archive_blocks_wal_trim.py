@@ -4,7 +4,7 @@ Steps (needs root, for a tmpfs):
 1. Append 42 MB to group 1 and 3 MB to group 0 (one small record with --control). No checkpoint follows.
 2. Another program fills the disk of node 1, and then stops.
 3. Restart both nodes with --old-disk. Recover group 0 from node 0, and group 1 from node 1.
-4. Trim group 1 completely, as docs/reference/operations.md#full-disk says.
+4. Trim group 1 completely, as docs/runbook.md#full-disk says.
 """
 
 import contextlib

@@ -3,7 +3,7 @@
 Steps:
 1. Kill node 1. Node 0 acknowledges a payment of 731 with a header and an expiring record, on one copy.
 2. Kill node 0, start node 1, and force a recovery. With --control there is no recovery, and `export` prints the records.
-3. Print the old disk as step 5 of docs/reference/operations.md#lost-survivor says.
+3. Print the old disk as step 5 of docs/runbook.md#lost-survivor says.
 
 Expected: the output has the fields of the records.
 Duration: about 15 s.

@@ -7,7 +7,7 @@ Steps:
 3. Run `remove-node 3`, which reverses the move. While it collects reports, the copy completes, a payment is
    acknowledged on nodes 0 and 3, and node 0 crashes. From then on the witness answers node 3 after 300 ms.
    With --control, node 0 crashes after the command instead.
-4. After exit status 0, stop node 3 and erase its disk, as docs/reference/deployment.md says. Start node 0 again.
+4. After exit status 0, stop node 3 and erase its disk, as docs/deployment.md says. Start node 0 again.
 
 Expected: the group serves every acknowledged payment.
 Duration: about 40 s.

@@ -1,5 +1,5 @@
 # Covered by: dead_node_is_replaced_after_a_forced_recovery
-"""Follows docs/reference/operations.md#lost-survivor for a machine that is gone, and then replaces it as step 4 says.
+"""Follows docs/runbook.md#lost-survivor for a machine that is gone, and then replaces it as step 4 says.
 
 --control loses the machine while the group is paired, so that no forced recovery is needed.
 """

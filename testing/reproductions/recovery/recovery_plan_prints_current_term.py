@@ -1,4 +1,4 @@
-"""Chooses the replica to keep as docs/reference/operations.md#lost-survivor says: the higher term, then the higher last index.
+"""Chooses the replica to keep as docs/runbook.md#lost-survivor says: the higher term, then the higher last index.
 
 The former leader has uncommitted entries of term 1. The survivor has acknowledged writes of term 2, and returns on a
 complete copy of its disk with --old-disk. --control sends the former leader no appends during the cut.

@@ -3,7 +3,7 @@
 
 Steps:
 1. Start a "production" cluster with TLS and 200 records, and a local cluster for a rehearsal.
-2. Set the five variables of docs/reference/deployment.md#install for the production cluster, as the runbook's first paragraph requires.
+2. Set the five variables of docs/deployment.md#install for the production cluster, as the runbook's first paragraph requires.
    With --control, TWINLOG_WITNESS_ENDPOINTS and the TLS variables stay unset.
 3. Rehearse with --dir, as the same paragraph says: `cluster retention --retention-age 2s --yes` and `cluster remove-node 3`.
 

@@ -4,7 +4,7 @@ Steps:
 1. Start the CAS service, and write a key.
 2. Kill both followers while a write is sent to the leader, so that only the leader has that entry. Kill the leader too.
 3. Start all three on their directories. As soon as the followers are admitted, kill the former leader and empty its directory.
-4. Start it on the empty directory, as docs/reference/operations.md#witness-outage says, and wait for up to 40 s.
+4. Start it on the empty directory, as docs/runbook.md#witness-outage says, and wait for up to 40 s.
    If the other two still name a --trust-directory ID after 5 s, restart them with it, as that page says.
 Step 3 must precede the next election, so steps 2 to 4 are tried up to three times.
 

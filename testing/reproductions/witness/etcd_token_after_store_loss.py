@@ -4,7 +4,7 @@ Steps:
 1. Start a three-member etcd with authentication. Write 1,000 keys outside the prefix, as on an etcd that has run for a while.
 2. Start 2 nodes with 1 group, with a username and a password.
 3. Kill etcd, empty its directories, start it at the same endpoints, create the same users and enable authentication.
-4. Follow docs/reference/operations.md#lost-witness-store: run `cluster rebuild-store`, up to three times.
+4. Follow docs/runbook.md#lost-witness-store: run `cluster rebuild-store`, up to three times.
 5. Kill node 0, and append at node 1 for up to 20 s.
 
 Expected: the command succeeds, and node 1 acknowledges the append.

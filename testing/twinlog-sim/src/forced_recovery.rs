@@ -7,7 +7,7 @@ use twinlog_consensus::{
 
 use crate::Simulation;
 
-/// Why a group needs a forced recovery. docs/reference/operations.md describes each case.
+/// Why a group needs a forced recovery. docs/runbook.md describes each case.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RecoveryCause {
     /// A forced recovery has retired a replica or written the register, and has not completed.

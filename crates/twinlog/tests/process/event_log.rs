@@ -1,4 +1,4 @@
-//! What a node logs about its replicas. docs/reference/operations.md describes the lines.
+//! What a node logs about its replicas. docs/runbook.md describes the lines.
 
 use std::collections::BTreeSet;
 
