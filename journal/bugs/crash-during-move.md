@@ -3,7 +3,7 @@
 - **Found by:** a model-run test of 0.3.0.
 - **Symptom:** A node is killed while `drain-node` moves the other replica of its groups. Four groups were unavailable 30 s later.
 - **Cause:** The move's write named the leader alone, and the learner got the new pair only after the reply.
-- **Fix:** Move epochs ([R11](../docs/internals/protocol.md#r11-replacing-a-replica)), from format version 4.
+- **Fix:** Move epochs ([R11](../../docs/internals/protocol.md#r11-replacing-a-replica)), from format version 4.
 - **Cost:** A move also waits for one flush of each follower. If the store fails together with the leader or the learner in that window,
   the group waits for one of them. If the store's data is lost then and no member has rebooted, the group needs a forced recovery.
 - **Test:** `move_survives_the_failure_of_its_leader`, the model's `move-failover` and `move_epochs.rs`, and the reproduction.

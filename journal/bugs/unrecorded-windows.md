@@ -1,6 +1,6 @@
 # Copies that no record has followed lose a pair's writes
 
-- **Found by:** a model-run test of 0.3.0. They are the first three [limits](../docs/reference/guarantees.md#limits).
+- **Found by:** a model-run test of 0.3.0. They are the first three [limits](../../docs/reference/guarantees.md#limits).
 - **Cause:** A pair commits without the witness, so those commits leave no trace outside the two disks.
 - **Fix:** Open. Each case equals an execution in which the nodes stop at the time of the copy, and must resume on it. Their disks, markers and
   store are the same in both. Only a record before each paired commit would tell, which would stop every group in a witness outage.
