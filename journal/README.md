@@ -1,143 +1,149 @@
 # Journal
 
 One file for each design decision, with the options that were tried and their figures. [bugs/](bugs/) has one for each bug, named after its reproduction.
-
-## State of the project
-
-- [Baseline](baseline.md)
-- [Tests that are less strict than at 0.3.0](changed-tests.md)
-- [What the fixes cost](cost-of-fixes.md)
-- [Sixteen contradictions between the documents of 0.3.0](document-contradictions.md)
-- [Open problems](open-problems.md)
-- [The work after 0.3.0 that CI refused](refused-work.md)
-- [Releases compared](release-comparison.md)
-
-## Checks
-
-- [The floor, and the comparison with etcd](floor.md)
-- [Checking tens of millions of calls](history-checker.md)
-- [The independent check](independent-check.md)
-- [Injecting silent cuts without root](link-faults.md)
-- [The load generator](load-generator.md)
-- [Checking the real consensus code](model-check.md)
-- [An outside check of access lists, histories and relays](outside-check-of-access.md)
-- [An outside check of tail replicas](outside-check-of-tails.md)
-- [An outside check of transfers, holds and snapshots](outside-check-of-transfers.md)
-- [An outside check of the witness, the metadata deltas and lost racks](outside-check-of-witness.md)
-- [Outside check of backup, restore and consumers](outside-check-of-backup.md)
-- [An outside check of retained tails and the repair of channels](outside-check-of-repair.md)
-- [Outside checks of 0.5](outside-checks-0.5.md)
-- [Review of the protocol changes of 0.5.0](review-of-protocol-0.5.md)
-- [Runs on separate machines](separate-machines.md)
-- [The deterministic simulation](simulation.md)
-- [Measuring and checking transfers](transfer-benchmark.md)
-- [Cache misses of transfers](transfer-cost.md)
-- [Telling a damaged end of the WAL from a torn one](wal-sector-checksums.md)
+[Open problems](open-problems.md) lists every known fault and missed target.
 
 ## Protocol and failover
 
-- [Bulk catch-up and its pace](bulk-catch-up.md)
-- [Catch-up by transfers](catch-up-by-transfers.md)
-- [Catch-up over a long round trip](catch-up-over-a-long-round-trip.md)
-- [The shape of the consensus core](consensus-core.md)
-- [When to suspect a peer](failover-timing.md)
-- [Failover to one rack](failover-to-one-rack.md)
-- [The stall of a takeover](takeover-preparation.md)
-- [Verdicts that no delay can produce](false-verdicts.md)
-- [The work after a heal](heal-storm.md)
-- [Heartbeats in a large cluster](heartbeats.md)
-- [A late mount, and a flag that is left in place](late-mounts.md)
-- [The record of a node (R17)](node-record.md)
-- [Who dials a peer, and which connection wins](peer-transport.md)
-- [Pipelined writes of the node record](pipelined-record.md)
-- [The shard's decisions as pure functions](policy-functions.md)
-- [A node record for each batch on one copy](record-per-batch.md)
-- [Tail replicas in the shard](tail-replicas-in-the-shard.md)
-- [Tail replicas: the protocol](tail-replicas.md)
-- [Repair and takeover from a tail](tail-takeover.md)
-- [When a write has two copies](two-copy-reports.md)
-- [Ages that one wrong clock cannot change](wrong-clocks.md)
+- [Bulk catch-up and its pace](protocol/bulk-catch-up.md)
+- [Catch-up by transfers](protocol/catch-up-by-transfers.md)
+- [Catch-up over a long round trip](protocol/catch-up-over-a-long-round-trip.md)
+- [The shape of the consensus core](protocol/consensus-core.md)
+- [When to suspect a peer](protocol/failover-timing.md)
+- [Failover to one rack](protocol/failover-to-one-rack.md)
+- [The stall of a takeover](protocol/takeover-preparation.md)
+- [Verdicts that no delay can produce](protocol/false-verdicts.md)
+- [The work after a heal](protocol/heal-storm.md)
+- [Heartbeats in a large cluster](protocol/heartbeats.md)
+- [A late mount, and a flag that is left in place](protocol/late-mounts.md)
+- [The record of a node (R17)](protocol/node-record.md)
+- [Who dials a peer, and which connection wins](protocol/peer-transport.md)
+- [Pipelined writes of the node record](protocol/pipelined-record.md)
+- [The shard's decisions as pure functions](protocol/policy-functions.md)
+- [A node record for each batch on one copy](protocol/record-per-batch.md)
+- [Tail replicas in the shard](protocol/tail-replicas-in-the-shard.md)
+- [Tail replicas: the protocol](protocol/tail-replicas.md)
+- [Repair and takeover from a tail](protocol/tail-takeover.md)
+- [When a write has two copies](protocol/two-copy-reports.md)
+- [Ages that one wrong clock cannot change](protocol/wrong-clocks.md)
 
-## Witness
+## The node and the commit path
 
-- [Batches and a WAL in the CAS service](cas-service-throughput.md)
-- [The CAS service: transport, failover and empty disks](cas-service.md)
-- [Which versions of etcd twinlog accepts](etcd-versions.md)
-- [Versions and absent keys on etcd and S3](external-stores.md)
-- [The chunks of interrupted metadata edits](metadata-uploads.md)
-- [Partial failures of a CAS process](partial-failures-of-the-cas-service.md)
-- [What the probe of a tail epoch must prove, and how it is spaced](probe-spacing.md)
-- [The cost of R9's probes](probes.md)
-- [Telling a lost witness reply from a slow witness](register-scheduler.md)
-- [Probes that scale](relays.md)
-- [A rack cut through a slow witness](slow-witness.md)
-
-## Cluster operations
-
-- [Logging and checking replicas in production](event-log.md)
-- [Nodes and copies that only seem to work](failed-nodes.md)
-- [Formats that can change on a live cluster](format-versions.md)
-- [Both copies in one rack while the other is lost](lost-rack.md)
-- [Deltas of the metadata](metadata-deltas.md)
-- [Merging a node's cached metadata into the store](metadata-merge.md)
-- [The migration of formats 1 to 3](migration.md)
-- [Placement, moves and the controller](placement-and-controller.md)
-- [Access lists](access-lists.md)
-- [The backup and its files](backup.md)
-- [Consumers and named cursors](consumers.md)
-- [2,000 nodes on one machine](design-size.md)
-- [Restoring a backup](restore.md)
-- [Revoking a certificate](revocation.md)
-- [History and reads from a time](statements.md)
-- [Slow nodes](slow-nodes.md)
+- [Taking calls once per flush](node/call-batching.md)
+- [Bounding what one client can occupy](node/client-limits.md)
+- [The cost of a payment on the commit path](node/commit-path.md)
+- [Thousands of connections, and their handshakes](node/connections.md)
+- [Producers of 10,000 clients](node/forgetting-producers.md)
+- [The stalls of unary calls, and the cost of forwarding](node/forwarding-cost.md)
+- [Forwarding to a leader that may be unreachable](node/forwarding.md)
+- [The cost of a call in the front end, and its behaviour under overload](node/front-end.md)
+- [A saturated group beside others](node/group-isolation.md)
+- [Huge pages](node/huge-pages.md)
+- [One memory budget](node/memory-budget.md)
+- [The cost of a write in the node](node/node-speed.md)
+- [Owners for the node's state](node/node-structure.md)
+- [One shard per node](node/one-shard-per-node.md)
+- [One iteration for each flush](node/poll-pacing.md)
+- [How an expiry names a producer's last sequence](node/producer-end-markers.md)
+- [Bounding the memory of producers](node/producer-memory.md)
+- [The layers of the shard](node/shard-structure.md)
+- [Beyond one shard thread](node/shard-threads.md)
+- [Where the tail came from](node/tail-latency.md)
+- [Unary calls beyond a node's capacity](node/unary-overload.md)
 
 ## Storage
 
-- [The cost of checkpoints and merges](background-cost.md)
-- [Pacing background I/O](background-io.md)
-- [A damaged block on the only copy](damaged-only-copy.md)
-- [Full disks](full-disks.md)
-- [One scheduler for a disk's background I/O](io-scheduler.md)
-- [Filters, inline balances and the key cache](key-filters.md)
-- [The key index](key-index.md)
-- [Costs that grew with the key index](large-key-index.md)
-- [Retained tails](retained-tails.md)
-- [The cost of retention](retention-cost.md)
-- [Combining two replicas that have both lost entries](row-recovery.md)
-- [Scanning the live keys](scan.md)
-- [Segments, trimming and the manifest](segments.md)
-- [The parts of storage](storage-parts.md)
-- [The shared WAL](wal.md)
+- [Telling a damaged end of the WAL from a torn one](storage/wal-sector-checksums.md)
+- [The cost of checkpoints and merges](storage/background-cost.md)
+- [Pacing background I/O](storage/background-io.md)
+- [A damaged block on the only copy](storage/damaged-only-copy.md)
+- [Full disks](storage/full-disks.md)
+- [One scheduler for a disk's background I/O](storage/io-scheduler.md)
+- [Filters, inline balances and the key cache](storage/key-filters.md)
+- [The key index](storage/key-index.md)
+- [Costs that grew with the key index](storage/large-key-index.md)
+- [Retained tails](storage/retained-tails.md)
+- [The cost of retention](storage/retention-cost.md)
+- [Combining two replicas that have both lost entries](storage/row-recovery.md)
+- [Scanning the live keys](storage/scan.md)
+- [Segments, trimming and the manifest](storage/segments.md)
+- [The parts of storage](storage/storage-parts.md)
+- [The shared WAL](storage/wal.md)
 
-## Requests, clients and the node
+## Transfers, backups and readers
 
-- [Taking calls once per flush](call-batching.md)
-- [The cost of a call in the client](client-cost.md)
-- [Bounding what one client can occupy](client-limits.md)
-- [The client under overload](client-overload.md)
-- [Client retries, order and hedging](client-retries.md)
-- [The cost of a payment on the commit path](commit-path.md)
-- [Thousands of connections, and their handshakes](connections.md)
-- [Carrying credits between nodes](credit-delivery.md)
-- [Producers of 10,000 clients](forgetting-producers.md)
-- [The stalls of unary calls, and the cost of forwarding](forwarding-cost.md)
-- [Forwarding to a leader that may be unreachable](forwarding.md)
-- [The cost of a call in the front end, and its behaviour under overload](front-end.md)
-- [A saturated group beside others](group-isolation.md)
-- [Huge pages](huge-pages.md)
-- [Idempotency keys and expiring records](idempotency-keys.md)
-- [The Java client, and the cost of a submission](java-client.md)
-- [One memory budget](memory-budget.md)
-- [The cost of a write in the node](node-speed.md)
-- [Owners for the node's state](node-structure.md)
-- [One shard per node](one-shard-per-node.md)
-- [One iteration for each flush](poll-pacing.md)
-- [How an expiry names a producer's last sequence](producer-end-markers.md)
-- [Bounding the memory of producers](producer-memory.md)
-- [Continuing an interrupted `append --records-file`](resumable-import.md)
-- [The layers of the shard](shard-structure.md)
-- [Beyond one shard thread](shard-threads.md)
-- [Where the tail came from](tail-latency.md)
-- [Channels for transfers](transfer-channels.md)
-- [Conservation through forced recoveries](channel-repair.md)
-- [Unary calls beyond a node's capacity](unary-overload.md)
+- [Cache misses of transfers](ledger/transfer-cost.md)
+- [Access lists](ledger/access-lists.md)
+- [The backup and its files](ledger/backup.md)
+- [Consumers and named cursors](ledger/consumers.md)
+- [Restoring a backup](ledger/restore.md)
+- [History and reads from a time](ledger/statements.md)
+- [Carrying credits between nodes](ledger/credit-delivery.md)
+- [Idempotency keys and expiring records](ledger/idempotency-keys.md)
+- [Channels for transfers](ledger/transfer-channels.md)
+- [Conservation through forced recoveries](ledger/channel-repair.md)
+
+## Witness
+
+- [Batches and a WAL in the CAS service](witness/cas-service-throughput.md)
+- [The CAS service: transport, failover and empty disks](witness/cas-service.md)
+- [Which versions of etcd twinlog accepts](witness/etcd-versions.md)
+- [Versions and absent keys on etcd and S3](witness/external-stores.md)
+- [The chunks of interrupted metadata edits](witness/metadata-uploads.md)
+- [Partial failures of a CAS process](witness/partial-failures-of-the-cas-service.md)
+- [What the probe of a tail epoch must prove, and how it is spaced](witness/probe-spacing.md)
+- [The cost of R9's probes](witness/probes.md)
+- [Telling a lost witness reply from a slow witness](witness/register-scheduler.md)
+- [Probes that scale](witness/relays.md)
+- [A rack cut through a slow witness](witness/slow-witness.md)
+
+## Cluster operations and scale
+
+- [Runs on separate machines](cluster/separate-machines.md)
+- [Logging and checking replicas in production](cluster/event-log.md)
+- [Nodes and copies that only seem to work](cluster/failed-nodes.md)
+- [Formats that can change on a live cluster](cluster/format-versions.md)
+- [Both copies in one rack while the other is lost](cluster/lost-rack.md)
+- [Deltas of the metadata](cluster/metadata-deltas.md)
+- [Merging a node's cached metadata into the store](cluster/metadata-merge.md)
+- [The migration of formats 1 to 3](cluster/migration.md)
+- [Placement, moves and the controller](cluster/placement-and-controller.md)
+- [2,000 nodes on one machine](cluster/design-size.md)
+- [Revoking a certificate](cluster/revocation.md)
+- [Slow nodes](cluster/slow-nodes.md)
+
+## Clients
+
+- [The cost of a call in the client](clients/client-cost.md)
+- [The client under overload](clients/client-overload.md)
+- [Client retries, order and hedging](clients/client-retries.md)
+- [The Java client, and the cost of a submission](clients/java-client.md)
+- [Continuing an interrupted `append --records-file`](clients/resumable-import.md)
+
+## Checks
+
+- [The floor, and the comparison with etcd](checks/floor.md)
+- [Checking tens of millions of calls](checks/history-checker.md)
+- [The independent check](checks/independent-check.md)
+- [Injecting silent cuts without root](checks/link-faults.md)
+- [The load generator](checks/load-generator.md)
+- [Checking the real consensus code](checks/model-check.md)
+- [An outside check of access lists, histories and relays](checks/outside-check-of-access.md)
+- [An outside check of tail replicas](checks/outside-check-of-tails.md)
+- [An outside check of transfers, holds and snapshots](checks/outside-check-of-transfers.md)
+- [An outside check of the witness, the metadata deltas and lost racks](checks/outside-check-of-witness.md)
+- [Outside check of backup, restore and consumers](checks/outside-check-of-backup.md)
+- [An outside check of retained tails and the repair of channels](checks/outside-check-of-repair.md)
+- [Outside checks of 0.5](checks/outside-checks-0.5.md)
+- [Review of the protocol changes of 0.5.0](checks/review-of-protocol-0.5.md)
+- [The deterministic simulation](checks/simulation.md)
+- [Measuring and checking transfers](checks/transfer-benchmark.md)
+
+## Releases
+
+- [Baseline](releases/baseline.md)
+- [Tests that are less strict than at 0.3.0](releases/changed-tests.md)
+- [What the fixes cost](releases/cost-of-fixes.md)
+- [Sixteen contradictions between the documents of 0.3.0](releases/document-contradictions.md)
+- [The work after 0.3.0 that CI refused](releases/refused-work.md)
+- [Releases compared](releases/release-comparison.md)

@@ -5,7 +5,7 @@
 - **Cause:** The follower needs the leader's report, which waits for the disk. The leader's heartbeats to the other follower
   prevented an election.
 - **Fix:** The leader answers no report, so it suspends its Raft requests
-  ([../partial-failures-of-the-cas-service.md](../partial-failures-of-the-cas-service.md)). After a reboot or on an empty directory, a
+  ([../partial-failures-of-the-cas-service.md](../witness/partial-failures-of-the-cas-service.md)). After a reboot or on an empty directory, a
   process needs both reports. So after 3 s without a flush, a process that is not admitted gets the position that the reporter has
   sent to others, durable or not. If that entry is then lost in a crash, the wait for it needs `--trust-directory`.
 - **Tests:** `unresponsive_process_is_suspended_until_it_answers`, and the reproduction `cas_restart_in_leader_stall`.

@@ -1,6 +1,6 @@
 # The rack cut on MinIO settled later, and failed several times as many calls
 
-- **Found by:** The measurement of [the record for each batch](../record-per-batch.md) in pass 2.
+- **Found by:** The measurement of [the record for each batch](../protocol/record-per-batch.md) in pass 2.
 - **Symptom:** With 4,000 groups, the cut settled in 13 s instead of 9 s.
 - **Causes:** Each register's first write also created its [chain](minio-deleted-register-admits-stale-fence.md), which made three `PUT`s of two. And the window of register
   calls compared each latency with that of the previous round, which its own growth had raised. With the window at its maximum, batches timed out, followers

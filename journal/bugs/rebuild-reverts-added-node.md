@@ -24,4 +24,4 @@ with `--no-rebalance`. It was rejected for two reasons:
 - It adds a wrong answer. Cache M has added a node, and the newer cache N has removed it and moved a group. After an edit of the
   groups, M can be merged and N cannot, so the removed node would be listed again. Today neither is restored.
 
-Format version 5 fixes it with [a version for each node and group](../metadata-merge.md). The test is `lost_edits_are_merged_with_edits_of_other_items`.
+Format version 5 fixes it with [a version for each node and group](../cluster/metadata-merge.md). The test is `lost_edits_are_merged_with_edits_of_other_items`.

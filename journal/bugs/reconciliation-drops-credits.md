@@ -7,4 +7,4 @@ The first fix settled such credits before the stop. It failed in 1 of 7 runs, an
 a forced recovery also commits the last debits of an outdated leader, which no destination has seen.
 
 The second fix delivered every pending credit, and left a subtraction to the operator. Without it, a credit was applied twice.
-[The repair](../channel-repair.md) now compares both logs. `recovery/transfers_under_faults.py` covers it. No release had the bug.
+[The repair](../ledger/channel-repair.md) now compares both logs. `recovery/transfers_under_faults.py` covers it. No release had the bug.

@@ -20,6 +20,6 @@ executions exists if node 1 is paused or isolated instead. Refusing the witness'
 that follows a witness outage, so that was not built.
 
 The window needs a backup from between the last record of node 1 and the fence, and no other running node. A running survivor now
-[writes its record for each batch](../record-per-batch.md), so it acknowledges nothing on the restored store and revokes it at its next write.
+[writes its record for each batch](../protocol/record-per-batch.md), so it acknowledges nothing on the restored store and revokes it at its next write.
 Since pass 3 an idle survivor reads its record four times per period instead of once, which costs those reads
 (`idle_survivor_detects_a_restored_store_within_half_a_period`).

@@ -1,6 +1,6 @@
 # An etcd that lacked CPU time got a storm of new connections
 
-- **Found by:** A model-run test of work that was never merged ([../refused-work.md](../refused-work.md)).
+- **Found by:** A model-run test of work that was never merged ([../refused-work.md](../releases/refused-work.md)).
 - **Symptom:** With 600 nodes, thousands of connections were replaced during a rack cut, and their fences had unknown outcomes.
 - **Cause:** After 300 ms of silence each node dialed all members, and again every second. It failed the calls of a replaced
   connection after 1.2 s, although that member was only slow.

@@ -1,6 +1,6 @@
 # Each batch on one copy left a version in the store's history
 
-- **Found by:** Model testers of pass 2. [The record for each batch](../record-per-batch.md) has caused it.
+- **Found by:** Model testers of pass 2. [The record for each batch](../protocol/record-per-batch.md) has caused it.
 - **Symptom:** With a versioned bucket on MinIO, a solo write slowed from 10 to 34 ms within 80 s. With `keep_etcd_history`, a node could add
   hundreds of revisions per second to a history that was sized for one in 2 s.
 - **Cause:** Nothing removed or limited those versions. And the nodes compacted etcd only after a successful poll of the metadata, which can be rare or

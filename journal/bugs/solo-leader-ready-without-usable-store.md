@@ -1,6 +1,6 @@
 # A solo leader without a usable store stayed ready, and held reads
 
-- **Found by:** Model testers of pass 2, by reading. [The record for each batch](../record-per-batch.md) has caused it.
+- **Found by:** Model testers of pass 2, by reading. [The record for each batch](../protocol/record-per-batch.md) has caused it.
 - **Symptom:** `/readyz` stayed 200 on a node that served nothing, if it reached only a relay or its store was lost. An isolated solo leader held
   reads until their timeout, where the documents promise `UNAVAILABLE` at once.
 - **Cause:** Readiness rested on probes, which a relay or an empty store answers. And a solo leader always counted as able to serve.

@@ -9,7 +9,7 @@
 | The same, at another seed. | The peer had not learnt that the segment's last entries were committed. | The request names the epoch of its last entry, and the peer serves a matching log from memory. | `peer_repairs_from_entries_that_it_does_not_know_to_be_committed` |
 | A queue of key reads never drained (cluster simulation). | A checkpoint voids a key read, which went to the back of a queue longer than the time between checkpoints. | A repeated read goes to the front. | `key_reads_complete_although_checkpoints_outpace_their_queue` |
 | A pending read could return records of an archived replica to its successor (review). | The result was not tied to the replica. | A result of another incarnation is read again. | `pending_read_returns_nothing_of_a_replaced_replica` |
-| A damaged block on the only copy kept its group on one copy for ever, even after a trim (review). | Compaction skipped a damaged group, and a transfer needs every block. | See [../damaged-only-copy.md](../damaged-only-copy.md). | `damaged_block_on_the_only_copy_is_dropped_once_it_is_trimmed` |
+| A damaged block on the only copy kept its group on one copy for ever, even after a trim (review). | Compaction skipped a damaged group, and a transfer needs every block. | See [../damaged-only-copy.md](../storage/damaged-only-copy.md). | `damaged_block_on_the_only_copy_is_dropped_once_it_is_trimmed` |
 | A repair could bring back a deleted key (review). | Its range reached past the tombstones that were dropped at its start, but a running rewrite could drop a later one. | Such a repair is discarded, and starts again. | `repair_that_a_dropped_tombstone_overtakes_does_not_revive_its_key` |
 | A power loss undid a repair that had been reported seconds before (review). | A repair is durable only in the manifest, which waited for the longer interval of rewrites: 1 s per MiB of its size. | A repair uses the short interval, as a checkpoint does. | `repair_becomes_durable_without_waiting_for_the_rewrite_interval` |
 | Groups that had been busy one after another could together reserve far more than the memory budget, for example at a failover (review). | An idle group kept the slot count of its last checkpoint, and reserved all of it for one entry. | The count is valid only until the next checkpoint starts. | `only_the_latest_checkpoint_sizes_the_next_slots` |

@@ -1,7 +1,7 @@
 //! Hints that load memory into the CPU's cache. They have no other effect.
 //!
 //! On a node with thousands of replicas, a write finds its group's state in about 30 cold cache lines. Loading them
-//! for a whole batch first overlaps those misses (journal/node-speed.md).
+//! for a whole batch first overlaps those misses (journal/node/node-speed.md).
 
 use std::collections::VecDeque;
 

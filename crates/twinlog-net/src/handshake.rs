@@ -2,7 +2,7 @@
 //!
 //! A handshake costs as much CPU time as dozens of calls, and thousands arrive together after a restart. They run on a
 //! thread of their own, so they take no time from established connections. Few run at once, so that each finishes soon
-//! instead of all timing out together (journal/connections.md).
+//! instead of all timing out together (journal/node/connections.md).
 
 use std::{io, pin::pin, time::Duration};
 

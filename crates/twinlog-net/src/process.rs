@@ -48,7 +48,7 @@ pub fn raise_open_file_limit() -> u64 {
 }
 
 /// Grows the kernel's descriptor table now. Linux doubles it on demand, and in a process with threads each doubling blocks
-/// every call that opens a file or a socket for an RCU grace period of 25 to 50 ms (`journal/front-end.md`).
+/// every call that opens a file or a socket for an RCU grace period of 25 to 50 ms (`journal/node/front-end.md`).
 fn reserve_descriptors(descriptor_count: i32) {
     if let Err(error) = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_count - 1) {
         tracing::debug!(%error, descriptor_count, "cannot grow the descriptor table");

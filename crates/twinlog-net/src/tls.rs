@@ -201,7 +201,7 @@ const SESSIONS_PER_ADDRESS: usize = 16;
 const HTTP2_PROTOCOL: &[u8] = b"h2";
 
 /// A rustls server selects P-384 whenever it may, whatever the order of either side, and that takes ring ten times as
-/// long as X25519 (journal/connections.md). Every TLS 1.3 client supports P-256.
+/// long as X25519 (journal/node/connections.md). Every TLS 1.3 client supports P-256.
 fn create_server_provider() -> CryptoProvider {
     let mut provider = create_crypto_provider();
     provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);

@@ -1,7 +1,7 @@
 //! Decides on which thread the gRPC services run.
 //!
 //! Threads of their own take HTTP/2, TLS and protobuf off the shard's thread, but cost wake-ups and cache misses. So
-//! their tasks stay on the shard's thread until that is busy (journal/front-end.md, journal/poll-pacing.md).
+//! their tasks stay on the shard's thread until that is busy (journal/node/front-end.md, journal/node/poll-pacing.md).
 
 use std::{
     future::poll_fn,

@@ -59,10 +59,10 @@ pub struct NodeConfig {
     /// The threads that serve clients while the shard's thread is busy. With 0, the shard's thread always does.
     ///
     /// One thread raises the rate that holds 10 ms by a third or more. Its hand-offs cost CPU time, so the default is 0
-    /// on a machine with few CPUs (journal/node-speed.md).
+    /// on a machine with few CPUs (journal/node/node-speed.md).
     pub client_threads: u8,
     /// How long a busy thread may leave its sockets unread, so that more messages share a wake-up. A higher value saves
-    /// CPU time and adds latency (journal/poll-pacing.md).
+    /// CPU time and adds latency (journal/node/poll-pacing.md).
     #[serde(with = "humantime_serde")]
     pub client_poll_interval: Duration,
     pub witness: WitnessConfig,
@@ -157,7 +157,7 @@ impl StorageSettings {
 pub struct ClientLimits {
     pub max_connections: usize,
     pub max_connections_per_address: usize,
-    /// In a cluster with more nodes, forwarded calls and credits pass through a relay (journal/forwarding.md).
+    /// In a cluster with more nodes, forwarded calls and credits pass through a relay (journal/node/forwarding.md).
     pub max_mesh_nodes: usize,
     /// The requests and replies of all clients. The default follows the memory budget.
     pub max_buffer_mb: Option<u32>,

@@ -1,4 +1,4 @@
-//! The memory budget of a node, and the memory that the kernel counts for it (journal/memory-budget.md).
+//! The memory budget of a node, and the memory that the kernel counts for it (journal/node/memory-budget.md).
 
 use std::{fs::File, io::Read, sync::LazyLock};
 

@@ -1,4 +1,4 @@
-//! The Tokio runtime of the shard's thread: when it polls its sockets, and how busy it is (journal/poll-pacing.md).
+//! The Tokio runtime of the shard's thread: when it polls its sockets, and how busy it is (journal/node/poll-pacing.md).
 
 use std::{
     io,

@@ -1,7 +1,7 @@
 //! Deltas of the cluster metadata, so that the bytes for an edit do not depend on the size of the cluster.
 //!
 //! They derive from the item versions in [`EditHistory`], so their sender keeps no earlier metadata. Each is verified by a
-//! checksum, and a receiver falls back to the whole metadata (journal/metadata-deltas.md).
+//! checksum, and a receiver falls back to the whole metadata (journal/cluster/metadata-deltas.md).
 
 use std::collections::BTreeMap;
 

@@ -19,8 +19,8 @@ pub struct ShardConfig {
     #[serde(with = "humantime_serde")]
     pub campaign_timeout: Duration,
     /// Whether one rack takes over all groups in a cut. Otherwise each leader fences its peer, which needs a third of the
-    /// register calls, but leaves leaders that cannot reach each other (journal/failover-to-one-rack.md). A busy node without
-    /// transfers keeps its leaders anyway (journal/takeover-preparation.md).
+    /// register calls, but leaves leaders that cannot reach each other (journal/protocol/failover-to-one-rack.md). A busy node without
+    /// transfers keeps its leaders anyway (journal/protocol/takeover-preparation.md).
     #[serde(skip_serializing_if = "Clone::clone")]
     pub fail_over_to_one_rack: bool,
     /// The rack that takes over if clients reach both. The default is the one whose name sorts first.
@@ -38,7 +38,7 @@ pub struct ShardConfig {
     pub trust_restart_marker: bool,
     /// Lets a fenced replica append the tail of a failed survivor and lead, without `cluster recover`. Off, because it
     /// trusts a holder that may have been reverted to a recent copy with its memory or restart marker. Set it if no machine
-    /// is ever reverted like that (journal/tail-takeover.md).
+    /// is ever reverted like that (journal/protocol/tail-takeover.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub tail_takeover: bool,
     /// A connection that is silent for this long is replaced.

@@ -1,7 +1,7 @@
 //! Raises the directory of a stopped node from format version 1, 2 or 3 to the oldest one at which a node runs.
 //!
 //! Recovery decodes each file by the version or the encoding of that file, so only the node file changes, with one atomic
-//! rename. The node replaces the other files as it runs. `journal/migration.md` has the reasons.
+//! rename. The node replaces the other files as it runs. `journal/cluster/migration.md` has the reasons.
 
 use crate::recovery::recover_directory;
 use crate::{ClusterVersion, NodeFile, OpenError, SharedFileSystem, StorageConfig};

@@ -50,7 +50,7 @@ pub struct WitnessConfig {
     pub contact_grace: Duration,
     /// Leaves the compaction of etcd to the operator, which preserves the revisions of etcd's other users. Off, because
     /// etcd does not compact by default and then fills. Set it only with `--auto-compaction-retention`
-    /// (journal/false-verdicts.md).
+    /// (journal/protocol/false-verdicts.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keep_etcd_history: bool,
     /// The URLs of etcd's HTTP or metrics ports, from which a node reads etcd's time. Needed only if neither the endpoints nor

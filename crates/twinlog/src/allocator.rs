@@ -1,7 +1,7 @@
 //! The memory allocator, and when it returns freed memory to the kernel.
 //!
 //! By default, whichever thread allocates next does that after a second, which stalls the shard for 10 ms after each
-//! checkpoint (`journal/tail-latency.md`).
+//! checkpoint (`journal/node/tail-latency.md`).
 
 use std::{ffi::c_long, io, thread, time::Duration};
 

@@ -1,7 +1,7 @@
 //! Reuses the small blocks that the shard's thread has just freed, while they are in the CPU's cache.
 //!
 //! mimalloc reuses a block only after all other free blocks of its page, so most short-lived allocations miss the cache
-//! (`journal/transfer-cost.md`).
+//! (`journal/ledger/transfer-cost.md`).
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;

@@ -2,7 +2,7 @@
 //!
 //! A disk with one queue, as in most virtual machines, interrupts one CPU for every write and flush. The kernel's
 //! scheduler does not count that time, and a shard that it places there falls behind for tens of milliseconds
-//! (`journal/tail-latency.md`).
+//! (`journal/node/tail-latency.md`).
 
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 

@@ -1,7 +1,7 @@
 //! Backs the heap of a busy node with huge pages before the node uses it.
 //!
 //! In a virtual machine, page faults stall the commit path while the heap grows, and TLB misses take a fifth of the shard's
-//! time. The fault of a huge page takes up to 10 ms, so the allocator requests none (`journal/huge-pages.md`).
+//! time. The fault of a huge page takes up to 10 ms, so the allocator requests none (`journal/node/huge-pages.md`).
 
 use std::{fs, io, ops::Range, ptr, thread, time::Duration};
 

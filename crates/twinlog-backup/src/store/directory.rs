@@ -1,7 +1,7 @@
 //! Writes the objects of a `file://` backup.
 //!
 //! `object_store` flushes a file in one burst. Where a node shares the disk, each of those stalls its commits
-//! (`journal/backup.md`).
+//! (`journal/ledger/backup.md`).
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};

@@ -1,4 +1,4 @@
-//! Lets the calls of a busy connection share a message. journal/client-cost.md has the measurements.
+//! Lets the calls of a busy connection share a message. journal/clients/client-cost.md has the measurements.
 //!
 //! A message costs both ends several times as much as a call in it. Below 4,000 calls per second to one node, and with
 //! few calls in flight, no call waits.

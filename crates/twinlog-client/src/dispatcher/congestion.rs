@@ -1,4 +1,4 @@
-//! Congestion control for one node, and load shedding. journal/client-overload.md has the measurements.
+//! Congestion control for one node, and load shedding. journal/clients/client-overload.md has the measurements.
 //!
 //! The number of unanswered calls has no limit until the node answers `OVERLOADED` or stops reading. The groups then
 //! send in round-robin order, and calls that have waited too long fail without being sent.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 /// An emptied deque keeps at most this capacity, so that a burst leaves no large buffer behind.
 const MAX_IDLE_CAPACITY: usize = 64;
 
-/// Cheaper than a `BTreeSet` for a group's calls (journal/client-retries.md). Other positions cost a shift.
+/// Cheaper than a `BTreeSet` for a group's calls (journal/clients/client-retries.md). Other positions cost a shift.
 pub struct SortedDeque<T> {
     /// Most groups have at most one call, which then costs no cache miss in a separate allocation.
     first: Option<T>,

@@ -1,7 +1,7 @@
 //! Merges a node's cached metadata into the stored one.
 //!
 //! The store lacks edits of a cache after a rebuild from the cache of a node that had missed them, and after a restore
-//! from a backup that was edited before any node saw it. journal/metadata-merge.md has the design.
+//! from a backup that was edited before any node saw it. journal/cluster/metadata-merge.md has the design.
 
 use std::collections::{BTreeMap, BTreeSet};
 

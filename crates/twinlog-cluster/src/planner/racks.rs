@@ -1,5 +1,5 @@
 //! The rack of a new replica. A group is *colocated*, with both copies in one rack, only while the other rack is lost
-//! (journal/lost-rack.md).
+//! (journal/cluster/lost-rack.md).
 
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement};

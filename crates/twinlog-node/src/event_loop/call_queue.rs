@@ -1,10 +1,10 @@
-//! Limits the calls of one iteration, and shares them fairly between groups (journal/group-isolation.md).
+//! Limits the calls of one iteration, and shares them fairly between groups (journal/node/group-isolation.md).
 //!
 //! A call for a group without a backlog goes first. The backlogged groups take turns with the remaining capacity, and so
 //! do the streams within a group. So only the groups that exceed their share wait, and only their calls are rejected.
 //!
 //! A burst in many groups, as after a failover, is served in the order of arrival. Later calls would otherwise overtake
-//! it until it has drained (journal/failover-to-one-rack.md).
+//! it until it has drained (journal/protocol/failover-to-one-rack.md).
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -26,7 +26,7 @@ const ITERATION_UNITS: usize = 256;
 /// waits for several iterations.
 const MIN_BACKLOG_UNITS: usize = 64;
 /// The length of a group's turn on an overloaded node. Its calls share the work that an iteration does for each group
-/// (journal/poll-pacing.md).
+/// (journal/node/poll-pacing.md).
 const OVERLOAD_TURN_UNITS: usize = 16;
 /// With more backlogged groups, the whole node is overloaded.
 const MAX_SATURATED_GROUPS: usize = 32;

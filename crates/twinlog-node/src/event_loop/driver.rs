@@ -1,8 +1,8 @@
 //! Decides when, and on which thread, the event loop runs an iteration.
 //!
 //! A task runs it for queued events and for deadlines. While that task sleeps, a storage thread runs the iteration for
-//! its own result, which saves a wake-up on the commit path (journal/commit-path.md). Under load, the task instead runs one
-//! iteration for each WAL flush (journal/poll-pacing.md).
+//! its own result, which saves a wake-up on the commit path (journal/node/commit-path.md). Under load, the task instead runs one
+//! iteration for each WAL flush (journal/node/poll-pacing.md).
 
 use std::{
     future::poll_fn,

@@ -141,7 +141,7 @@ async fn drive_writer(caller: &Caller, writer: &mut MessageWriter) -> Result<(),
 /// Returns the results that are ready, up to the first with records, which must be charged before the next is built.
 ///
 /// The batch as a whole uses Tokio's cooperative budget. Once that is spent, `FuturesUnordered` would still poll every
-/// ready call in vain, so the time would grow with the square of their number (journal/forwarding-cost.md).
+/// ready call in vain, so the time would grow with the square of their number (journal/node/forwarding-cost.md).
 fn poll_indirect_calls(calls: &mut IndirectCalls<'_>, context: &mut Context<'_>) -> Poll<Vec<(usize, CallResult)>> {
     if calls.is_empty() {
         return Poll::Pending;

@@ -2,7 +2,7 @@
 //!
 //! Reading and rejecting a unary call costs a large part of serving it, and causes a retry. Only a call that is not read
 //! costs nothing. So calls start in rounds that the node can complete, and a connection is not read while it waits for
-//! a round. One that has fallen behind gets only the capacity that the others leave (journal/unary-overload.md).
+//! a round. One that has fallen behind gets only the capacity that the others leave (journal/node/unary-overload.md).
 
 use std::{
     cmp::Reverse,

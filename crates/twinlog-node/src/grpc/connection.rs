@@ -1,7 +1,7 @@
 //! One HTTP/2 connection of a client.
 //!
 //! The node drives `h2` itself. That spares each call the layers of a general server, and shows each response the
-//! window of its client (journal/front-end.md).
+//! window of its client (journal/node/front-end.md).
 
 use std::{
     collections::VecDeque,

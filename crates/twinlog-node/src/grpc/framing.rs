@@ -1,7 +1,7 @@
 //! gRPC's message framing over HTTP/2 bodies, with every buffered byte charged to a [`Budget`].
 //!
 //! The `Log` service does not use tonic's codec, which reserves the announced size of each message unchecked and
-//! keeps its largest buffer for the life of a stream (journal/client-limits.md).
+//! keeps its largest buffer for the life of a stream (journal/node/client-limits.md).
 
 use std::{
     future::poll_fn,

@@ -2,7 +2,7 @@
 //!
 //! A silent leader may only be slow, so silence alone ends no call. It makes the node ask the other replica, whose
 //! failure detector decides the failover anyway. That replica then takes over, has lost contact with the leader too, or
-//! still hears it (journal/forwarding.md).
+//! still hears it (journal/node/forwarding.md).
 
 use std::{
     sync::Arc,

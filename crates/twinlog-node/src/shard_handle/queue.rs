@@ -1,7 +1,7 @@
 //! Carries calls to the event loop, and its replies back.
 //!
 //! The channel holds the calls of four iterations, so a backlog forms in the event loop, which sorts it by group. Beyond
-//! that, streams wait in FIFO order, and each gets an equal share (journal/node-speed.md). All replies return through one
+//! that, streams wait in FIFO order, and each gets an equal share (journal/node/node-speed.md). All replies return through one
 //! channel, so an iteration wakes the clients' thread once.
 
 use std::{

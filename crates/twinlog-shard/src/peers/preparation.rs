@@ -1,7 +1,7 @@
 //! The register reads with which followers prepare a takeover while the cut is still being confirmed.
 //!
 //! They also measure the witness. If it answers all of them quickly, the votes leave together with the fences. The rounds start
-//! small, so that a slow witness gets few needless calls. See `journal/failover-to-one-rack.md`.
+//! small, so that a slow witness gets few needless calls. See `journal/protocol/failover-to-one-rack.md`.
 
 use std::time::Duration;
 

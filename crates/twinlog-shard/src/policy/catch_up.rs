@@ -1,4 +1,4 @@
-//! How the work after a peer's return is spread over time. journal/heal-storm.md has the measurements.
+//! How the work after a peer's return is spread over time. journal/protocol/heal-storm.md has the measurements.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! How often an idle link carries a frame.
 //!
 //! Pings detect every failure for which a client waits, so heartbeats matter only to idle groups. One late heartbeat alerts a
-//! whole rack to a cut, so a larger cluster needs fewer on each link. journal/heartbeats.md has their cost.
+//! whole rack to a cut, so a larger cluster needs fewer on each link. journal/protocol/heartbeats.md has their cost.
 
 use std::time::Duration;
 

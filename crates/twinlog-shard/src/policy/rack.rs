@@ -1,7 +1,7 @@
 //! Which rack leads the groups after a cut.
 //!
 //! Leaders in both racks cannot reach each other, so each node tries to take over all its groups, and the racks differ only in
-//! when they try. The registers decide any race. journal/failover-to-one-rack.md compares this with a failover per group.
+//! when they try. The registers decide any race. journal/protocol/failover-to-one-rack.md compares this with a failover per group.
 
 use std::time::Duration;
 

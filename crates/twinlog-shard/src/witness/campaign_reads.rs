@@ -1,7 +1,7 @@
 //! Limits the register reads with which followers start their campaigns, until the witness has proved fast.
 //!
 //! In a rack cut each of them only shows the other replica's fence. In the queue of a saturated witness they would delay
-//! the record writes and the probes for which the fenced groups wait. See `journal/slow-witness.md`.
+//! the record writes and the probes for which the fenced groups wait. See `journal/witness/slow-witness.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -46,7 +46,7 @@ pub struct RelayConfig {
     pub flush_threads: u32,
 }
 
-/// See journal/floor.md for the measurements behind this value.
+/// See journal/checks/floor.md for the measurements behind this value.
 pub const DEFAULT_FLUSH_THREADS: u32 = 1;
 
 /// The sending side of an accepted connection.

@@ -1,4 +1,4 @@
-//! Limits a node's connections to about twice the square root of the node count (journal/credit-delivery.md).
+//! Limits a node's connections to about twice the square root of the node count (journal/ledger/credit-delivery.md).
 //!
 //! The nodes of a rack form rows. A message goes to the node of its sender's row whose column serves the destination,
 //! and that node sends it on. The relay is in the sender's rack, so a rack cut stops no message within a rack.

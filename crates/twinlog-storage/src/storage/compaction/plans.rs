@@ -155,7 +155,7 @@ pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSeq
 /// Returns whether to rewrite the records that outlived earlier trims, some of which are replaced or deleted by now.
 ///
 /// That happens once their number, tombstones included, or their size has grown by half. If they do not grow,
-/// it happens rarely enough to cost a fraction of the trimmed records (`journal/retention-cost.md`).
+/// it happens rarely enough to cost a fraction of the trimmed records (`journal/storage/retention-cost.md`).
 fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
     let trimmed_count = trim_offset.saturating_sub(layout.full_compaction_offset);
     let retained_count = layout.count_retained_items(0);

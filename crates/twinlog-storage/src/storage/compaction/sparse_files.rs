@@ -1,7 +1,7 @@
 //! Decides when the remaining extents of mostly unused files are moved.
 //!
 //! Retention trims the groups of a shared file one after another, so the file is sparse for some seconds before it is
-//! empty. Only a file that stays sparse is worth copying (`journal/retention-cost.md`).
+//! empty. Only a file that stays sparse is worth copying (`journal/storage/retention-cost.md`).
 
 use std::{collections::BTreeSet, mem, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Schedules the steps of all background I/O on one disk. `journal/io-scheduler.md` has the measurements.
+//! Schedules the steps of all background I/O on one disk. `journal/storage/io-scheduler.md` has the measurements.
 //!
 //! Each class has a guaranteed rate, with which it keeps up with the appends, and a limit. Between the two it draws on
 //! the disk's spare rate, which follows the latency of WAL flushes and goes to the classes in order of priority.

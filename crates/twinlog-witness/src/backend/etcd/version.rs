@@ -1,4 +1,4 @@
-//! The versions of etcd that keep confirmed writes and return current values (journal/etcd-versions.md).
+//! The versions of etcd that keep confirmed writes and return current values (journal/witness/etcd-versions.md).
 
 use crate::StoreError;
 

@@ -1,4 +1,4 @@
-//! Bounds the chunks that interrupted edits leave (journal/metadata-uploads.md).
+//! Bounds the chunks that interrupted edits leave (journal/witness/metadata-uploads.md).
 //!
 //! An edit adds its chunks and those that it replaces to a list in the store, before it writes any. Its write of the head
 //! expects bytes that it has read earlier, and those never repeat. So once a write of the head is applied, every other

@@ -7,7 +7,7 @@ hand, and a check for space debited nothing. Repair, transfers, compaction and t
 
 ## Design
 
-[storage.md](../docs/internals/storage.md) lists the parts. A part's method names the other parts that it uses as parameters, and
+[storage.md](../../docs/internals/storage.md) lists the parts. A part's method names the other parts that it uses as parameters, and
 those form no cycle. Three things replaced the calls in the other direction:
 
 | Was | Is |

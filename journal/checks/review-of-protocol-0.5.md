@@ -1,6 +1,6 @@
 # Review of the protocol changes of 0.5.0
 
-A model that wrote none of the changes read them against [protocol.md](../docs/internals/protocol.md) and the five promises, in about 25 minutes.
+A model that wrote none of the changes read them against [protocol.md](../../docs/internals/protocol.md) and the five promises, in about 25 minutes.
 A is the leader, B its peer, C a learner and H the holder. No second reader has checked the fixes below.
 
 ## Findings
@@ -9,7 +9,7 @@ A is the leader, B its peer, C a learner and H the holder. No second reader has 
 |---|---|---|---|
 | 1 | H flushes the first entry of 1.1, and A's fence is delayed. A reboots onto a copy from 1.0. The pair commits in term 2. The fence lands. B reboots onto a copy from 1.0, takes 1.1 from the intact tail, and wins term 2 again. | Scripted model run | Fixed: a tail elects only a verified peer. So a rebooted peer does not take over. |
 | 2 | H is copied while its tail has no command. A commits and becomes unreachable. H is reverted with its marker or its memory. B takes over without those writes. | Scripted model run for the marker, reading for the memory | Open, and now in the limits. The model check has no such action. |
-| 3 | With shared probes, A reaches neither B nor the witness, and acknowledges through its aggregator for up to a period. Nothing is lost, but promise 4 does not hold literally. That is the default above 10 nodes on etcd, and above 200 on the CAS service. | Reading | Fixed: shared probes were [removed](tail-replicas-in-the-shard.md#shared-probes-built-and-removed). |
+| 3 | With shared probes, A reaches neither B nor the witness, and acknowledges through its aggregator for up to a period. Nothing is lost, but promise 4 does not hold literally. That is the default above 10 nodes on etcd, and above 200 on the CAS service. | Reading | Fixed: shared probes were [removed](../protocol/tail-replicas-in-the-shard.md#shared-probes-built-and-removed). |
 | 4 | A is cloned with its marker or its memory, and the clone writes the record first. H keeps its link to the original, so the clone skips T4. The writes since the copy are lost. With shared probes, the original also acknowledges and reads until its own next call. | Reading | Open, and documented. The last sentence no longer applies, because shared probes were removed. |
 
 0.4.0 had none of the four. The test of 1 is `late_fence_of_a_restored_leader_does_not_elect_its_restored_peer`.

@@ -23,7 +23,7 @@ shortcut hides nothing: it fails if a status or a read ticket changes without an
 
 ## Where the rules differ from their first wording
 
-Each was model-checked as it is now ([model-check.md](model-check.md)). The checks found no unsafe rule.
+Each was model-checked as it is now ([model-check.md](../checks/model-check.md)). The checks found no unsafe rule.
 
 | Rule | First wording | Now | Reason |
 |---|---|---|---|

@@ -33,7 +33,7 @@ After the last fix, 18 runs of 15 scenarios had no violation. Three of those sce
 
 | Defect | Fix |
 |---|---|
-| The repair of a stopped channel [lost credits](bugs/reconciliation-drops-credits.md). | `Reconcile` drops nothing. |
+| The repair of a stopped channel [lost credits](../bugs/reconciliation-drops-credits.md). | `Reconcile` drops nothing. |
 | The export of a trimmed group omitted open holds and pending credits, so an import did not refuse it. | It has them. |
 | After the clocks of both racks were a year ahead for 3 s, `Seal` rejected the time of every snapshot. | Its limit depends on no clock. |
 | With `tail_disk_percent = 0`, a new tail released credits just before it dropped their debits. | Such a tail protects nothing. |
@@ -42,7 +42,7 @@ After the last fix, 18 runs of 15 scenarios had no violation. Three of those sce
 
 ## Open
 
-This was the state at the check. [The repair](channel-repair.md) came later.
+This was the state at the check. [The repair](../ledger/channel-repair.md) came later.
 
 - Credits that flow during a cut rely on copies in one rack. Groups pair again one by one, so the other rack has some credits before their debits.
   Only waiting for the other replica avoids that, as `tail_disk_percent = 0` does. The default keeps credits flowing.

@@ -42,4 +42,4 @@ MB took up to 14 ms, during which flushes waited.
 
 The maximum stays at 20 to 60 ms in every variant, while no disk call takes more than 15 ms. On this virtual machine the
 first touch of memory costs 3.6 µs per 4 KiB, and one transparent huge page took up to 8 ms in a separate test. The
-memtable is the main user of fresh memory. [bulk-catch-up.md](bulk-catch-up.md) has the allocator settings that were tried.
+memtable is the main user of fresh memory. [bulk-catch-up.md](../protocol/bulk-catch-up.md) has the allocator settings that were tried.

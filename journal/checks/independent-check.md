@@ -201,7 +201,7 @@ This is a model-written review, by a model that wrote none of the code. Each fin
 
 | Finding | Cause |
 |---|---|
-| `rebuild-store` resumed a survivor, or a pair, on old disks in the same generation. | A register that does not contradict a disk was taken as proof ([false-verdicts.md](false-verdicts.md#a-power-loss-of-the-whole-site)). |
+| `rebuild-store` resumed a survivor, or a pair, on old disks in the same generation. | A register that does not contradict a disk was taken as proof ([false-verdicts.md](../protocol/false-verdicts.md#a-power-loss-of-the-whole-site)). |
 | A renewed certificate of the wrong CA made every node refuse new connections at once. | The reload checked the key, the role and the expiry, but not the chain. |
 | A private key from a pipe, as in `--tls-key <(...)`, no longer loaded. | The watcher read the pipe first. |
 | `move-group` to a draining node waited for its stall timeout, and named another cause. | No check. |

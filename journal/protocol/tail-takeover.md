@@ -1,6 +1,6 @@
 # Repair and takeover from a tail
 
-The rules are T4, T5 and T9 of [protocol.md](../docs/internals/protocol.md#tail-replicas). A is the survivor, B its peer and H the holder.
+The rules are T4, T5 and T9 of [protocol.md](../../docs/internals/protocol.md#tail-replicas). A is the survivor, B its peer and H the holder.
 
 ## Problem
 

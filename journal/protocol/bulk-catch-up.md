@@ -54,4 +54,4 @@ hurts, and without it a rack that was down for ten minutes would need two minute
 **The target of 10 ms in every second is missed.** The first second is 13 to 48 ms at every rate, so bandwidth is not
 its cause. The suspects, neither confirmed, are the resynchronization of 1,000 groups per node at once, and the first
 touch of fresh memtable memory on the returning nodes. The allocator settings did not remove it.
-Both suspects were wrong: [tail-latency.md](tail-latency.md) has the causes, and the target is met since.
+Both suspects were wrong: [tail-latency.md](../node/tail-latency.md) has the causes, and the target is met since.

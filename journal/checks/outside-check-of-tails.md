@@ -24,7 +24,7 @@ Not tested: more than one group, full disks, corruption, drains, `recover`, `reb
 
 ## Retained tails, repair and takeover
 
-Another model that wrote none of the code read it, and ran about 140 histories with [a driver](../scripts/tail-faults/run.py): 6 nodes, 12 groups, the CAS service, a debug build and a busy machine.
+Another model that wrote none of the code read it, and ran about 140 histories with [a driver](../../scripts/tail-faults/run.py): 6 nodes, 12 groups, the CAS service, a debug build and a busy machine.
 Each replica of the survivor's 4 groups had its own writer and reader, for 200 to 1,600 payments per run. Two of those groups got only reads from the cut until the fault, so that T9 applied.
 The check requires each acknowledged payment once at its offset, no reply older than one that preceded its call, and paired groups at the end.
 
@@ -32,9 +32,9 @@ The check requires each acknowledged payment once at its offset, no reply older 
 |---|---|---|
 | No single fault in a cut loses a write or gives a stale read | Survivor or holder killed, rebooted, stopped, paused, cut from nodes, witness or both, full, wiped, restored or cloned with and without its marker, or with a corrupt WAL record | Held |
 | A protected write survives the survivor's disk | A wipe after restarts, restores and corruption of either node, also with tail files | Held |
-| The same | A wipe, and then a full disk of the holder | **118 payments lost**, [fixed](bugs/holder-trims-only-copy.md) |
+| The same | A wipe, and then a full disk of the holder | **118 payments lost**, [fixed](../bugs/holder-trims-only-copy.md) |
 | A lossless plan is lossless | Survivor wiped, or paused, killed or rebooted and back later | Held |
-| A complete tail needs no forced recovery | Holder killed or wiped, the next one filled, survivor wiped | **Broken**, [fixed](bugs/fenced-peer-checks-former-holder.md) |
+| A complete tail needs no forced recovery | Holder killed or wiped, the next one filled, survivor wiped | **Broken**, [fixed](../bugs/fenced-peer-checks-former-holder.md) |
 | A restored survivor repairs itself | With and without its marker | Held |
 | The peer takes over by default only without a write, and otherwise with `shard.tail_takeover` | Survivor killed, paused, isolated or wiped | Held. The time was not measured. |
 | T9 shows a copy of the holder from before the first command | Holder restored with its marker beside a dead survivor, or cloned | No takeover. In 3 runs the clone was seen to reach the peers. |

@@ -1,6 +1,6 @@
 # Tail replicas: the protocol
 
-The rules are T1 to T8 of [protocol.md](../docs/internals/protocol.md#tail-replicas).
+The rules are T1 to T8 of [protocol.md](../../docs/internals/protocol.md#tail-replicas).
 
 ## Problem
 

@@ -144,7 +144,7 @@ The other columns are from the example `measure_store` of `twinlog-witness`.
 | MinIO 2025-01 | 3,649 | 1,300 to 1,700 for 2,000 calls | 1.7 at 4,000/s |
 
 The probes of the first two rows are three runs with 600 clients, at a load average near 35 on the 32 cores.
-[witness.md](../docs/reference/witness.md) has the cost of probes by the distance to the store.
+[witness.md](../../docs/reference/witness.md) has the cost of probes by the distance to the store.
 
 ### Against etcd †
 
