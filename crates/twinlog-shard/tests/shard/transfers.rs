@@ -177,6 +177,33 @@ fn hold_resolves_once_and_returns_its_remainder() {
 }
 
 #[test]
+fn capture_of_a_whole_hold_is_in_the_history_and_reopens_no_account() {
+    let mut pair = ShardPair::start(2);
+    let credits = [create_credit(1, "shop", 49), create_credit(0, "fee", 1)];
+    let create_capture = |id: &'static str| AppendRequest::new_capture(0, id, credits.clone()).with_idempotency_key(id);
+    for id in ["first", "second", "third"] {
+        assert_eq!(pair.execute_transfer(create_hold(id, 50, 60 * SECOND)), Ok(vec![]));
+    }
+    assert_eq!(pair.execute_transfer(create_capture("first")), Ok(vec![Pending, Applied]));
+    let reply = pair.execute_call(LEADER, api::HistoryRequest { group: Some(0), ..api::HistoryRequest::new("bank") });
+    let Reply::History(history) = reply else { panic!("the reply is {reply:?}, expected a history") };
+    let change = &history.changes[0];
+    assert_eq!((&change.idempotency_key[..], &change.credits[..]), (&b"first"[..], &credits[..]));
+    assert_eq!(change.closed_hold.as_ref().map(|hold| hold.amount), Some(50));
+    let record = change.record.as_ref().unwrap();
+    assert_eq!((record.delta, record.parse_balance(), history.changes.len()), (Some(0), Some(-150), 4));
+
+    let tombstone = NewRecord { key: "bank".into(), tombstone: true, ..Default::default() };
+    let text = NewRecord { key: "bank".into(), value: "closed".into(), ..Default::default() };
+    for (id, record) in [("second", tombstone), ("third", text)] {
+        let request = AppendRequest { group: Some(0), records: vec![record], ..Default::default() };
+        assert_eq!(pair.execute_transfer(request), Ok(vec![]));
+        assert_eq!(pair.execute_transfer(create_capture(id)), Ok(vec![Pending, Applied]));
+        assert_eq!(pair.get_balance(0, "bank"), None);
+    }
+}
+
+#[test]
 fn holds_with_any_timeouts_expire_within_a_second_of_their_deadlines() {
     let mut pair = ShardPair::start(2);
     let create_call = |number: u64| {

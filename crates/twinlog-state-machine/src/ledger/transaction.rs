@@ -275,6 +275,10 @@ impl<'a> Transaction<'a> {
         self.delete_hold(id, row, None);
         if captured_amount < hold.credit.amount {
             self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None, 0);
+        } else if hold.deadline_ms > 0 && self.has_key(hold.credit.key) {
+            // A change by 0 puts the capture into the payer's history. A value that is no balance stays as it is.
+            let record = RecordRef { key: hold.credit.key, ..RecordRef::default() };
+            let _ = self.change_balance(record, api::BalanceChange::default());
         }
     }
 }

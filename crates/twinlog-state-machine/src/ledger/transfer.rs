@@ -66,7 +66,10 @@ impl<'a> Transfer<'a> {
             Some(Funding::Payer(payer)) => visit(RowKey::for_balance(&payer.key)),
             Some(Funding::HoldId(hold_id)) => {
                 visit(RowKey::for_hold(hold_id));
-                let hold = rows.find_hold(hold_id).filter(|(_, hold)| hold.credit.amount > self.compute_debit());
+                // The refund of a whole rejected credit must not read its key, which may be lost.
+                let hold = rows
+                    .find_hold(hold_id)
+                    .filter(|(_, hold)| hold.deadline_ms > 0 || hold.credit.amount > self.compute_debit());
                 hold.into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
             }
             None => {}

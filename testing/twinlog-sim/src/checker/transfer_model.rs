@@ -144,6 +144,8 @@ impl ExpectedRecords<'_> {
             Credit { require_existing, headers: hold.headers.clone(), ..Credit::new(hold.key.clone(), amount) };
         if amount > 0 {
             self.add_credit(&credit, None, is_key_lost);
+        } else if hold.deadline_ms > 0 && self.find_latest_record(&hold.key).is_some() {
+            self.change_balance(Record { key: hold.key.clone(), ..Record::default() }, 0);
         }
     }
 
