@@ -30,6 +30,7 @@ CHECKS = {
     "transfers": ["-p", "twinlog-sim", "--test", "simulation", "transfers::"],
     "consumers": ["-p", "twinlog-sim", "--test", "simulation", "consumers::"],
     "backup": ["-p", "twinlog-sim", "--test", "simulation", "backups::"],
+    "restore": ["-p", "twinlog", "--test", "process", "restore::recoveries"],
     "storage": ["-p", "twinlog-storage", "--tests"],
     "cas service": ["-p", "twinlog-cas-server", "--tests"],
     "processes": ["-p", "twinlog", "--test", "process", "faults::", "--", "--skip", "tools::"],
@@ -67,7 +68,9 @@ class Mutation:
             return ["cas service"]
         if self.uses_real_processes:
             return ["processes"]
-        if self.rule in ("consumers", "backup"):
+        if self.rule == "backup":
+            return ["backup", "restore"]
+        if self.rule == "consumers":
             return [self.rule]
         if self.rule.startswith("X"):
             return ["transfers"]

@@ -1,6 +1,6 @@
 //! The identity of a backup, and the snapshots that it contains.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -160,8 +160,9 @@ impl PartitionState {
 
     /// Iterates over the restorable times of each group.
     pub fn iterate_restorable_times(&self) -> impl Iterator<Item = (u32, Vec<RangeInclusive<u64>>)> {
-        self.iterate_groups().map(|(group, series, bases)| {
-            (group, series.iter().filter_map(|series| series.get_restorable_times(bases)).collect())
+        self.iterate_groups().zip(&self.log.manifest.groups).map(|((group, series, bases), log)| {
+            let ranges = series.iter().filter_map(|series| series.get_restorable_times(bases)).collect();
+            (group, log.lost_times.iter().fold(ranges, subtract_range))
         })
     }
 }
@@ -194,6 +195,11 @@ impl Catalog {
     pub fn get_settings(&self) -> Result<ClusterMetadata> {
         Ok(ClusterMetadata::decode(&self.partitions[0].log.manifest.settings[..])?)
     }
+}
+
+fn subtract_range(ranges: Vec<RangeInclusive<u64>>, excluded: &Range<u64>) -> Vec<RangeInclusive<u64>> {
+    let earlier_times = excluded.start.checked_sub(1).map(|last_time| 0..=last_time);
+    intersect_ranges(&ranges, &Vec::from_iter(earlier_times.into_iter().chain([excluded.end..=u64::MAX])))
 }
 
 fn intersect_ranges(left: &[RangeInclusive<u64>], right: &[RangeInclusive<u64>]) -> Vec<RangeInclusive<u64>> {

@@ -1,6 +1,6 @@
 //! What the footer of a file says about all files of its chain up to itself.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -35,10 +35,13 @@ pub(crate) struct Manifest {
     pub groups: Vec<GroupManifest>,
 }
 
-/// A log file has only `series`, and a base file only the other fields.
+/// A log file has only `series` and `lost_times`, and a base file only the other fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupManifest {
     pub series: Vec<Series>,
+    /// The ascending logical times from the last entry that a forced recovery has kept to the next entry. The group may lack
+    /// entries of those times, while another has them in an earlier series. So no snapshot is offered.
+    pub lost_times: Vec<Range<u64>>,
     pub bases: Vec<Base>,
     pub pending_base: Option<Base>,
 }
@@ -57,7 +60,11 @@ pub(crate) struct Series {
     pub last_epoch: Option<[u64; 3]>,
     /// The latest generation whose log is known to contain the series.
     pub generation: u64,
+    /// Until `has_append`, an upper bound: the compacted offset of a restored log includes gaps after the compacted index.
     pub next_offset: u64,
+    pub has_append: bool,
+    /// Set from the mark of a forced recovery until `logical_time` rises.
+    pub is_at_recovery: bool,
     /// The highest trim among the entries.
     pub start_offset: u64,
     /// The highest logical time among the entries. Every earlier snapshot is final.
@@ -124,23 +131,29 @@ pub(crate) fn get_logical_time(command: &Command<'_>) -> u64 {
 
 impl Series {
     /// Advances the series past the entry at `index`. Fails if that leaves a gap in the offsets, or repeats anything.
-    pub fn add_command(&mut self, index: u64, command: &Command<'_>) -> Result<()> {
+    /// Returns the range of [`GroupManifest::lost_times`] that the entry ends.
+    pub fn add_command(&mut self, index: u64, command: &Command<'_>) -> Result<Option<Range<u64>>> {
         ensure!(index > self.last_index, "entry {index} follows entry {}", self.last_index);
         match command {
             Command::Append { records, .. } => {
                 let (offsets, expected) = (records.get_offsets(), self.next_offset);
-                ensure!(offsets.start == expected, "entry {index} starts at offset {}, not {expected}", offsets.start);
-                self.next_offset = offsets.end;
+                let is_consecutive = offsets.start == expected || (offsets.start < expected && !self.has_append);
+                ensure!(is_consecutive, "entry {index} starts at offset {}, not {expected}", offsets.start);
+                (self.next_offset, self.has_append) = (offsets.end, true);
             }
+            Command::RecoveryMark(mark) => self.is_at_recovery |= !mark.checked,
             Command::Trim { before_offset } => self.start_offset = self.start_offset.max(*before_offset),
             _ => {}
         }
         self.last_index = index;
-        self.logical_time = self.logical_time.max(get_logical_time(command));
+        let previous_time = self.logical_time;
+        self.logical_time = previous_time.max(get_logical_time(command));
         if !matches!(command, Command::Seal { .. } | Command::TimeMark(_)) {
             self.changed_logical_time = self.logical_time;
         }
-        Ok(())
+        let ends_loss = self.logical_time > previous_time && std::mem::take(&mut self.is_at_recovery);
+        Ok(Some(previous_time.max(self.min_snapshot_time)..self.logical_time)
+            .filter(|times| ends_loss && !times.is_empty()))
     }
 
     /// Returns the time of the earliest snapshot that has every change of the series.
@@ -158,5 +171,27 @@ impl Series {
         let first_time = if self.compacted_index == 0 { 0 } else { self.select_bases(bases).next()?.logical_time };
         let first_time = first_time.max(self.min_snapshot_time);
         (first_time < self.logical_time).then(|| first_time..=self.logical_time - 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_state_machine::{CommandEncoder, CommandHeader};
+
+    use super::*;
+
+    #[test]
+    fn only_the_first_append_may_start_below_the_compacted_offset() {
+        let add_appends = |ranges: &[Range<u64>]| {
+            let mut series = Series { compacted_index: 5, last_index: 5, next_offset: 189, ..Series::default() };
+            ranges.iter().zip(6..).all(|(offsets, index)| {
+                let header = CommandHeader::new(StoredVersion::V2, 1);
+                let bytes = CommandEncoder::default().encode_sparse_append(header, offsets.clone(), std::iter::empty());
+                series.add_command(index, &Command::parse(&bytes).unwrap()).is_ok()
+            })
+        };
+        assert!(add_appends(&[40..100, 100..189]));
+        assert!(!add_appends(&[40..100, 99..189]));
+        assert!(!add_appends(&[190..191, 191..192]));
     }
 }

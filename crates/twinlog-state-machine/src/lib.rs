@@ -45,7 +45,7 @@ pub use producer::{MAX_ATTEMPT_LEAD_MS, Producer};
 pub use producer_limits::ProducerLimits;
 pub use record::{LatestRecord, Record, RecordAttributes, ReplySize};
 pub use record_page::RecordPage;
-pub use recovery_mark::create_recovery_mark;
+pub use recovery_mark::{create_recovery_mark, create_restored_mark};
 pub use refusal::Refusal;
 pub use request_result::{KeyBinding, RequestResult};
 pub use restore::*;

@@ -16,6 +16,19 @@ pub fn create_recovery_mark(previous: Option<RecoveryMark>, generation: u64, los
     }
 }
 
+/// Returns the mark of `generation` for a group that is restored to `snapshot_time`, or `None` if the original never had a
+/// forced recovery. The snapshot counts as a loss of all later entries, which can include the corrections of a repair.
+pub fn create_restored_mark(
+    restored_mark: Option<RecoveryMark>,
+    backed_up_generation: u64,
+    snapshot_time: u64,
+    generation: u64,
+) -> Option<RecoveryMark> {
+    let previous = restored_mark.filter(|mark| mark.generation == backed_up_generation);
+    (backed_up_generation > 1)
+        .then(|| create_recovery_mark(previous, generation, previous.map_or(0, |_| snapshot_time)))
+}
+
 pub(crate) fn put_recovery_mark(output: &mut Vec<u8>, mark: &RecoveryMark) {
     let fields = [mark.generation, mark.loss_logical_time, mark.first_loss_logical_time, mark.checked_logical_time];
     fields.into_iter().for_each(|field| put_varint(output, field));
@@ -30,4 +43,26 @@ pub(crate) fn read_recovery_mark(decoder: &mut Decoder<'_>) -> Result<RecoveryMa
         checked_logical_time: decoder.read_varint()?,
         checked: decoder.read_u8()? != 0,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_mark_is_unchecked_from_the_earliest_unrepaired_loss() {
+        let unchecked = create_recovery_mark(None, 7, 50);
+        let checked = RecoveryMark { checked: true, checked_logical_time: 60, ..unchecked };
+        let cases = [
+            (None, 1, None),
+            (None, 7, Some((0, 0))),
+            (Some(unchecked), 7, Some((50, 50))),
+            (Some(checked), 7, Some((100, 50))),
+            (Some(checked), 8, Some((0, 0))),
+        ];
+        for (mark, backed_up_generation, expected_times) in cases {
+            let restored = create_restored_mark(mark, backed_up_generation, 100, 1).filter(|mark| !mark.checked);
+            assert_eq!(restored.map(|mark| (mark.loss_logical_time, mark.first_loss_logical_time)), expected_times);
+        }
+    }
 }

@@ -136,6 +136,7 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
             );
         }
         stored.series.push(part.series);
+        stored.lost_times.append(&mut part.lost_times);
         items.insert(group, std::mem::take(&mut part.items));
     }
     (manifest, items)

@@ -123,7 +123,7 @@ impl Progress {
 
     /// Returns the time of the earliest snapshot that has every stored change, and allows the latest bases.
     pub fn get_required_time(&self) -> u64 {
-        self.get_changed_time().max(self.get_base_time())
+        self.get_changed_time().max(self.get_min_latest_time())
     }
 
     /// Returns the time of the earliest snapshot that has every stored change.
@@ -132,10 +132,13 @@ impl Progress {
         groups.filter_map(|group| group.series.last()).map(Series::get_required_time).fold(0, u64::max)
     }
 
-    fn get_base_time(&self) -> u64 {
+    /// Returns the time of the earliest snapshot that allows the latest bases, and follows all lost times.
+    fn get_min_latest_time(&self) -> u64 {
         let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
         let bases = groups.flat_map(|group| group.bases.last().into_iter().chain(&group.pending_base));
-        bases.map(|base| base.logical_time).fold(0, u64::max)
+        let logs = self.catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
+        let recovery_times = logs.filter_map(|group| Some(group.lost_times.last()?.end));
+        bases.map(|base| base.logical_time).chain(recovery_times).fold(0, u64::max)
     }
 
     /// Returns the time of a snapshot with everything that was committed at the start, once the log files have that.
@@ -146,13 +149,14 @@ impl Progress {
     /// Returns whether a complete snapshot has everything that was committed at the start.
     pub fn has_initial_snapshot(&self) -> bool {
         let mut bases = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
-        self.get_initial_time().is_some_and(|time| self.status.restorable_time >= Some(time.max(self.get_base_time())))
+        self.get_initial_time()
+            .is_some_and(|time| self.status.restorable_time >= Some(time.max(self.get_min_latest_time())))
             && bases.all(|group| group.pending_base.is_none())
     }
 
     /// Returns whether [`Self::has_initial_snapshot`] waits for a round of the log `chain`.
     pub fn awaits_log_round(&self, chain: &Chain) -> bool {
-        let time = self.get_initial_time().map(|time| time.max(self.get_base_time()));
+        let time = self.get_initial_time().map(|time| time.max(self.get_min_latest_time()));
         let log = &self.get_chain_state(ChainKind::Log, chain.partition).manifest;
         // A base fails, for example, if the log files lack a forced recovery.
         self.problems.contains_key(&Chain { kind: ChainKind::Base, ..chain.clone() }.get_directory())

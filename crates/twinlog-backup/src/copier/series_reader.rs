@@ -1,5 +1,7 @@
 //! Reads what one group's log adds to its series, and moves the cursor that holds the rest.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use twinlog_proto::v1::{CommitCursorReply, CommitCursorRequest, EntryEpoch, ReadEntriesReply, SealReply, SealRequest};
@@ -15,6 +17,8 @@ pub(super) struct SeriesPart {
     /// The state after `items`.
     pub series: Series,
     pub items: Vec<Item>,
+    /// Those that `items` end.
+    pub lost_times: Vec<Range<u64>>,
     /// The page without entries with which the round has started.
     pub status: ReadEntriesReply,
     /// The reads of this round end at this index.
@@ -22,6 +26,30 @@ pub(super) struct SeriesPart {
 }
 
 impl SeriesPart {
+    fn new(series: Series, status: ReadEntriesReply) -> Self {
+        Self { series, items: Vec::new(), lost_times: Vec::new(), end_index: status.protected_index, status }
+    }
+
+    /// Adds all entries of `page`, or none.
+    fn add_page(&mut self, page: ReadEntriesReply) -> Result<()> {
+        let (mut series, mut lost_times) = (self.series, Vec::new());
+        let dropped_trim = recreate_dropped_trim(&series, &page);
+        let mut entries = Vec::from_iter(page.indexes.into_iter().zip(page.commands).chain(dropped_trim));
+        entries.sort_by_key(|(index, _)| *index);
+        // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
+        series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
+        let mut items = Vec::with_capacity(entries.len());
+        for (index, command) in entries {
+            lost_times.extend(series.add_command(index, &Command::verify(&command)?)?);
+            series.byte_count += command.len() as u64;
+            items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
+        }
+        self.series = Series { last_index: page.last_index, last_epoch: page.last_epoch.map(convert_epoch), ..series };
+        self.items.extend(items);
+        self.lost_times.extend(lost_times);
+        Ok(())
+    }
+
     /// Returns whether entries with two copies are left for a further file.
     pub fn has_backlog(&self) -> bool {
         self.series.last_index < self.end_index
@@ -53,7 +81,7 @@ impl SeriesReader {
             return self.start_series(&stored, &status).await;
         }
         self.commit_cursor(&series, false).await?;
-        Ok(SeriesPart { series, items: Vec::new(), end_index: status.protected_index, status })
+        Ok(SeriesPart::new(series, status))
     }
 
     async fn start_series(&mut self, previous: &Series, status: &ReadEntriesReply) -> Result<SeriesPart> {
@@ -75,12 +103,11 @@ impl SeriesReader {
             first_unix_ms: status.unix_ms,
             compacted_index: status.compacted_index,
             last_index: status.compacted_index,
-            // `compacted_offset` also counts the offsets that a restore has logged without records.
-            next_offset: if status.compacted_index == 0 { 0 } else { status.compacted_offset },
+            next_offset: status.compacted_offset,
             min_snapshot_time: status.min_snapshot_time.max(first_held_time).max(first_new_time),
             ..series
         };
-        Ok(SeriesPart { series, items: Vec::new(), end_index: status.protected_index, status })
+        Ok(SeriesPart::new(series, status))
     }
 
     /// Extends `part` within `budget`. What precedes a failure is kept.
@@ -90,10 +117,9 @@ impl SeriesReader {
             let is_unchanged = get_generation(&page) == part.series.generation && continues_series(&part.series, &page);
             ensure!(is_unchanged, "a forced recovery or a trim has interrupted the copy");
             part.end_index = part.end_index.min(page.protected_index);
-            let (series, items) = convert_page(part.series, page)?;
-            budget.charge_items(&items);
-            part.series = series;
-            part.items.extend(items);
+            let item_count = part.items.len();
+            part.add_page(page)?;
+            budget.charge_items(&part.items[item_count..]);
         }
         Ok(())
     }
@@ -133,23 +159,6 @@ fn continues_series(series: &Series, page: &ReadEntriesReply) -> bool {
     (get_generation(page) == series.generation || has_last_entry)
         && series.last_index <= page.commit_index
         && (page.compacted_index <= series.last_index || page.compacted_offset <= series.next_offset)
-}
-
-/// Returns the items of `page`, and `series` after them.
-fn convert_page(mut series: Series, page: ReadEntriesReply) -> Result<(Series, Vec<Item>)> {
-    let dropped_trim = recreate_dropped_trim(&series, &page);
-    let mut entries = Vec::from_iter(page.indexes.into_iter().zip(page.commands).chain(dropped_trim));
-    entries.sort_by_key(|(index, _)| *index);
-    let mut items = Vec::with_capacity(entries.len());
-    for (index, command) in entries {
-        series.add_command(index, &Command::verify(&command)?)?;
-        series.byte_count += command.len() as u64;
-        items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
-    }
-    (series.last_index, series.last_epoch) = (page.last_index, page.last_epoch.map(convert_epoch));
-    // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
-    series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
-    Ok((series, items))
 }
 
 /// A cursor holds only records. After a trim up to the cursor, compaction can thus drop the entry of that trim.

@@ -14,11 +14,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use twinlog_client::Client;
-use twinlog_proto::v1::{RestorePhase, RestoreReply, RestoreRequest, RestoreSource, RestoreStep};
+use twinlog_proto::v1::{RestoreReply, RestoreRequest, RestoreSource, RestoreStep};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::progress::{RestoreProgress, RestoreStage, RestoreStatus};
-use self::target::{Target, get_phase, get_source};
+use self::target::{Target, get_source};
 use crate::{Backup, RestorePlan, format_logical_time};
 
 const CONTINUATION_HINT: &str = "the restore is unfinished, and the same command continues it";
@@ -135,12 +135,19 @@ impl Backup {
         plan: RestorePlan,
         begin_replies: &[RestoreReply],
     ) -> Result<RestoreSummary> {
+        let groups = plan.partitions.iter().flat_map(|partition| &partition.groups);
+        let generations = Vec::from_iter(groups.map(|(&group, plan)| (group, plan.max_generation)));
         loader::load_groups(self, target, source, plan, begin_replies).await?;
         let replies = target.send_to_all_groups(RestoreRequest::default()).await?;
         // A snapshot that has a restored group must be after every snapshot that has an empty one.
         let last_time = replies.iter().map(|reply| reply.logical_time).fold(source.logical_time, u64::max);
-        let request = create_request(RestoreStep::Open, source);
-        target.send_to_all_groups(RestoreRequest { min_logical_time: last_time.saturating_add(1), ..request }).await?;
+        let requests = generations.into_iter().map(|(group, backed_up_generation)| RestoreRequest {
+            group,
+            backed_up_generation,
+            min_logical_time: last_time.saturating_add(1),
+            ..create_request(RestoreStep::Open, source)
+        });
+        target.send_requests(requests.collect()).await?;
         Ok(RestoreSummary {
             logical_time: source.logical_time,
             generation: source.generation,
@@ -191,7 +198,7 @@ fn check_continuation(
     let time = format_logical_time(source.logical_time);
     let backup = if source.backup_hash == backup_hash { "this backup" } else { "another backup" };
     ensure!(
-        replies.iter().any(|reply| matches!(get_phase(reply), RestorePhase::Loading | RestorePhase::Loaded)),
+        replies.iter().any(|reply| reply.unfinished),
         "the cluster has data: its restore of {backup} to {time} is complete. Restore into a new cluster"
     );
     ensure!(

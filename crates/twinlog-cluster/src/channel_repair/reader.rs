@@ -137,7 +137,8 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
             }
         }
         let generations = reader.groups.values().filter_map(|view| Some(view.recovery?.generation));
-        let generation_sum = generations.fold(0, u64::saturating_add);
+        // Only a restore logs a mark in generation 1, which the metadata does not list.
+        let generation_sum = generations.filter(|generation| *generation > 1).fold(0, u64::saturating_add);
         if reader.groups.values().any(|view| view.has_transfers)
             && let Some((group, _)) = reader.groups.iter().find(|(_, view)| view.generation_sum < generation_sum)
         {
@@ -158,6 +159,10 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
     {
         let result = (self.caller)(group, request.into()).await;
         let generation = result.get_header().map_or(0, |header| header.generation);
+        if is_redacted(&result) {
+            let message = "a repair compares the credits of all keys, but the caller's access list hides some";
+            return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
+        }
         let reply = R::try_from(result)?;
         match self.groups.get(&group).map(|view| view.generation) {
             Some(expected) if expected != generation => {
@@ -296,6 +301,14 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
             records.extend(page.records);
         }
         Ok(records)
+    }
+}
+
+fn is_redacted(result: &api::call_reply::Result) -> bool {
+    match result {
+        api::call_reply::Result::ListCredits(page) => page.redacted,
+        api::call_reply::Result::Read(page) => page.records.iter().any(|record| record.redacted),
+        _ => false,
     }
 }
 

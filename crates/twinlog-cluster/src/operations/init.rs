@@ -29,6 +29,8 @@ pub struct InitOptions {
     pub node_addresses: Vec<String>,
     pub group_count: u32,
     pub retention: RetentionPolicy,
+    /// Makes the groups reject clients until a restore has opened them.
+    pub is_for_restore: bool,
     /// How long to wait for nodes that are still starting.
     pub node_start_timeout: Duration,
 }
@@ -37,7 +39,13 @@ impl InitOptions {
     /// Returns options without retention that wait 30 s for the nodes.
     pub fn new(node_addresses: Vec<String>, group_count: u32) -> Self {
         let node_start_timeout = Duration::from_secs(30);
-        Self { node_addresses, group_count, retention: RetentionPolicy::default(), node_start_timeout }
+        Self {
+            node_addresses,
+            group_count,
+            retention: RetentionPolicy::default(),
+            is_for_restore: false,
+            node_start_timeout,
+        }
     }
 }
 
@@ -78,7 +86,8 @@ async fn initialize_store(
     let mut metadata = build_initial_metadata(infos, options.group_count, rand::random_range(1..=u64::MAX))?;
     check_initial_addresses(&metadata.nodes)?;
     metadata.retention = Some(options.retention);
-    let format_version = ClusterVersion::OLDEST.get_number();
+    metadata.created_for_restore = options.is_for_restore;
+    let format_version = if options.is_for_restore { ClusterVersion::V5 } else { ClusterVersion::OLDEST }.get_number();
     for info in infos {
         check_format_support(info, format_version)
             .map_err(|reason| ClusterError::NodeTooOld { reason, format_version })?;

@@ -89,6 +89,7 @@ impl Restriction<'_> {
             CallResult::ListCredits(reply) => {
                 self.require_any_grant(Read)?;
                 reply.records.retain(|record| self.may_read_record(record));
+                reply.redacted = !self.may_read(b"");
             }
             CallResult::ListCursors(reply) => self.filter_cursors(&mut reply.cursors),
             CallResult::ReadEntries(_) => self.require_grant(Read, b"", "all keys")?,

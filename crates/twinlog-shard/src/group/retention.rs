@@ -41,18 +41,11 @@ impl Group {
         before_offset: u64,
         cause: &'static str,
     ) -> Option<LogIndex> {
-        let state = &self.leader_state.as_ref()?.state;
-        if before_offset <= state.get_start_offset() {
+        if before_offset <= self.leader_state.as_ref()?.state.get_start_offset() {
             return None;
         }
-        // A trim has the logical time of the previous entry, so a backup would include it in earlier snapshots.
-        let unix_ms = context.clock.estimate_unix_ms(context.now);
-        if state.get_cursors().find_lowest_holding_cursor().is_some() && state.get_logical_time() < unix_ms {
-            let command = context.encoder.encode_seal(unix_ms);
-            self.append_command(context, command)?;
-        }
         let command = context.encoder.encode_trim(before_offset);
-        let index = self.append_command(context, command)?;
+        let index = self.append_untimed_command(context, command)?;
         self.record_trim_event(context, cause, before_offset);
         Some(index)
     }
@@ -143,11 +136,11 @@ impl Group {
         }
         if !expired_ids.is_empty() {
             let command = context.encoder.encode_producer_expiry(&leader.state.list_expiry_ids(&expired_ids));
-            self.append_command(context, command);
+            self.append_untimed_command(context, command);
         }
         if !forgotten_ids.is_empty() {
             let command = context.encoder.encode_forgotten_producers(&forgotten_ids);
-            self.append_command(context, command);
+            self.append_untimed_command(context, command);
         }
     }
 }

@@ -230,7 +230,7 @@ impl Session {
 impl Watch {
     /// Advances the position past the page that it returns.
     fn check_group(&mut self, context: &ShardContext, group: Option<&Group>, max_bytes: usize) -> WatchResult {
-        let Some(group) = group.filter(|group| group.leader_state.is_some() && !group.is_locked_for_restore()) else {
+        let Some(group) = group.filter(|group| group.leader_state.is_some() && !group.awaits_restore(context)) else {
             return WatchResult::Lost;
         };
         if !group.can_serve_calls(context) {

@@ -63,6 +63,15 @@ impl AppliedState {
         self.restore.as_ref().is_some_and(|restore| restore.state.phase() != RestorePhase::Open)
     }
 
+    /// Returns whether a restore has locked the group, or has opened it with channels that are still unchecked.
+    pub fn has_unfinished_restore(&self) -> bool {
+        let restored_mark = self.get_restored_source().zip(self.get_recovery_mark());
+        self.is_locked_for_restore()
+            || restored_mark.is_some_and(|(source, mark)| {
+                source.had_recovery && !mark.checked && mark.loss_logical_time <= source.logical_time
+            })
+    }
+
     /// Returns the source of a restore that has opened the group.
     #[inline]
     pub fn get_restored_source(&self) -> Option<&RestoreSource> {

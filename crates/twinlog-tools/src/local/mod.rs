@@ -164,6 +164,7 @@ impl LocalCluster {
         if !self.layout.is_initialized {
             let mut init_options = InitOptions::new(self.layout.endpoints.clone(), self.layout.shape.groups);
             init_options.retention = options.setup.get_retention_policy();
+            init_options.is_for_restore = options.setup.for_restore;
             init_options.node_start_timeout = START_TIMEOUT;
             initialize_cluster(&admin, &self.layout.witness.connect(&self.network)?, &init_options).await?;
             let (_lock, state) = self.lock_state().await?;

@@ -26,6 +26,9 @@ pub struct ClusterSetup {
     /// Trim the oldest records of a group that is larger than this
     #[arg(long, value_name = "BYTES")]
     pub retention_bytes: Option<u64>,
+    /// Reject all calls of clients until `twinlog backup restore` has filled the cluster
+    #[arg(long)]
+    pub for_restore: bool,
     /// The number of relays through which the nodes probe the witness
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=i64::from(MAX_RELAY_COUNT)))]
     pub witness_relays: u32,

@@ -62,7 +62,7 @@ impl Group {
         reply: Reply,
     ) {
         let command = context.encoder.encode_cursor_change(name, cursor);
-        let index = self.append_command(context, command);
+        let index = self.append_untimed_command(context, command);
         self.reply_after_commit(context, caller, index, reply, 1);
     }
 

@@ -41,7 +41,7 @@ impl Group {
     fn serve_call(&mut self, context: &mut ShardContext, Call { caller, request }: Call) {
         match request {
             Request::Restore(request) => self.start_restore_step(context, Call { caller, request }),
-            _ if self.is_locked_for_restore() && !request.is_leader_query() => {
+            _ if self.awaits_restore(context) && !request.is_leader_query() => {
                 self.reject_during_restore(context, caller)
             }
             _ if request.is_write() && (self.calls.awaits_witness() || !self.check_record_progress(context)) => {

@@ -15,6 +15,17 @@ impl Group {
         self.append_command_unchecked(context, command)
     }
 
+    /// Like [`Self::append_command`], for a command without a logical time. It would take that of the previous entry, and
+    /// so be part of earlier snapshots of a backup. A group with a cursor, such as a backup's, is therefore sealed first.
+    pub fn append_untimed_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
+        let (state, unix_ms) = (&self.leader_state.as_ref()?.state, context.clock.estimate_unix_ms(context.now));
+        if state.get_cursors().iterate_cursors().next().is_some() && state.get_logical_time() < unix_ms {
+            let seal = context.encoder.encode_seal(unix_ms);
+            self.append_command(context, seal)?;
+        }
+        self.append_command(context, command)
+    }
+
     /// Like [`Self::append_command`], also while a restore has locked the group.
     #[inline]
     pub(super) fn append_command_unchecked(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {

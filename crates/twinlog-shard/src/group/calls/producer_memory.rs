@@ -81,7 +81,7 @@ impl Group {
             );
         }
         let command = context.encoder.encode_producer_expiry(&leader.state.list_expiry_ids(&producer_ids));
-        self.append_command(context, command);
+        self.append_untimed_command(context, command);
     }
 
     /// Returns whether the group has more producer state than a transfer may carry.

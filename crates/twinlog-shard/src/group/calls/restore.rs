@@ -4,7 +4,7 @@ use bytes::Bytes;
 use twinlog_consensus::CommitMode;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode, RestorePhase, RestoreStep};
-use twinlog_state_machine::{RestoreAction, check_restored_command, decide_restore_step};
+use twinlog_state_machine::{RestoreAction, check_restored_command, create_restored_mark, decide_restore_step};
 
 use super::release::ReplyBasis;
 use crate::calls::{Call, Caller, EntryLocation};
@@ -16,6 +16,17 @@ impl Group {
     #[inline]
     pub(crate) fn is_locked_for_restore(&self) -> bool {
         self.leader_state.as_ref().is_some_and(|leader| leader.state.is_locked_for_restore())
+    }
+
+    /// Returns whether this replica leads a group that a restore has locked, or that was created for one.
+    ///
+    /// A forced recovery can restart a restored group empty, so only generation 1 waits for the step `Begin`.
+    #[inline]
+    pub(crate) fn awaits_restore(&self, context: &ShardContext) -> bool {
+        self.is_locked_for_restore()
+            || (context.metadata.created_for_restore
+                && self.leader_state.as_ref().is_some_and(|leader| leader.state.get_restored_source().is_none())
+                && self.replica.get_generation().0 == 1)
     }
 
     pub(super) fn reject_during_restore(&self, context: &mut ShardContext, caller: Caller) {
@@ -36,6 +47,7 @@ impl Group {
             state: Some(state.get_restore_state()),
             end_offset: state.get_next_offset(),
             logical_time: state.get_logical_time(),
+            unfinished: state.has_unfinished_restore(),
         };
         let entry = EntryLocation::from(self.replica.get_log().get_last_index());
         let min_copies = if request.step() == RestoreStep::Inspect { 1 } else { 2 };
@@ -54,7 +66,7 @@ impl Group {
         }
         match action {
             RestoreAction::Nothing => Ok(()),
-            RestoreAction::SetPhase(state) => self.log_restore_phase(context, state, request.min_logical_time),
+            RestoreAction::SetPhase(state) => self.log_restore_phase(context, state, request),
             RestoreAction::LogCommands(commands) => {
                 self.request_capacity(context, self.get_capacity(context, 2))?;
                 commands.into_iter().try_for_each(|command| {
@@ -69,10 +81,19 @@ impl Group {
         &mut self,
         context: &mut ShardContext,
         state: api::RestoreState,
-        min_logical_time: u64,
+        request: &api::RestoreRequest,
     ) -> Result<(), api::Error> {
         if state.phase() == RestorePhase::Open {
-            let command = context.encoder.encode_seal(min_logical_time);
+            if let Some(mark) = create_restored_mark(
+                self.get_leader_state().get_recovery_mark(),
+                request.backed_up_generation,
+                state.source.unwrap_or_default().logical_time,
+                self.replica.get_generation().0,
+            ) {
+                let command = context.encoder.encode_recovery_mark(&mark);
+                self.log_restore_command(context, command)?;
+            }
+            let command = context.encoder.encode_seal(request.min_logical_time);
             self.log_restore_command(context, command)?;
         }
         let command = context.encoder.encode_restore_phase(state);

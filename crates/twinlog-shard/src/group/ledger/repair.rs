@@ -45,16 +45,13 @@ impl Group {
         }
     }
 
-    /// Returns the mark of a leader's generation, unless that is the first one.
+    /// Returns the mark of a leader's generation, which in the first one only a restore logs.
     pub(super) fn find_recovery_mark(&self, context: &ShardContext) -> Option<RecoveryMark> {
-        let generation = Some(self.replica.get_generation().0).filter(|generation| *generation > 1)?;
+        let generation = self.replica.get_generation().0;
         let logged_mark = self.leader_state.as_ref()?.state.get_recovery_mark();
         let mut marks = logged_mark.into_iter().chain(context.channels.unlogged_marks.get(&self.id).copied());
-        Some(
-            marks
-                .find(|mark| mark.generation == generation)
-                .unwrap_or_else(|| create_recovery_mark(None, generation, 0)),
-        )
+        let mark = marks.find(|mark| mark.generation == generation);
+        mark.or_else(|| (generation > 1).then(|| create_recovery_mark(None, generation, 0)))
     }
 
     /// Logs that all channels of a recovered group agree, and returns the last index.
@@ -67,7 +64,7 @@ impl Group {
         let checked_logical_time = mark.checked_logical_time.max(logical_time);
         let command =
             context.encoder.encode_recovery_mark(&RecoveryMark { checked: true, checked_logical_time, ..mark });
-        self.append_command(context, command)
+        self.append_untimed_command(context, command)
     }
 
     pub(in crate::group) fn queue_correction(

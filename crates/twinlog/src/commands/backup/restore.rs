@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
-use clap::{Args, Command, FromArgMatches};
 use twinlog_backup::{
     RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
 };
@@ -22,8 +21,8 @@ const MIN_UNIX_MS: u64 = 100_000_000_000;
 
 /// Fill a new, empty cluster from a backup, or continue an interrupted restore
 ///
-/// The cluster needs as many groups as the backup has, on any nodes. It rejects all calls of clients until every group
-/// is restored on two copies.
+/// The cluster needs as many groups as the backup has, on any nodes. Create it with `cluster init --for-restore`, so that
+/// it rejects all calls of clients until every group is restored on two copies.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory. AWS_ variables configure S3
@@ -66,6 +65,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { from, until, timeout, skip_disk_check, store, output, cluster } = arguments;
     let (start_time, progress) = (Instant::now(), Arc::<RestoreProgress>::default());
     let (backup, client) = (store.open_backup(&from).await?, cluster.connect_client(CONNECT_TIMEOUT).await?);
+    if !client.get_metadata().created_for_restore {
+        eprintln!(
+            "warning: the cluster was created without --for-restore. Until the restore has locked it, it answers clients \
+             as an empty ledger, and declines the retry of a paid transfer"
+        );
+    }
     let options = RestoreOptions { until, group_timeout: timeout, skips_disk_check: skip_disk_check };
     let summary = tokio::select! {
         result = backup.restore_cluster(&client, options, progress.clone()) => result?,
@@ -78,16 +83,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (mut channels, mut repair_result) = (Vec::new(), Ok(()));
     // The snapshot can be from between the loss of a forced recovery and its repair.
     if summary.had_recovery {
-        // A restored group does not report the recoveries of the original cluster, so all channels are compared.
-        let matches = RepairOptions::augment_args(Command::new("repair")).try_get_matches_from(["repair", "--all"])?;
-        let options = RepairOptions::from_arg_matches(&matches)?;
-        repair_result = repair_channels(&client, options, output.json.then_some(&mut channels)).await;
+        repair_result = repair_channels(&client, RepairOptions::default(), output.json.then_some(&mut channels)).await;
     }
     if output.json {
         print_json(&Report { summary, duration_s, channels })?;
     }
     repair_result.context(
-        "the groups are restored, but the trial balance can be wrong until `twinlog credits repair --all` succeeds",
+        "the groups are restored, but the trial balance can be wrong until this command or `twinlog credits repair` succeeds",
     )
 }
 

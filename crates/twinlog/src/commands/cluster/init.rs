@@ -18,6 +18,9 @@ pub struct Arguments {
     /// The number of groups. It cannot change later
     #[arg(long, value_name = "COUNT")]
     groups: u32,
+    /// Reject all calls of clients until `twinlog backup restore` has filled the cluster
+    #[arg(long)]
+    for_restore: bool,
     /// How long to wait for nodes that are still starting
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     node_timeout: Duration,
@@ -32,6 +35,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         node_addresses: arguments.store.cluster.resolve_endpoints()?,
         group_count: arguments.groups,
         retention: arguments.retention.apply_to(RetentionPolicy::default()),
+        is_for_restore: arguments.for_restore,
         node_start_timeout: arguments.node_timeout,
     };
     let editor = arguments.store.create_editor()?;

@@ -126,6 +126,12 @@ fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: u
         format_count(transfers.rejected_credit_count, "rejected", transfers.oldest_rejected_credit_age_ms),
         transfers.open_hold_count
     ))?;
+    if transfers.unrestored_group_count > 0 {
+        print_line(format_args!(
+            "UNFINISHED RESTORE: {} groups reject clients or await the repair of credits\n  action: run `twinlog backup restore`",
+            transfers.unrestored_group_count
+        ))?;
+    }
     if transfers.unchecked_group_count > 0 {
         print_line(format_args!(
             "UNCHECKED: {} groups had a forced recovery, so the trial balance can be wrong\n  action: run `twinlog credits repair`",

@@ -41,7 +41,7 @@ pub async fn run(client: &Client, options: RepairOptions, is_json: bool) -> anyh
 }
 
 /// Repairs the channels that disagree, and fails unless all agree afterwards. Prints each plan, or else adds its channels
-/// to `json_channels`.
+/// to `json_channels`. Those also go to stderr before they are corrected, because a killed process prints no document.
 pub async fn repair_channels(
     client: &Client,
     options: RepairOptions,
@@ -58,7 +58,9 @@ pub async fn repair_channels(
             // After a conflict, the next plan has the rest of a channel that is reported already.
             let mut new_channels = plan.channels.iter().filter(|channel| add_to_report(&mut report, channel, options));
             match &mut json_channels {
-                Some(channels) => channels.extend(new_channels.map(convert_channel_to_json)),
+                Some(channels) => {
+                    channels.extend(new_channels.map(convert_channel_to_json).inspect(|channel| eprintln!("{channel}")))
+                }
                 None => new_channels.try_for_each(print_channel)?,
             }
             if !options.dry_run {

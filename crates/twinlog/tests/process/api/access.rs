@@ -209,6 +209,7 @@ async fn reader_of_a_prefix_sees_and_captures_nothing_of_other_keys() {
         assert!(output.contains("shop/1") && !output.contains("secret"), "{output}");
     }
     cluster.shell.assert_fails(&format!("export --group 0 {}", team.tls_flags), "may not read");
+    cluster.shell.assert_fails(&format!("credits repair --all --dry-run {}", team.tls_flags), "access list hides");
     team.append_twice(create_capture("h1")).await.unwrap();
 
     cluster.change_access("withdraw shop read --prefix shop/");

@@ -3,16 +3,28 @@
 use std::process::{Output, Stdio};
 
 use serde_json::Value;
+use tempfile::TempDir;
 use tokio::process::{Child, Command};
+use twinlog_tools::local::ClusterSetup;
 
-use crate::support::{PROGRAM, TestCluster};
+use crate::support::{PROGRAM, TestCluster, create_options};
 
 pub struct TestBackup {
     pub url: String,
     pub environment: Vec<(&'static str, String)>,
 }
 
+/// Starts a cluster that rejects clients until it is restored.
+pub async fn start_locked_cluster(group_count: u32) -> TestCluster {
+    let setup = ClusterSetup { for_restore: true, ..Default::default() };
+    TestCluster::start_with_options(&create_options(2, group_count, setup)).await
+}
+
 impl TestBackup {
+    pub fn new_in_directory(directory: &TempDir) -> Self {
+        Self { url: directory.path().display().to_string(), environment: Vec::new() }
+    }
+
     fn start_command(&self, cluster: &TestCluster, arguments: &[&str], options: &[&str]) -> Child {
         let mut command = Command::new(PROGRAM);
         command.arg("backup").args(arguments).arg(&self.url).args(options).arg("--json");

@@ -3,11 +3,11 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
-use twinlog_client::{AppendRequest, Client, ErrorCode, NewRecord, ReadRequest};
+use twinlog_client::{AppendRequest, Client, CommitCursorRequest, Credit, ErrorCode, NewRecord, Payer, ReadRequest};
 use twinlog_proto::v1::{RestoreReply, RestoreRequest, RestoreSource, RestoreStep, TrimReply, TrimRequest};
 use twinlog_tools::wait::wait_until;
 
-use super::fixture::{TestBackup, assert_failure, wait_for_report};
+use super::fixture::{TestBackup, assert_failure, start_locked_cluster, wait_for_report};
 use crate::support::{CONDITION_TIMEOUT, TestCluster};
 
 const GROUP_COUNT: u32 = 4;
@@ -25,7 +25,7 @@ async fn read_end_offset(client: &Client) -> Result<u64, ErrorCode> {
 
 /// Returns a cluster with two records in group 0, its backup, and the logical time of the first record.
 async fn create_backup(directory: &TempDir) -> (TestCluster, TestBackup, String) {
-    let backup = TestBackup { url: directory.path().display().to_string(), environment: Vec::new() };
+    let backup = TestBackup::new_in_directory(directory);
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
     let client = cluster.connect_client().await;
     let first_time = append_record(&client, 0).await;
@@ -104,25 +104,53 @@ async fn interrupted_restore_continues_at_its_snapshot_after_the_backup_has_grow
 }
 
 #[tokio::test]
-async fn snapshot_excludes_a_later_trim_of_an_idle_group() {
+async fn snapshot_excludes_a_later_cursor_commit_and_trim_of_an_idle_group() {
     let directory = TempDir::new().unwrap();
     let (original, backup, _) = create_backup(&directory).await;
     let until = UNIX_EPOCH.elapsed().unwrap().as_millis().to_string();
     // This exceeds the error of the nodes' clocks.
     tokio::time::sleep(Duration::from_millis(100)).await;
     let trim = TrimRequest { before_offset: 2, ..Default::default() };
-    TrimReply::try_from(original.connect_client().await.execute(trim, CONDITION_TIMEOUT).await).unwrap();
+    let client = original.connect_client().await;
+    TrimReply::try_from(client.execute(trim, CONDITION_TIMEOUT).await).unwrap();
+    client.commit_cursor(CommitCursorRequest { group: 1, name: "billing".into(), ..Default::default() }).await.unwrap();
     backup.copy_once(&original).await;
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
     wait_for_report(backup.start_restore(&cluster, &["--until", &until])).await;
-    assert_eq!(read_end_offset(&cluster.connect_client().await).await, Ok(2));
+    let client = cluster.connect_client().await;
+    assert_eq!(read_end_offset(&client).await, Ok(2));
+    let request = twinlog_client::ListCursorsRequest { group: 1, ..Default::default() };
+    assert_eq!(client.list_cursors(request).await.unwrap().cursors, []);
+}
+
+#[tokio::test]
+async fn cluster_for_a_restore_decides_no_transfer_before_it() {
+    let directory = TempDir::new().unwrap();
+    let (backup, original) = (TestBackup::new_in_directory(&directory), TestCluster::start(2, 1).await);
+    let client = original.connect_client().await;
+    let deposit = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("alice", 5)]);
+    client.append(deposit.with_idempotency_key("deposit")).await.unwrap();
+    let payment =
+        AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("bob", 5)]).with_idempotency_key("order");
+    let expected_offset = client.append(payment.clone()).await.unwrap().first_offset;
+    backup.copy_once(&original).await;
+    drop(original);
+
+    let cluster = start_locked_cluster(1).await;
+    let client = cluster.connect_client().await;
+    assert_eq!(client.append(payment.clone()).await.unwrap_err().code(), ErrorCode::RestoreInProgress);
+    assert_eq!(read_end_offset(&client).await, Err(ErrorCode::RestoreInProgress));
+    cluster.wait_for_status("a locked group", |status| status.transfers.unrestored_group_count == 1).await;
+    wait_for_report(backup.start_restore(&cluster, &[])).await;
+    let reply = client.append(payment).await.unwrap();
+    assert_eq!((reply.first_offset, reply.deduplicated), (expected_offset, true));
 }
 
 #[tokio::test]
 async fn backup_that_starts_before_a_restore_has_no_earlier_snapshot() {
     let [directory, new_directory] = [(); 2].map(|()| TempDir::new().unwrap());
     let (_, backup, first_time) = create_backup(&directory).await;
-    let new_backup = TestBackup { url: new_directory.path().display().to_string(), environment: Vec::new() };
+    let new_backup = TestBackup::new_in_directory(&new_directory);
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
     new_backup.copy_once(&cluster).await;
     wait_for_report(backup.start_restore(&cluster, &[])).await;
