@@ -10,6 +10,8 @@ use crate::replica_handle::ReplicaHandle;
 
 /// Each transfer holds the calls of its group for three flushes, so only this many start per tick.
 const LEADERSHIP_TRANSFERS_PER_TICK: usize = 4;
+/// Groups can stay unconverged as long as their peer is down. Reconciling 100,000 at every tick would saturate the loop.
+const IDLE_RECONCILIATIONS_PER_TICK: usize = 4096;
 
 /// A write of a replica that waits for the WAL.
 pub(crate) struct UnflushedWrite {
@@ -29,8 +31,10 @@ pub(crate) struct GroupScheduler {
     commit_notices: VecDeque<(MonotonicTime, GroupId)>,
     /// Groups that have had a waiting call since the last tick.
     call_timers: Vec<GroupId>,
-    /// Groups that are reconciled at the next tick.
+    /// Groups that are reconciled at the next ticks.
     unconverged_groups: BTreeSet<GroupId>,
+    /// The group ID from which the next tick continues if it cannot reconcile all `unconverged_groups`.
+    reconciliation_cursor: u32,
     /// How many more planned leadership transfers may start before the next tick.
     transfer_budget: usize,
     /// Groups that wait only for that budget. Reconciling each of them at every tick would saturate the loop.
@@ -105,8 +109,18 @@ impl GroupScheduler {
         self.unconverged_groups.insert(group_id);
     }
 
+    /// Removes and returns the unconverged groups of this tick: those with a call, and a round-robin share of the others.
     pub fn take_unconverged_groups(&mut self) -> BTreeSet<GroupId> {
-        mem::take(&mut self.unconverged_groups)
+        if self.unconverged_groups.len() <= IDLE_RECONCILIATIONS_PER_TICK {
+            return mem::take(&mut self.unconverged_groups);
+        }
+        let cursor = GroupId(self.reconciliation_cursor);
+        let mut candidates = self.unconverged_groups.range(cursor..).chain(self.unconverged_groups.range(..cursor));
+        let mut group_ids = BTreeSet::from_iter(candidates.by_ref().take(IDLE_RECONCILIATIONS_PER_TICK).copied());
+        self.reconciliation_cursor = candidates.next().map_or(0, |group_id| group_id.0);
+        group_ids.extend(&self.call_timers);
+        group_ids.retain(|group_id| self.unconverged_groups.remove(group_id));
+        group_ids
     }
 
     /// Returns whether a planned leadership transfer may start. Otherwise queues `group_id` for a later tick.
@@ -134,5 +148,25 @@ impl GroupScheduler {
     pub fn pop_due_resynchronization(&mut self, now: MonotonicTime) -> Option<GroupId> {
         self.delayed_resynchronizations.first().filter(|(due_at, _)| *due_at <= now)?;
         self.delayed_resynchronizations.pop_first().map(|(_, group_id)| group_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tick_takes_each_group_with_a_call_and_a_bounded_share_of_the_others() {
+        let (mut scheduler, mut reconciled_groups) = (GroupScheduler::default(), BTreeSet::new());
+        let group_count = 3 * IDLE_RECONCILIATIONS_PER_TICK - 5;
+        (0..group_count as u32).for_each(|group| scheduler.add_unconverged_group(GroupId(group)));
+        scheduler.start_call_timer(GroupId(5000));
+        for _ in 0..3 {
+            let group_ids = scheduler.take_unconverged_groups();
+            assert!(group_ids.len() <= IDLE_RECONCILIATIONS_PER_TICK + 1 && group_ids.contains(&GroupId(5000)));
+            group_ids.iter().for_each(|&group_id| scheduler.add_unconverged_group(group_id));
+            reconciled_groups.extend(group_ids);
+        }
+        assert_eq!(reconciled_groups.len(), group_count);
     }
 }
