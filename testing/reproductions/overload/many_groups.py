@@ -45,6 +45,10 @@ with ProcessCluster(2) as cluster:
     result = cluster.run_command("cluster", "init", "--groups", GROUP_COUNT, *cluster.store_flags)
     assert result.returncode == 0, result.stderr
     time.sleep(15)
+    # A group that has never had a leader needs both replicas for its first election.
+    assert wait_until(lambda: sum(count_led_groups(node_id, "paired") for node_id in range(2)) == GROUP_COUNT, 60, 1), (
+        "the new groups are not paired after 75 s"
+    )
     cluster.stop_process("node-1")
     assert wait_until(lambda: count_led_groups(0, "solo") > 0.99 * GROUP_COUNT, 60, 1), (
         "node 0 does not lead the groups alone after 60 s"
