@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use twinlog_consensus::{BootId, EntryPayload, Generation, GroupId, LogIndex, MonotonicTime, NodeId};
+use twinlog_consensus::{BootId, EntryPayload, Generation, GroupId, LogIndex, MonotonicTime, NodeId, TailKey};
 use twinlog_state_machine::{
     CommandEncoder, Fingerprint, LoggedChange, ProducerId, ProducerTag, RecordRef, RequestId, ResultRef,
 };
@@ -20,12 +20,14 @@ use twinlog_storage::{
 
 use crate::model::{ModelLog, create_header, create_result};
 use crate::node::{GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::tails::{append_to_tail, create_key, find_tail, read_tail};
 
 const ARCHIVED_GROUP: GroupId = GroupId(2);
 const PAYMENT_GROUP: GroupId = GroupId(3);
 const SEGMENTED_GROUP: GroupId = GroupId(4);
 const DAMAGED_GROUP: GroupId = GroupId(5);
 const RECOVERED_GROUP: GroupId = GroupId(6);
+const TAIL_KEY: TailKey = create_key(7);
 
 pub fn open_real_node(directory: &Path, node_id: u32) -> Result<TestNode, OpenError> {
     let file_system = RealFileSystem::open(&directory.join("data"), &directory.join("run/marker"))?;
@@ -170,10 +172,9 @@ fn fixture_of_format_version_3_opens() {
     verify_fixture_with_base(copy_fixture(StoredVersion::V3).path());
 }
 
-#[test]
-fn fixture_of_format_version_4_opens() {
-    let directory = copy_fixture(StoredVersion::V4);
-    let mut node = verify_fixture_with_base(directory.path());
+/// Like [`verify_fixture`], from format version 4 on.
+fn verify_fixture_with_generations(directory: &Path) -> TestNode {
+    let mut node = verify_fixture_with_base(directory);
     let mut model_node = TestNode::open(&SimulatedFileSystem::default());
     let logs = [DAMAGED_GROUP, RECOVERED_GROUP].map(|group_id| write_sample_generations(&mut model_node, group_id));
     let (destroyed_entries, detached_entries) = logs[0].entries[2..].split_at(1);
@@ -182,6 +183,21 @@ fn fixture_of_format_version_4_opens() {
     assert_eq!(step, Some(RestorationStep::Append(detached_entries.to_vec())));
     node.storage.commit(RECOVERED_GROUP, logs[1].get_last_index()).unwrap();
     node.verify_group(RECOVERED_GROUP, &logs[1]);
+    node
+}
+
+#[test]
+fn fixture_of_format_version_4_opens() {
+    verify_fixture_with_generations(copy_fixture(StoredVersion::V4).path());
+}
+
+#[test]
+fn fixture_of_format_version_5_opens() {
+    let directory = copy_fixture(StoredVersion::V5);
+    let mut node = verify_fixture_with_generations(directory.path());
+    assert_eq!(read_tail(&mut node, TAIL_KEY), Ok(11..=60));
+    let tail = find_tail(&node, TAIL_KEY).unwrap();
+    assert_eq!((tail.commit.index, tail.state.is_released), (LogIndex(59), true));
 }
 
 #[test]
@@ -202,7 +218,10 @@ fn write_fixture_of_current_format_version() {
     let mut node = TestNode::open(&disk);
     write_sample_segments(&mut node);
     write_sample_data(&mut node);
+    // Later checkpoints move the first entries of the tail to a data file. Its last entries stay in the WAL.
+    append_to_tail(&mut node, TAIL_KEY, 11..=57);
     write_sample_payments(&mut node);
+    append_to_tail(&mut node, TAIL_KEY, 58..=60);
     write_sample_generations(&mut node, RECOVERED_GROUP);
     let version = ClusterVersion::NEWEST;
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"));

@@ -45,7 +45,7 @@ pub fn find_tail(node: &TestNode, key: TailKey) -> Option<StoredTail> {
 }
 
 /// Appends each of `indexes` in its own flush, with its predecessor as committed.
-fn append_to_tail(node: &mut TestNode, key: TailKey, indexes: RangeInclusive<u64>) {
+pub fn append_to_tail(node: &mut TestNode, key: TailKey, indexes: RangeInclusive<u64>) {
     for index in indexes {
         let base_index = find_tail(node, key).map_or(index - 1, |tail| tail.base.index.0);
         node.storage.write_tail(create_update(key, base_index, index - 1, [index]));

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use twinlog_client::{
     AppendReply, AppendRequest, Client, CommitCursorRequest, Credit, ErrorCode, ListCursorsRequest, NewHold, Payer,
-    ReadRequest, Record, Snapshot, TrimRequest,
+    ReadRequest, Snapshot, TrimRequest,
 };
 use twinlog_tools::wait::wait_until;
 
 use super::fixture::{TestBackup, wait_for_report};
-use crate::support::{CONDITION_TIMEOUT, MinioServer, TestCluster};
+use crate::support::{CONDITION_TIMEOUT, MinioServer, TestCluster, read_retained_records};
 
 const GROUP_COUNT: u32 = 6;
 const ACCOUNT_COUNT: usize = 23;
@@ -51,16 +51,6 @@ async fn run_load(client: &Client, outcomes: &RefCell<Vec<Outcome>>, scenario: i
         scenario.await;
         is_finished.set(true);
     });
-}
-
-async fn read_log(client: &Client, group: u32) -> Vec<Record> {
-    let (mut offsets, mut records) = (client.get_offset_range(group).await.unwrap(), Vec::new());
-    while !offsets.is_empty() {
-        let page = client.read(ReadRequest { group, from_offset: offsets.start, ..Default::default() }).await.unwrap();
-        offsets.start += page.records.len() as u64;
-        records.extend(page.records);
-    }
-    records
 }
 
 /// Requires a zero trial balance until all credits have arrived and all short holds have expired.
@@ -137,14 +127,14 @@ async fn lost_ledger_is_restored_to_one_snapshot_and_restored_again() {
         wait_for_transfers(100).await;
     };
     run_load(&client, &outcomes, copy_until_loss).await;
-    let mut logs = join_all((0..GROUP_COUNT).map(|group| read_log(&client, group))).await;
+    let mut logs = join_all((0..GROUP_COUNT).map(|group| read_retained_records(&client, group))).await;
     drop((client, cluster));
 
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
     let (report, client) = (wait_for_report(backup.start_restore(&cluster, &[])).await, cluster.connect_client().await);
     let logical_time = report["logical_time"].as_u64().unwrap();
     for (group, expected_records) in (0..).zip(&mut logs) {
-        let mut records = read_log(&client, group).await;
+        let mut records = read_retained_records(&client, group).await;
         for log in [&mut records, expected_records] {
             log.retain(|record| record.logical_time <= logical_time);
         }

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use twinlog_client::{Client, ClientConfig};
+use twinlog_client::{Client, ClientConfig, ReadRequest, Record};
 use twinlog_cluster::ClusterStatus;
 use twinlog_tools::local::{ClusterOptions, ClusterSetup, LocalCluster, Ownership, create_temporary_directory};
 use twinlog_tools::wait::wait_until;
@@ -162,4 +162,15 @@ impl Drop for TestCluster {
             }
         }
     }
+}
+
+/// Returns the records of `group` from its trim point on.
+pub async fn read_retained_records(client: &Client, group: u32) -> Vec<Record> {
+    let (mut offsets, mut records) = (client.get_offset_range(group).await.unwrap(), Vec::new());
+    while !offsets.is_empty() {
+        let page = client.read(ReadRequest { group, from_offset: offsets.start, ..Default::default() }).await.unwrap();
+        offsets.start += page.records.len() as u64;
+        records.extend(page.records);
+    }
+    records
 }

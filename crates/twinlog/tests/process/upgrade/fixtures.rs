@@ -1,5 +1,6 @@
 //! A stopped cluster of each release, with its witness processes. `scripts/write-cluster-fixtures` writes them.
 
+use std::ffi::OsStr;
 use std::net::TcpListener;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -34,16 +35,23 @@ const SOLO_WRITE_COUNT: usize = 30;
 const ADDRESS_TIMEOUT: Duration = CONDITION_TIMEOUT.saturating_mul(5);
 
 /// The cluster of one fixture. Its metadata has fixed addresses, so only one test at a time can run it.
-struct Fixture {
-    cluster: MixedCluster,
+pub struct Fixture {
+    pub cluster: MixedCluster,
     format_version: u32,
     archive_path: PathBuf,
     _address_lock: TcpListener,
 }
 
 impl Fixture {
-    async fn reserve(name: &str, format_version: u32, host_number: u32, settings: &[&str]) -> Self {
-        let addresses: Vec<_> = (7400..7408).map(|port| format!("127.84.76.{host_number}:{port}")).collect();
+    pub async fn reserve(
+        name: &str,
+        format_version: u32,
+        host_number: u32,
+        node_count: u32,
+        settings: &[&str],
+    ) -> Self {
+        let addresses: Vec<_> =
+            (7400..7404 + 2 * node_count).map(|port| format!("127.84.76.{host_number}:{port}")).collect();
         let mut listener = None;
         let is_bound = async || {
             listener = TcpListener::bind(&addresses[0]).ok();
@@ -62,7 +70,7 @@ impl Fixture {
     }
 
     /// Starts a new cluster of the fixture's release.
-    async fn start_writer(&mut self, group_count: u32) {
+    pub async fn start_writer(&mut self, group_count: u32) {
         let (cluster, release) = (&mut self.cluster, Release::FixtureWriter { format_version: self.format_version });
         cluster.start_all_processes(release).await;
         cluster.require_success(release, &format!("cluster init --groups {group_count} --node-timeout 2m")).await;
@@ -73,10 +81,10 @@ impl Fixture {
         assert_eq!(self.connect_client().await.get_metadata().format_version, self.format_version);
     }
 
-    /// Stops the running processes with `signal`, and archives the data directories. The restart markers are not part
-    /// of those, as after a reboot.
-    async fn write_archive(&mut self, signal: Signal) {
-        let mut names = Vec::new();
+    /// Stops the running processes with `signal`, and archives the data directories and `extra_names`. The restart
+    /// markers are not part of those, as after a reboot.
+    pub async fn write_archive(&mut self, signal: Signal, extra_names: &[&str]) {
+        let mut names = Vec::from_iter(extra_names.iter().map(OsStr::new));
         for process in self.cluster.nodes.iter_mut().chain(&mut self.cluster.witnesses) {
             if process.is_running() {
                 process.stop(signal).await;
@@ -88,12 +96,15 @@ impl Fixture {
         assert!(command.args(names).current_dir(self.cluster.directory.path()).status().unwrap().success());
     }
 
-    /// Unpacks the cluster, and starts it with the current release as the runbook says.
-    async fn open_archive(&mut self) {
-        let cluster = &mut self.cluster;
+    pub fn unpack_archive(&self) {
         let mut command = Command::new("tar");
         command.args(["--no-same-owner", "--touch", "-xzf"]).arg(&self.archive_path);
-        assert!(command.current_dir(cluster.directory.path()).status().unwrap().success());
+        assert!(command.current_dir(self.cluster.directory.path()).status().unwrap().success());
+    }
+
+    /// Starts the unpacked cluster with the current release as the runbook says.
+    pub async fn start_processes(&mut self) {
+        let cluster = &mut self.cluster;
         for node_id in 0..cluster.nodes.len() {
             if self.format_version < 4 && cluster.nodes[node_id].data_directory.exists() {
                 migrate_node(cluster, node_id).await;
@@ -105,11 +116,15 @@ impl Fixture {
 
     async fn finalize_upgrade(&self) {
         let output = self.cluster.require_success(Current, FINALIZE_COMMAND).await;
-        assert!(output.contains(&format!("from {} to 5", self.format_version)), "{output}");
+        let expected_text = match self.format_version {
+            5 => "already has format version 5".to_owned(),
+            format_version => format!("from {format_version} to 5"),
+        };
+        assert!(output.contains(&expected_text), "{output}");
         assert_eq!(self.cluster.wait_until_paired("").await["format_version"], 5);
     }
 
-    async fn connect_client(&self) -> Client {
+    pub async fn connect_client(&self) -> Client {
         let config = ClientConfig { timeout: CONDITION_TIMEOUT, ..ClientConfig::default() };
         Client::connect(&self.cluster.list_endpoints(), config).await.unwrap()
     }
@@ -183,18 +198,19 @@ async fn write_ledger_fixture(mut fixture: Fixture) {
     }
     fixture.cluster.nodes[0].stop(Signal::TERM).await;
     write_groups(SOLO_WRITE_COUNT).await;
-    fixture.write_archive(Signal::KILL).await;
+    fixture.write_archive(Signal::KILL, &[]).await;
 }
 
 async fn check_ledger_fixture(format_version: u32) {
     let name = format!("format-{format_version}");
-    let reserve_fixture = || Fixture::reserve(&name, format_version, format_version, &[]);
+    let reserve_fixture = || Fixture::reserve(&name, format_version, format_version, 2, &[]);
     if env::var_os(FIXTURE_WRITER_VARIABLE).is_some() {
         write_ledger_fixture(reserve_fixture().await).await;
     }
     let mut fixture = reserve_fixture().await;
-    fixture.open_archive().await;
-    assert_eq!(fixture.cluster.wait_until_paired("").await["format_version"], 4);
+    fixture.unpack_archive();
+    fixture.start_processes().await;
+    assert_eq!(fixture.cluster.wait_until_paired("").await["format_version"], format_version.max(4));
     let command = format!("migrate --data-dir {}", fixture.cluster.nodes[0].data_directory.display());
     assert!(fixture.cluster.require_failure(&command).await.contains("is locked by another process"));
 
@@ -258,10 +274,16 @@ async fn cluster_of_format_4_opens_whole_and_accepts_writes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_of_format_5_opens_whole_and_accepts_writes() {
+    check_ledger_fixture(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn group_of_format_1_whose_producer_state_exceeds_a_frame_gets_its_second_copy() {
     // Each result has 8 KiB of balances, and a frame has at most 64 MiB.
     const APPEND_COUNT: u64 = 8400;
-    let reserve_fixture = || Fixture::reserve("format-1-large-producer-state", 1, 101, &["storage.small_files=false"]);
+    let reserve_fixture =
+        || Fixture::reserve("format-1-large-producer-state", 1, 101, 2, &["storage.small_files=false"]);
     let small_request = create_request("small".to_owned(), 1, NewRecord::put("key", "value"));
     let change = NewRecord::add_to_balance("a", 0, None);
     let create_batch = |sequence| AppendRequest {
@@ -283,10 +305,11 @@ async fn group_of_format_1_whose_producer_state_exceeds_a_frame_gets_its_second_
         fixture.cluster.nodes[1].stop(Signal::KILL).await;
         fs::remove_dir_all(&fixture.cluster.nodes[1].data_directory).unwrap();
         assert_eq!(client.append(create_batch(APPEND_COUNT + 1)).await.unwrap().copies, 1);
-        fixture.write_archive(Signal::TERM).await;
+        fixture.write_archive(Signal::TERM, &[]).await;
     }
     let mut fixture = reserve_fixture().await;
-    fixture.open_archive().await;
+    fixture.unpack_archive();
+    fixture.start_processes().await;
     fixture.cluster.abandon_storage(1).await;
     fixture.finalize_upgrade().await;
     let client = fixture.connect_client().await;
