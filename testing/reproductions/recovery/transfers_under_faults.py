@@ -51,6 +51,32 @@ def move_and_wipe(run):
         run.cluster.wait_until_paired()
 
 
+def fail_holders_during_cut(run):
+    run.run_step(RACK_CUT, 3)
+    for fault in ("kill", "pause", "stop", "kill --reboot", "disk_full", "flush_error"):
+        groups = json.loads(run.run_command("cluster status --json").stdout)["single_copy_groups"]
+        holder = run.random.choice([group["holder_node_id"] for group in groups if group["holder_node_id"] is not None])
+        run.run_step(f"local fault {fault} --target node:{holder} --duration-s 1.5", 4)
+    run.run_step("local heal")
+
+
+def cut_racks_during_preparation(run):
+    """Each first cut ends about when the followers have read their registers, and the second one uses those values."""
+    for delay_ms in (1, 10, 25, 45, 300):
+        run.run_step(f"local fault witness_delay --delay-ms {delay_ms} --reply-loss {run.random.choice([0, 0.2])}")
+        run.run_step(f"{RACK_CUT} --duration-s {run.random.uniform(0.03, 0.12):.3f}", run.random.uniform(0, 0.2))
+        run.run_step(RACK_CUT, 2)
+        run.run_step("local heal", 5)
+
+
+def evacuate_rack_and_lose_node(run):
+    run.run_step("local fault kill --target rack-b", 3)
+    for command in ("cluster evacuate-rack rack-b", "cluster status --wait-paired 60s"):
+        assert run.run_step(command).returncode == 0, f"`{command}` has failed"
+    run.run_step("local fault wipe --target node:2 --duration-s 2", 3)
+    run.run_step("local heal", 10)
+
+
 def lose_survivor(run):
     run.run_step(RACK_CUT, 4)
     run.run_step("local fault wipe --target node:0", 2)
@@ -272,6 +298,9 @@ SCENARIOS = (
     inject_random_faults,
     trim_during_faults,
     move_and_wipe,
+    fail_holders_during_cut,
+    cut_racks_during_preparation,
+    evacuate_rack_and_lose_node,
     lose_survivor,
     lose_holder_then_survivor,
     reboot_rack_and_lose_survivor,
