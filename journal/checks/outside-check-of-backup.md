@@ -43,7 +43,9 @@ with one seed. The scenario `omit_last_calls` shows that the checker can fail.
    subtracts a segment's records from its end offset, so it takes the restore's appends without records for compaction. A series of a log without compaction now starts at offset 0.
    The cause was found by reading, and no test forces it.
 
-## Open
+## Open at the end of the check
+
+All four are now fixed (`restore.md`). For the first, the copier accepts a first append below the compacted offset, which storage computes as documented.
 
 - Bug 7 remains possible if compaction has reached only some of a restored group's appends without records. The complete fix belongs in `compute_compacted_offset`.
 - A restore that is killed after it has opened the groups and before its repair ends reports "is complete" when repeated. `twinlog credits repair --all` must then follow.

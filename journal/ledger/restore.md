@@ -31,6 +31,32 @@ Old consumers must notice that offsets after the snapshot are reused, and the ge
 | `cluster init` with a generation | The operator would have to name the backup twice. |
 | **A generation in the replicated state** | No change of the protocol, and no further state in which a kill can happen. The price is that a replica has two generations until its next forced recovery. |
 
+## Recoveries of the original cluster
+
+A restore that was killed during its repair said "is complete", because only the command knew that a repair was due.
+
+| Option | Assessment |
+|---|---|
+| A further phase after `Open` | `credits repair` could not end it, and the alert and the warning of `scan --all` would need a second rule. |
+| **An unchecked recovery mark in each group that ever had a recovery** | The status, the alert and the repair work unchanged. The mark keeps the original's time of loss, so a trimmed log can still be repaired. Only the channels of those groups are compared, instead of 16 million. |
+
+The original's mark cannot simply be kept: a snapshot can have the mark of a finished repair without its last corrections.
+
+A snapshot between a loss and its recovery took one group from the lost history, which the backup had copied, and another from the surviving one.
+
+| Option | Assessment |
+|---|---|
+| Exclude only the times at which some group has lost entries in the backup | Groups are recovered one by one, so such a time would be offered first and withdrawn later. |
+| Exclude up to the generation, which is the Unix time of the recovery | One wrong clock would withhold all later snapshots. |
+| **Exclude from the last surviving entry to the next entry** | Needs only the group's log. It also excludes the outage of a recovery that lost nothing. |
+
+A logical time that is ahead of the recovery, or a mark that was never logged, can still mix both. The group then gets a mark without a time of loss, and the repair reads its whole log.
+
+## Clients before the first step
+
+The retry of a paid transfer got `OVERDRAFT` from the empty cluster. Locking the groups at the end of `cluster init` would leave the seconds of the first elections, so the flag is in the metadata.
+A restore still accepts a cluster without it, with a warning: a refusal cannot undo earlier answers, and would make an operator wipe every node during a disaster.
+
 ## What was left out
 
 - A resumed run reads the files of unfinished partitions again, and sends only what is missing. Skipping them would need the stream's state in the group. It omits the
