@@ -19,8 +19,8 @@ import subprocess
 import sys
 import time
 
-from storage_support import StorageCluster, get_error_name
-from support import grpc, report_result
+from storage_support import StorageCluster
+from support import get_error_name, grpc, report_result
 
 SECTOR_BYTES = 512
 LIBRARY_SOURCE = """

@@ -6,8 +6,8 @@ Steps: make node 0 a solo leader, corrupt the block of one append, and repeat th
 
 import time
 
-from file_fault_support import IS_CONTROL, Cluster, get_error_name
-from support import grpc, log_pb2, report_result
+from file_fault_support import IS_CONTROL, Cluster
+from support import get_error_name, grpc, log_pb2, report_result
 
 
 def create_request(number):

@@ -16,8 +16,8 @@ import shutil
 import sys
 import time
 
-from storage_support import StorageCluster, get_error_name
-from support import create_payment, grpc, log_pb2, report_result, wait_until
+from storage_support import StorageCluster
+from support import create_payment, get_error_name, grpc, log_pb2, report_result, wait_until
 
 with StorageCluster() as cluster:
     cluster.start_cluster(group_count=1)

@@ -16,8 +16,8 @@ import shutil
 import sys
 import time
 
-from storage_support import StorageCluster, get_error_name
-from support import grpc, log_pb2, report_result, wait_until
+from storage_support import StorageCluster
+from support import get_error_name, grpc, log_pb2, report_result, wait_until
 
 with StorageCluster(settings=["shard.producer_idle_timeout=2s", "shard.maintenance_interval=1s"]) as cluster:
     cluster.start_cluster(group_count=1)

@@ -18,8 +18,8 @@ import shutil
 import sys
 import time
 
-from storage_support import StorageCluster, get_error_name
-from support import create_payment, get_leader, grpc, log_pb2, report_result, wait_until
+from storage_support import StorageCluster
+from support import create_payment, get_error_name, get_leader, grpc, log_pb2, report_result, wait_until
 
 PAGE_BYTES = 4096
 KEYS = [b"account-%04d" % index for index in range(5000)]

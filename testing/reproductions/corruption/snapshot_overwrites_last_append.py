@@ -17,8 +17,8 @@ import base64
 import sys
 import time
 
-from storage_support import StorageCluster, get_error_name
-from support import grpc, log_pb2, report_result
+from storage_support import StorageCluster
+from support import get_error_name, grpc, log_pb2, report_result
 
 KEYS = [b"account-%03d" % index for index in range(100)]
 

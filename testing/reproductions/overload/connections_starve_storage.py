@@ -14,8 +14,8 @@ Duration: about 25 s.
 import resource
 import sys
 
-from storage_support import StorageCluster, get_error_name
-from support import create_stub, get_leader, grpc, log_pb2, report_result
+from storage_support import StorageCluster
+from support import create_stub, get_error_name, get_leader, grpc, log_pb2, report_result
 
 VALUE = b"v" * 100
 

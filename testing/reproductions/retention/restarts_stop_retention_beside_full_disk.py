@@ -8,8 +8,8 @@ Steps (needs root, for a tmpfs):
 
 import sys
 
-from storage_support import MIB, StorageCluster, get_error_name
-from support import grpc, log_pb2, report_result, wait_until
+from storage_support import MIB, StorageCluster
+from support import get_error_name, grpc, log_pb2, report_result, wait_until
 
 MAX_AGE_S, UPTIME_S, RESTART_COUNT = 16, 10, 4
 

@@ -5,7 +5,8 @@ The certificate has the role witness if a relay starts with that, and otherwise 
 --control sends the same operations with the request execute.
 """
 
-from file_fault_support import IS_CONTROL, TlsCluster, call_witness, witness_pb2
+from file_fault_support import IS_CONTROL, TlsCluster, call_witness
+from witness_support import witness_pb2
 from support import TWINLOG, report_result, wait_until
 
 

@@ -6,11 +6,10 @@ import ssl
 import struct
 import subprocess
 import sys
-import tempfile
 import time
-from importlib import util
 
-from support import CHANNEL_OPTIONS, TWINLOG, ProcessCluster, create_stub, decode_error, grpc, log_pb2, log_pb2_grpc
+from support import CHANNEL_OPTIONS, TWINLOG, ProcessCluster, create_stub, get_error_name, grpc, log_pb2, log_pb2_grpc
+from witness_support import witness_pb2
 
 IS_CONTROL = "--control" in sys.argv
 # The file $FILE_FAULT_FILE holds "OPERATION ERRNO SUFFIX". ERRNO 0 blocks the operation instead of failing it.
@@ -51,11 +50,6 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offs
     return apply_fault("write", descriptor) ? -1 : syscall(SYS_pwrite64, descriptor, buffer, length, offset);
 }
 """
-
-
-def get_error_name(rpc_error):
-    code = decode_error(rpc_error).code
-    return log_pb2.ErrorCode.Name(code).removeprefix("ERROR_CODE_") if code else rpc_error.code().name
 
 
 class Cluster(ProcessCluster):
@@ -212,23 +206,6 @@ class TlsCluster(Cluster):
         context.load_verify_locations(self.trust_path)
         context.load_cert_chain(*self.get_tls_paths(name)[1:])
         return context
-
-
-def import_witness_messages():
-    from grpc_tools import protoc
-
-    with tempfile.TemporaryDirectory() as output_directory:
-        assert (
-            protoc.main(["protoc", "-Iproto", f"--python_out={output_directory}", "proto/twinlog/v1/witness.proto"])
-            == 0
-        )
-        specification = util.spec_from_file_location("witness_pb2", f"{output_directory}/twinlog/v1/witness_pb2.py")
-        module = util.module_from_spec(specification)
-        specification.loader.exec_module(module)
-    return module
-
-
-witness_pb2 = import_witness_messages()
 
 
 def call_witness(address, tls_context=None, **request_fields):

@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from support import ProcessCluster, create_stub, decode_error, grpc, log_pb2, wait_until
+from support import ProcessCluster, create_stub, get_error_name, grpc, log_pb2, wait_until
 
 MIB = 1 << 20
 
@@ -139,8 +139,3 @@ class StorageCluster(ProcessCluster):
             return time.monotonic() - state["since"] >= stable_s
 
         assert wait_until(is_stable, timeout_s), f"the data files still change after timeout_s={timeout_s}"
-
-
-def get_error_name(rpc_error):
-    code = decode_error(rpc_error).code
-    return log_pb2.ErrorCode.Name(code).removeprefix("ERROR_CODE_") if code else rpc_error.code().name

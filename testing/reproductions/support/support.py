@@ -142,6 +142,11 @@ def decode_error(rpc_error):
     return log_pb2.Error(message=str(rpc_error.details()))
 
 
+def get_error_name(rpc_error):
+    code = decode_error(rpc_error).code
+    return log_pb2.ErrorCode.Name(code).removeprefix("ERROR_CODE_") if code else rpc_error.code().name
+
+
 def get_leader(stub):
     """Returns the node ID of the leader of group 0, or None if no leader answers."""
     try:
