@@ -8,10 +8,8 @@ use std::{ffi::c_long, io, thread, time::Duration};
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use twinlog_node::read_memory_usage;
 
-use crate::block_cache::CachingAllocator;
-
 #[global_allocator]
-static ALLOCATOR: CachingAllocator<mimalloc::MiMalloc> = CachingAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;

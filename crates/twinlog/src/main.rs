@@ -2,7 +2,6 @@
 
 mod allocator;
 mod arguments;
-mod block_cache;
 mod commands;
 mod cpu_affinity;
 mod huge_pages;

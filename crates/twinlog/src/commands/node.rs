@@ -6,7 +6,6 @@ pub use twinlog_node::NodeArguments as Arguments;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     crate::allocator::defer_purging();
-    crate::block_cache::enable_block_cache();
     // A sandbox may refuse this, which only costs latency.
     let _refused = crate::cpu_affinity::avoid_disk_interrupt_cpu();
     let config = arguments.load_config()?;
