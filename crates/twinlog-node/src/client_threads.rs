@@ -21,17 +21,28 @@ use futures::{
 use tokio::runtime::Handle;
 use twinlog_net::BackgroundRuntime;
 
-use crate::runtime::BusyTimer;
+use crate::runtime::{BusyTimer, ThreadTotals};
 
-/// The share of the time in which the shard's thread may run without accumulating excess time, with the clients' tasks.
-const MAX_SHARED_UTILIZATION: f64 = 0.75;
+/// The load that accumulates no excess time, while the clients' tasks share the shard's thread.
+const SHARED_LIMITS: LoadLimits = LoadLimits { utilization: 0.75, time_per_iteration: Duration::from_micros(750) };
 /// The same for the sum of all threads while the tasks have their own. It is lower, so tasks return only if they can stay.
-const MAX_DEDICATED_UTILIZATION: f64 = 0.65;
+const DEDICATED_LIMITS: LoadLimits = LoadLimits { utilization: 0.65, time_per_iteration: Duration::from_micros(450) };
+/// Tasks that take more of a CPU than this do not return, however short the iterations are without them.
+const MAX_RETURNING_UTILIZATION: f64 = 0.55;
 /// The process is busy from this excess until the excess is 0 again.
 const BUSY_EXCESS: Duration = Duration::from_millis(20);
 /// Bounds how long a process stays busy after its load has ended.
 const MAX_EXCESS: Duration = Duration::from_millis(100);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A load is too high only if it exceeds both limits. The event loop fills any spare time with smaller batches, so its
+/// utilization alone does not show that calls wait.
+struct LoadLimits {
+    /// The busy share of the wall time.
+    utilization: f64,
+    /// The mean busy time for each iteration of the event loop.
+    time_per_iteration: Duration,
+}
 
 /// Owns the threads. Once it is dropped, no task of its spawner is polled again.
 pub(crate) struct ClientThreads {
@@ -50,7 +61,7 @@ impl ClientThreads {
             client_runtime: runtime.as_ref().map(|runtime| runtime.get_handle().clone()),
             is_stopped: RwLock::new(false),
             is_busy: AtomicBool::new(false),
-            load: Mutex::new(LoadMeter::new(Instant::now(), shard_timer.get_busy_time())),
+            load: Mutex::new(LoadMeter::new(Instant::now(), shard_timer.get_totals())),
             shard_timer,
         };
         Ok(Self { spawner: ClientSpawner(Arc::new(placement)), _runtime: runtime })
@@ -133,7 +144,7 @@ impl Placement {
         {
             let metrics = client_runtime.metrics();
             let client_time = (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum();
-            self.is_busy.store(load.add_sample(now, self.shard_timer.get_busy_time(), client_time), Relaxed);
+            self.is_busy.store(load.add_sample(now, self.shard_timer.get_totals(), client_time), Relaxed);
         }
         self.is_busy.load(Relaxed)
     }
@@ -141,28 +152,33 @@ impl Placement {
 
 struct LoadMeter {
     sample_time: Instant,
-    /// The total busy time of the shard's thread at `sample_time`.
-    shard_time: Duration,
-    /// The same for all client threads.
+    /// The work of the shard's thread until `sample_time`.
+    shard_totals: ThreadTotals,
+    /// The busy time of all client threads until `sample_time`.
     client_time: Duration,
     excess: Duration,
     is_busy: bool,
 }
 
 impl LoadMeter {
-    fn new(sample_time: Instant, shard_time: Duration) -> Self {
-        Self { sample_time, shard_time, client_time: Duration::ZERO, excess: Duration::ZERO, is_busy: false }
+    fn new(sample_time: Instant, shard_totals: ThreadTotals) -> Self {
+        Self { sample_time, shard_totals, client_time: Duration::ZERO, excess: Duration::ZERO, is_busy: false }
     }
 
     /// Returns whether the process is busy.
-    fn add_sample(&mut self, sample_time: Instant, shard_time: Duration, client_time: Duration) -> bool {
-        let moved_time = if self.is_busy { client_time.saturating_sub(self.client_time) } else { Duration::ZERO };
-        let busy_time = shard_time.saturating_sub(self.shard_time) + moved_time;
-        let max_utilization = if self.is_busy { MAX_DEDICATED_UTILIZATION } else { MAX_SHARED_UTILIZATION };
-        let allowance = (sample_time - self.sample_time).mul_f64(max_utilization);
-        let excess = (self.excess + busy_time).saturating_sub(allowance).min(MAX_EXCESS);
+    fn add_sample(&mut self, sample_time: Instant, shard_totals: ThreadTotals, client_time: Duration) -> bool {
+        let (limits, moved_time) = match self.is_busy {
+            true => (DEDICATED_LIMITS, client_time.saturating_sub(self.client_time)),
+            false => (SHARED_LIMITS, Duration::ZERO),
+        };
+        let wall_time = sample_time - self.sample_time;
+        let busy_time = shard_totals.busy_time.saturating_sub(self.shard_totals.busy_time) + moved_time;
+        let iteration_count = (shard_totals.iteration_count - self.shard_totals.iteration_count) as f64;
+        let allowance = wall_time.mul_f64(limits.utilization).max(limits.time_per_iteration.mul_f64(iteration_count));
+        let client_excess = (self.excess + moved_time).saturating_sub(wall_time.mul_f64(MAX_RETURNING_UTILIZATION));
+        let excess = (self.excess + busy_time).saturating_sub(allowance).max(client_excess).min(MAX_EXCESS);
         let is_busy = if self.is_busy { !excess.is_zero() } else { excess >= BUSY_EXCESS };
-        *self = Self { sample_time, shard_time, client_time, excess, is_busy };
+        *self = Self { sample_time, shard_totals, client_time, excess, is_busy };
         is_busy
     }
 }
@@ -171,25 +187,39 @@ impl LoadMeter {
 mod tests {
     use super::*;
 
-    /// Adds 1,000 samples of a constant load. Both utilizations are shares of one CPU.
-    fn count_busy_samples(meter: &mut LoadMeter, shard_utilization: f64, grpc_utilization: f64) -> usize {
+    /// Adds 1,000 samples of a constant load, each with `iteration_count` iterations. Both utilizations are shares of one CPU.
+    fn count_busy_samples(
+        meter: &mut LoadMeter,
+        shard_utilization: f64,
+        grpc_utilization: f64,
+        iteration_count: u64,
+    ) -> usize {
         let add_sample = |_| {
             let moved_utilization = if meter.is_busy { grpc_utilization } else { 0.0 };
             let utilization = shard_utilization + (grpc_utilization - moved_utilization);
-            meter.add_sample(
-                meter.sample_time + SAMPLE_INTERVAL,
-                meter.shard_time + SAMPLE_INTERVAL.mul_f64(utilization),
-                meter.client_time + SAMPLE_INTERVAL.mul_f64(moved_utilization),
-            )
+            let shard_totals = ThreadTotals {
+                busy_time: meter.shard_totals.busy_time + SAMPLE_INTERVAL.mul_f64(utilization),
+                iteration_count: meter.shard_totals.iteration_count + iteration_count,
+            };
+            let client_time = meter.client_time + SAMPLE_INTERVAL.mul_f64(moved_utilization);
+            meter.add_sample(meter.sample_time + SAMPLE_INTERVAL, shard_totals, client_time)
         };
         (0..1000).map(add_sample).filter(|is_busy| *is_busy).count()
     }
 
     #[test]
     fn process_is_busy_soon_after_a_load_starts_and_idle_within_two_seconds_of_its_end() {
-        let mut meter = LoadMeter::new(Instant::now(), Duration::ZERO);
+        let mut meter = LoadMeter::new(Instant::now(), ThreadTotals::default());
         let loads = [(0.4, 0.3), (0.6, 0.4), (0.4, 0.3), (0.2, 0.3)];
-        assert_eq!(loads.map(|(shard, grpc)| count_busy_samples(&mut meter, shard, grpc)), [0, 993, 1000, 66]);
+        assert_eq!(loads.map(|(shard, grpc)| count_busy_samples(&mut meter, shard, grpc, 5)), [0, 993, 1000, 66]);
+    }
+
+    #[test]
+    fn short_iterations_keep_tasks_on_a_fully_used_thread_unless_they_are_heavy() {
+        let mut meter = LoadMeter::new(Instant::now(), ThreadTotals::default());
+        let loads = [(0.6, 0.4, 20), (0.6, 0.4, 5), (0.6, 0.4, 20), (0.5, 0.8, 40), (0.6, 0.4, 30)];
+        let busy_counts = loads.map(|(shard, grpc, count)| count_busy_samples(&mut meter, shard, grpc, count));
+        assert_eq!(busy_counts, [0, 993, 1000, 1000, 66]);
     }
 
     #[tokio::test]

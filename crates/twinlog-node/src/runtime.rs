@@ -72,9 +72,17 @@ impl PollPacer {
 #[derive(Default)]
 pub(crate) struct BusyTimer(Mutex<BusyState>);
 
+/// The work of the shard's thread since its start.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ThreadTotals {
+    pub busy_time: Duration,
+    pub iteration_count: u64,
+}
+
 #[derive(Default)]
 struct BusyState {
     completed_time: Duration,
+    iteration_count: u64,
     unpark_time: Option<Instant>,
 }
 
@@ -96,9 +104,15 @@ impl BusyTimer {
         duration
     }
 
-    pub fn get_busy_time(&self) -> Duration {
+    /// Counts an iteration of the event loop.
+    pub fn record_iteration(&self) {
+        lock_mutex(&self.0).iteration_count += 1;
+    }
+
+    pub fn get_totals(&self) -> ThreadTotals {
         let state = lock_mutex(&self.0);
-        state.completed_time + state.unpark_time.map_or(Duration::ZERO, |time| time.elapsed())
+        let busy_time = state.completed_time + state.unpark_time.map_or(Duration::ZERO, |time| time.elapsed());
+        ThreadTotals { busy_time, iteration_count: state.iteration_count }
     }
 }
 

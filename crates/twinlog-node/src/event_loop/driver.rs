@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     NodeError,
-    runtime::PollPacer,
+    runtime::{BusyTimer, PollPacer},
     shard_handle::{Event, EventSender},
 };
 
@@ -69,7 +69,7 @@ pub(crate) async fn run_event_loop(
     io: ShardIo,
     mut receiver: mpsc::UnboundedReceiver<Event>,
 ) -> Result<(), NodeError> {
-    let pacer = PollPacer::get_current();
+    let (pacer, busy_timer) = (PollPacer::get_current(), BusyTimer::get_current());
     let state = Arc::new_cyclic(|state| {
         let runner = InlineRunner {
             state: state.clone(),
@@ -107,6 +107,7 @@ pub(crate) async fn run_event_loop(
             let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
             state.failure.take().map_or(Ok(()), Err)?;
             let deadline = state.event_loop.run_iteration(events.drain(..))?;
+            busy_timer.record_iteration();
             pacer.set_pacing(state.event_loop.count_unflushed_records() >= MIN_PACED_RECORD_COUNT);
             let now = Instant::now();
             is_due = deadline <= now;
