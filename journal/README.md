@@ -44,6 +44,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Owners for the node's state](node/node-structure.md)
 - [One shard per node](node/one-shard-per-node.md)
 - [One iteration for each flush](node/poll-pacing.md)
+- [gRPC on the shard's thread, without pacing](node/shared-thread.md)
 - [How an expiry names a producer's last sequence](node/producer-end-markers.md)
 - [Bounding the memory of producers](node/producer-memory.md)
 - [The layers of the shard](node/shard-structure.md)

@@ -1,5 +1,7 @@
 # One iteration for each flush
 
+The pacing has since been deleted, and the rule of 75% extended (`shared-thread.md`).
+
 At 150,000 payments/s on eight nodes a payment took 79 µs of node CPU, against a target of 35 with a p99 of 5 ms. Neither is reached.
 
 Figures are three alternating runs of 3 or 4 s of peak-payments.toml at that rate, on a 32-core virtual machine that ran nothing else, with one disk.

@@ -1,7 +1,7 @@
 //! Decides on which thread the gRPC services run.
 //!
 //! Threads of their own take HTTP/2, TLS and protobuf off the shard's thread, but cost wake-ups and cache misses. So
-//! their tasks stay on the shard's thread until that is busy (journal/node/front-end.md, journal/node/poll-pacing.md).
+//! their tasks stay on the shard's thread until that is busy (journal/node/front-end.md, journal/node/shared-thread.md).
 
 use std::{
     future::poll_fn,
@@ -24,9 +24,9 @@ use twinlog_net::BackgroundRuntime;
 use crate::runtime::{BusyTimer, ThreadTotals};
 
 /// The load that accumulates no excess time, while the clients' tasks share the shard's thread.
-const SHARED_LIMITS: LoadLimits = LoadLimits { utilization: 0.75, time_per_iteration: Duration::from_micros(750) };
+const SHARED_LIMITS: LoadLimits = LoadLimits { utilization: 0.75, time_per_iteration: Duration::from_micros(550) };
 /// The same for the sum of all threads while the tasks have their own. It is lower, so tasks return only if they can stay.
-const DEDICATED_LIMITS: LoadLimits = LoadLimits { utilization: 0.65, time_per_iteration: Duration::from_micros(450) };
+const DEDICATED_LIMITS: LoadLimits = LoadLimits { utilization: 0.65, time_per_iteration: Duration::from_micros(300) };
 /// Tasks that take more of a CPU than this do not return, however short the iterations are without them.
 const MAX_RETURNING_UTILIZATION: f64 = 0.55;
 /// The process is busy from this excess until the excess is 0 again.
@@ -217,7 +217,7 @@ mod tests {
     #[test]
     fn short_iterations_keep_tasks_on_a_fully_used_thread_unless_they_are_heavy() {
         let mut meter = LoadMeter::new(Instant::now(), ThreadTotals::default());
-        let loads = [(0.6, 0.4, 20), (0.6, 0.4, 5), (0.6, 0.4, 20), (0.5, 0.8, 40), (0.6, 0.4, 30)];
+        let loads = [(0.6, 0.4, 20), (0.6, 0.4, 5), (0.6, 0.4, 20), (0.5, 0.8, 60), (0.6, 0.4, 60)];
         let busy_counts = loads.map(|(shard, grpc, count)| count_busy_samples(&mut meter, shard, grpc, count));
         assert_eq!(busy_counts, [0, 993, 1000, 1000, 66]);
     }

@@ -61,8 +61,8 @@ pub struct NodeConfig {
     /// One thread raises the rate that holds 10 ms by a third or more. Its hand-offs cost CPU time, so the default is 0
     /// on a machine with few CPUs (journal/node/node-speed.md).
     pub client_threads: u8,
-    /// How long a busy thread may leave its sockets unread, so that more messages share a wake-up. A higher value saves
-    /// CPU time and adds latency (journal/node/poll-pacing.md).
+    /// How long a client thread may leave its sockets unread, so that more messages share a wake-up. A higher value saves
+    /// CPU time and adds latency (journal/node/front-end.md).
     #[serde(with = "humantime_serde")]
     pub client_poll_interval: Duration,
     pub witness: WitnessConfig,

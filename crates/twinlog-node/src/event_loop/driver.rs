@@ -1,8 +1,7 @@
 //! Decides when, and on which thread, the event loop runs an iteration.
 //!
 //! A task runs it for queued events and for deadlines. While that task sleeps, a storage thread runs the iteration for
-//! its own result, which saves a wake-up on the commit path (journal/node/commit-path.md). Under load, the task instead runs one
-//! iteration for each WAL flush (journal/node/poll-pacing.md).
+//! its own result, which saves a wake-up on the commit path (journal/node/commit-path.md).
 
 use std::{
     future::poll_fn,
@@ -14,7 +13,7 @@ use std::{
 use tokio::{runtime::Handle, sync::mpsc, time::Instant};
 use twinlog_net::PreciseTimer;
 use twinlog_shard::{Input, Shard};
-use twinlog_storage::{JobClass, JobResult};
+use twinlog_storage::JobResult;
 
 use super::{
     iteration::{EventLoop, ShardIo},
@@ -22,16 +21,14 @@ use super::{
 };
 use crate::{
     NodeError,
-    runtime::{BusyTimer, PollPacer},
+    runtime::BusyTimer,
     shard_handle::{Event, EventSender},
 };
 
 /// The most events that the shard handles before its outputs are performed.
 const MAX_EVENTS_PER_ITERATION: usize = 1024;
-/// A task that has run more recently than this is probably awake, and has the shard's state in its CPU's cache.
+/// A task that has run more recently than this probably runs again soon, and has the shard's state in its CPU's cache.
 const MIN_IDLE_TIME: Duration = Duration::from_micros(100);
-/// With fewer unflushed WAL records, few messages would share a wake-up, and pacing would only add latency.
-const MIN_PACED_RECORD_COUNT: u64 = 4;
 /// The timer fires this long after a deadline, so that nearby deadlines share an iteration.
 const TIMER_SLACK: Duration = Duration::from_millis(1);
 
@@ -69,15 +66,15 @@ pub(crate) async fn run_event_loop(
     io: ShardIo,
     mut receiver: mpsc::UnboundedReceiver<Event>,
 ) -> Result<(), NodeError> {
-    let (pacer, busy_timer) = (PollPacer::get_current(), BusyTimer::get_current());
+    let busy_timer = BusyTimer::get_current();
     let state = Arc::new_cyclic(|state| {
         let runner = InlineRunner {
             state: state.clone(),
             runtime: Handle::current(),
             sender: io.channels.events.clone(),
-            pacer: pacer.clone(),
+            busy_timer: busy_timer.clone(),
         };
-        let workers = StorageWorkers::new(Arc::new(move |class, result| runner.handle_job_result(class, result)));
+        let workers = StorageWorkers::new(Arc::new(move |result| runner.handle_job_result(result)));
         let now = Instant::now();
         Mutex::new(LoopState {
             event_loop: EventLoop::new(shard, io, workers),
@@ -108,7 +105,6 @@ pub(crate) async fn run_event_loop(
             state.failure.take().map_or(Ok(()), Err)?;
             let deadline = state.event_loop.run_iteration(events.drain(..))?;
             busy_timer.record_iteration();
-            pacer.set_pacing(state.event_loop.count_unflushed_records() >= MIN_PACED_RECORD_COUNT);
             let now = Instant::now();
             is_due = deadline <= now;
             // A deadline that moved later leaves the timer alone: an early wake-up is cheaper than a reset per iteration.
@@ -143,20 +139,17 @@ struct InlineRunner {
     state: Weak<Mutex<LoopState>>,
     runtime: Handle,
     sender: EventSender,
-    pacer: Arc<PollPacer>,
+    busy_timer: Arc<BusyTimer>,
 }
 
 impl InlineRunner {
     /// Runs an iteration for `result` if the task is idle and its sockets are read, and otherwise queues it.
-    fn handle_job_result(&self, class: JobClass, result: JobResult) {
+    fn handle_job_result(&self, result: JobResult) {
         let input = Input::StorageJobCompleted(result);
         let Some(state) = self.state.upgrade() else { return };
-        let guard = state.try_lock().ok().filter(|state| state.failure.is_none() && !self.pacer.is_pacing());
+        let guard = state.try_lock().ok().filter(|state| state.failure.is_none() && self.busy_timer.is_parked());
         let Some(mut state) = guard.filter(|state| state.task_sleep.allows_inline_iteration(Instant::now())) else {
             self.sender.send_event(Event::Input(input));
-            if class == JobClass::Wal {
-                self.pacer.end_pacing();
-            }
             return;
         };
         let _runtime = self.runtime.enter();

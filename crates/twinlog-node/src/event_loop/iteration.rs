@@ -94,11 +94,6 @@ impl EventLoop {
         Ok(if self.call_queue.has_backlog() { start_time } else { deadline })
     }
 
-    pub fn count_unflushed_records(&self) -> u64 {
-        let storage = self.shard.get_storage();
-        storage.get_last_sequence().0 - storage.get_durable_sequence().0
-    }
-
     fn serve_backlog(&mut self, now: Now, start_time: Instant) {
         let dequeued = self.call_queue.dequeue_calls(start_time.into_std());
         for (client_id, calls) in dequeued.batches {

@@ -10,7 +10,7 @@ use std::{
 use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_THREAD_COUNT};
 
 /// Takes the result of a job, on the job's thread.
-type ResultHandler = Arc<dyn Fn(JobClass, JobResult) + Send + Sync>;
+type ResultHandler = Arc<dyn Fn(JobResult) + Send + Sync>;
 
 const READ_THREAD_COUNT: usize = 4;
 
@@ -118,7 +118,7 @@ impl SharedQueue {
 
     fn run_jobs(&self) {
         while let Some(job) = self.wait_for_job() {
-            (self.handle_result)(job.get_class(), job.run());
+            (self.handle_result)(job.run());
         }
     }
 

@@ -14,7 +14,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let budget_bytes = config.plan_memory().budget_bytes;
     crate::allocator::start_purging(budget_bytes)?;
     crate::huge_pages::start_populating(budget_bytes)?;
-    let runtime = twinlog_node::create_runtime(config.client_poll_interval)?;
+    let runtime = twinlog_node::create_runtime()?;
     let result = runtime.block_on(async {
         let termination = listen_for_server_signals()?;
         Node::start(config).await?.run_until(termination).await
