@@ -97,13 +97,15 @@ def lose_rack(run):
 
 
 def lose_backed_up_entries(source):
-    """Restores a snapshot from before the loss, one from before the repair, and the latest."""
+    """Restores two snapshots from before the loss, the first one after the recovery, and the latest."""
     with source.apply_load():
         source.start_backup()
         loss_time = get_unix_ms()
         outage_time = lose_rack(source)
-    source.finish_backup()
-    for until in (outage_time, None, loss_time):
+    times = source.finish_backup()
+    is_offered = any(span["start"] <= outage_time <= span["end"] for span in times)
+    source.check_condition(not is_offered, f"mixed snapshot: {outage_time} is between the loss and the recovery")
+    for until in (times[0]["end"], times[-1]["start"], None, loss_time):
         check_restore(source, until, binding_time=loss_time)
 
 
