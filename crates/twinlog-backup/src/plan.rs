@@ -125,13 +125,16 @@ impl Backup {
             series.all(|series| series.is_some_and(|series| series.logical_time > logical_time))
         };
         let last = search_files(&chain, first..=end, has_ended).await?;
-        let ((first_file, first_items), last_file) = (chain.read_items(first).await?, chain.read_file(last).await?);
+        let first_file = if first > 1 { Some(chain.read_items(first).await?) } else { None };
+        let last_file = chain.read_file(last).await?;
         for (group, plan) in &mut groups {
-            let [first_total, last_total] = [&first_file, &last_file]
-                .map(|file| plan.find_series(&file.manifest, *group).map_or(0, |series| series.byte_count));
-            let first_byte_count: usize = first_items.get(group).into_iter().flatten().map(Item::get_byte_count).sum();
-            plan.byte_count =
-                plan.base.map_or(0, |base| base.byte_count) + first_byte_count as u64 + last_total - first_total;
+            let get_total_bytes = |manifest| plan.find_series(manifest, *group).map_or(0, |series| series.byte_count);
+            let skipped_bytes = first_file.as_ref().map_or(0, |(file, items)| {
+                let file_bytes: usize = items.get(group).into_iter().flatten().map(Item::get_byte_count).sum();
+                get_total_bytes(&file.manifest).saturating_sub(file_bytes as u64)
+            });
+            let base_bytes = plan.base.map_or(0, |base| base.byte_count);
+            plan.byte_count = base_bytes + get_total_bytes(&last_file.manifest) - skipped_bytes;
         }
         files.extend((first..=last).map(|number| FileId { kind: ChainKind::Log, partition, number }));
         Ok(PartitionPlan { logical_time, groups, files })

@@ -10,10 +10,13 @@ use twinlog_state_machine::{AppliedState, Command};
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
 use crate::chain::{Chain, ChainState};
+use crate::data_file::DataFile;
 use crate::item::{GroupItems, Item, Payload};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest, Series};
 use crate::plan::RestorePlan;
 
+/// The check of a file's items takes about a quarter of the time of their decoding.
+const CONCURRENT_CHECK_COUNT: usize = 3;
 const MAX_LISTED_PROBLEM_COUNT: usize = 20;
 
 /// Receives the number of checked files, and that of all files.
@@ -57,22 +60,31 @@ impl Backup {
             // A task makes progress while the loop below waits.
             tokio::spawn(async move { chain.read_items(file_id.number).await.map(|file| (chain, file)) }).await?
         };
-        let mut results = stream::iter(files).map(read_file).buffered(CONCURRENT_FILE_COUNT);
-        let (mut summary, mut problems) = (VerificationSummary::default(), Vec::new());
         let mut last_state: Option<ChainState> = None;
-        while let Some(result) = results.next().await {
-            let check = async {
-                let (chain, (file, items)) = result?;
-                summary.byte_count += file.byte_count;
-                let manifest = file.manifest.clone();
+        let start_check = |result: Result<(Chain, (DataFile, GroupItems))>| {
+            let check = result.map(|(chain, (file, items))| {
+                let (byte_count, manifest) = (file.byte_count, file.manifest.clone());
                 let previous = last_state.replace(file.into());
                 let previous = previous.filter(|state| state.create_next_manifest().file_id == manifest.file_id);
                 let previous = previous.or_else(|| (manifest.file_id.number == 1).then(|| chain.create_empty_state()));
-                summary.record_count +=
-                    spawn_blocking(move || check_file(&chain, previous, &manifest, items)).await??;
-                anyhow::Ok(())
-            };
-            problems.extend(check.await.err().map(|error| format!("{error:#}")));
+                (byte_count, spawn_blocking(move || check_file(&chain, previous, &manifest, items)))
+            });
+            async move {
+                let (byte_count, task) = check?;
+                anyhow::Ok((byte_count, task.await??))
+            }
+        };
+        let reads = stream::iter(files).map(read_file).buffered(CONCURRENT_FILE_COUNT);
+        let mut results = reads.map(start_check).buffered(CONCURRENT_CHECK_COUNT);
+        let (mut summary, mut problems) = (VerificationSummary::default(), Vec::new());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok((byte_count, record_count)) => {
+                    summary.byte_count += byte_count;
+                    summary.record_count += record_count;
+                }
+                Err(error) => problems.push(format!("{error:#}")),
+            }
             summary.file_count += 1;
             progress(summary.file_count, total_count);
             if problems.len() == MAX_LISTED_PROBLEM_COUNT {

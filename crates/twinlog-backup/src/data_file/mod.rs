@@ -3,6 +3,7 @@
 mod column;
 mod rows;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -24,6 +25,8 @@ const MANIFEST_KEY: &str = "twinlog.manifest";
 const CHECKSUM_KEY: &str = "twinlog.checksum";
 /// A row group ends after this many bytes of items. A query for one group skips those of other groups.
 const ROW_GROUP_BYTES: usize = 2 << 20;
+/// One thread decodes about 70 MB/s.
+const DECODING_THREAD_COUNT: usize = 4;
 
 /// A file whose checksum matches.
 pub(crate) struct DataFile {
@@ -44,8 +47,25 @@ impl DataFile {
     }
 
     pub fn decode_items(&self) -> Result<GroupItems> {
+        let row_group_count = self.reader.num_row_groups();
+        let range_length = row_group_count.div_ceil(DECODING_THREAD_COUNT).max(1);
+        let decode_range = |start: usize| self.decode_row_groups(start..row_group_count.min(start + range_length));
+        std::thread::scope(|scope| {
+            let starts = (range_length..row_group_count).step_by(range_length);
+            let threads = Vec::from_iter(starts.map(|start| scope.spawn(move || decode_range(start))));
+            let mut items = decode_range(0)?;
+            for thread in threads {
+                for (group, list) in thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))? {
+                    items.entry(group).or_default().extend(list);
+                }
+            }
+            Ok(items)
+        })
+    }
+
+    fn decode_row_groups(&self, indexes: Range<usize>) -> Result<GroupItems> {
         let mut items = GroupItems::new();
-        for index in 0..self.reader.num_row_groups() {
+        for index in indexes {
             rows::decode_items(&*self.reader.get_row_group(index)?, &mut items)?;
         }
         Ok(items)

@@ -13,7 +13,7 @@ use super::target::{Target, get_phase};
 use crate::catalog::CONCURRENT_FILE_COUNT;
 use crate::{Backup, CURSOR_PREFIX, Item, PartitionPlan, Payload, RestorePlan};
 
-const CONCURRENT_PARTITION_COUNT: usize = 4;
+const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONCURRENT_GROUPS_PER_PARTITION: usize = 32;
 /// The incomplete requests of a partition's groups take this much memory, within the two limits below.
 const PARTITION_BUFFER_BYTES: usize = 32 << 20;
@@ -34,7 +34,8 @@ pub(super) async fn load_groups(
     });
     let byte_count = partitions.iter().flat_map(|plan| plan.groups.values()).map(|group| group.byte_count).sum();
     target.progress.set_stage(RestoreStage::Loading, 0, byte_count);
-    let read_ahead_count = CONCURRENT_FILE_COUNT / partitions.len().clamp(1, CONCURRENT_PARTITION_COUNT);
+    // This includes the file that is being sent.
+    let read_ahead_count = (CONCURRENT_FILE_COUNT / partitions.len().max(1)).max(2);
     let mut tasks = JoinSet::<Result<()>>::new();
     for plan in partitions {
         if tasks.len() == CONCURRENT_PARTITION_COUNT {
