@@ -14,6 +14,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The stall of a takeover](protocol/takeover-preparation.md)
 - [Verdicts that no delay can produce](protocol/false-verdicts.md)
 - [The work after a heal](protocol/heal-storm.md)
+- [What delays payments in a catch-up](protocol/catch-up-timeline.md)
 - [Heartbeats in a large cluster](protocol/heartbeats.md)
 - [A late mount, and a flag that is left in place](protocol/late-mounts.md)
 - [The record of a node (R17)](protocol/node-record.md)
