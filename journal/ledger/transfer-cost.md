@@ -46,6 +46,34 @@ Change 2 has unsafe code, so it should be measured alone on a quiet machine, and
 | Completed calls (1,000/s) | 59, 62 | 63, 46 | 64, 54 | 60, 59 | 57, 51 |
 | Steal time (%) | 2.1, 1.3 | 0.8, 23 | 1.1, 15 | 2.6, 10 | 3.5, 4.9 |
 
+## Credits that yield to calls (not merged)
+
+These changes are on the branch `transfer-deferral`, which passed 2,000 seeds with transfers but came too late for 0.5.0.
+
+| Change | Design |
+|---|---|
+| Deferral | A group's deliveries and expiries wait for the entry of its next call, for at most ten average iterations or 50 ms, and share its replication. |
+| Throttle | While calls wait, a link has 64 credits in flight. |
+| Early return | An overloaded leader returns the leadership without `leader_return_delay`, and four times as fast. The branch lacks it. |
+| Lookups, in all rows below | Interpolation in the outbox, rows that are kept between the rounds of a lookup, and timers of closed holds that are deleted up to 4 s early. Not measured alone. |
+
+Single runs of 23 s with a cut of 8 s, on 32 cores, without LTO or a snapshot. None had a violation. The steal time makes the comparison weak.
+
+| Variant | Rate | Failed calls | Paired after (s) | Most pending credits | Steal (%) |
+|---|---|---|---|---|---|
+| None | 150,000 | 614,288 | 10.6 | 277,661 | 0.4 |
+| Deferral, early return | 150,000 | 405,476 | 10.3 | 440,005 | 8.1 |
+| Deferral, throttle | 150,000 | 589,225 | 12.2 | 880,825 | 4.0 |
+| All three | 150,000 | 664,617 | 13.3 | 817,500 | 12 |
+| All three | 75,000 | 0 | 2.0 | 20,391 | 0.4 |
+
+The last row had a p99 of 10 ms when healthy, 35 on one copy and 33 in the catch-up. At 150,000/s with the deferral, the healthy p99 was 22 to 134 ms, and a trial balance took 14 s at 16% of steal.
+
+The guess that a strict priority of calls ends the failures was wrong. On a busy machine the debits alone saturated a shard's thread at about 36,000 calls/s, and the cut gives each 41,000.
+Postponed credits also cost more, since they read their channel's row. So the throttle is dropped.
+
+Leaders in both racks would use all eight threads, but that cannot be undone during the cut. By estimate the outboxes are then full within 80 s and reject nearly every transfer, so it was not tried.
+
 ## Not built
 
 - A trial balance still builds the records of its scans on the shard's thread (`shard/disk_reads.rs`), although reads use `UnbuiltReadReply`. Its last step reads the whole log since the scan, and it does not yield to payments.
