@@ -12,6 +12,10 @@ impl Group {
         if self.is_locked_for_restore() {
             return None;
         }
+        // A backup takes the entry before the mark for the last one that the recovery has kept.
+        if !context.channels.unlogged_marks.is_empty() {
+            self.log_recovery_mark(context);
+        }
         self.append_command_unchecked(context, command)
     }
 
@@ -28,7 +32,11 @@ impl Group {
 
     /// Like [`Self::append_command`], also while a restore has locked the group.
     #[inline]
-    pub(super) fn append_command_unchecked(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
+    pub(in crate::group) fn append_command_unchecked(
+        &mut self,
+        context: &mut ShardContext,
+        command: Bytes,
+    ) -> Option<LogIndex> {
         let index = self
             .step_replica(context, |replica, step_context| replica.append_command(step_context, command.clone()))
             .ok()?;

@@ -136,7 +136,7 @@ impl Group {
     /// Does the work that new deliveries, commits and copies allow.
     #[inline]
     pub(super) fn advance_ledger(&mut self, context: &mut ShardContext) {
-        if !context.channels.unlogged_marks.is_empty() {
+        if !context.channels.unlogged_marks.is_empty() && self.can_serve_calls(context) {
             self.log_recovery_mark(context);
         }
         if self.ledger.is_some() {

@@ -33,13 +33,14 @@ impl Group {
         }
     }
 
-    pub(super) fn log_recovery_mark(&mut self, context: &mut ShardContext) {
+    #[cold]
+    pub(in crate::group) fn log_recovery_mark(&mut self, context: &mut ShardContext) {
         if context.channels.unlogged_marks.contains_key(&self.id)
-            && self.can_serve_calls(context)
+            && !self.is_locked_for_restore()
             && let Some(mark) = self.find_recovery_mark(context)
         {
             let command = context.encoder.encode_recovery_mark(&mark);
-            if self.append_command(context, command).is_some() {
+            if self.append_command_unchecked(context, command).is_some() {
                 context.channels.unlogged_marks.remove(&self.id);
             }
         }
