@@ -50,12 +50,19 @@ A snapshot between a loss and its recovery took one group from the lost history,
 | Exclude up to the generation, which is the Unix time of the recovery | One wrong clock would withhold all later snapshots. |
 | **Exclude from the last surviving entry to the next entry** | Needs only the group's log. It also excludes the outage of a recovery that lost nothing. |
 
+In 1 of 20 runs of `restore_under_faults.py` the outage was still offered, probably because a waiting call was logged before the mark. `append_command` now logs a pending mark first.
+
 A logical time that is ahead of the recovery, or a mark that was never logged, can still mix both. The group then gets a mark without a time of loss, and the repair reads its whole log.
 
 ## Clients before the first step
 
 The retry of a paid transfer got `OVERDRAFT` from the empty cluster. Locking the groups at the end of `cluster init` would leave the seconds of the first elections, so the flag is in the metadata.
 A restore still accepts a cluster without it, with a warning: a refusal cannot undo earlier answers, and would make an operator wipe every node during a disaster.
+
+## Rate
+
+Single runs on a busy machine, with 1,030 MB, 8 nodes on tmpfs and 4,000 groups. The first took 24.1 s. A node used only 6 CPU seconds and the command 43, mostly to decode each file twice on one thread.
+Four threads per file, parallel checks, 8 partitions at a time instead of 4, and no decoding in the plan gave 11.4 s together, or 90 MB/s against the target of 200. The load peaked at 244 MB/s, and the check and the last steps take half of the time.
 
 ## What was left out
 

@@ -138,8 +138,8 @@ class BackupRun(ScenarioRun):
 
 
 @contextlib.contextmanager
-def create_run(node_count, seed, settings=()):
-    with LocalCluster(node_count, GROUP_COUNT, ["shard.preferred_rack=rack-a", *settings]) as cluster:
+def create_run(node_count, seed, settings=(), group_count=GROUP_COUNT):
+    with LocalCluster(node_count, group_count, ["shard.preferred_rack=rack-a", *settings]) as cluster:
         run = BackupRun(cluster, seed)
         try:
             yield run
