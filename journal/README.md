@@ -137,6 +137,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Outside check of backup, restore and consumers](checks/outside-check-of-backup.md)
 - [An outside check of retained tails and the repair of channels](checks/outside-check-of-repair.md)
 - [Outside checks of 0.5](checks/outside-checks-0.5.md)
+- [The last outside check of 0.5.0](checks/final-check-0.5.md)
 - [Review of the protocol changes of 0.5.0](checks/review-of-protocol-0.5.md)
 - [The deterministic simulation](checks/simulation.md)
 - [Measuring and checking transfers](checks/transfer-benchmark.md)

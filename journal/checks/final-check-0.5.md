@@ -34,6 +34,39 @@ The script first reported a difference after the restore, because it compared th
 **After a disk was full for 6 to 8 s, four of five pairings took 19 to 22 s**, against about 1 s after a kill of that length. The groups rejoined at about 10 per second, after their first snapshot transfers had been refused.
 The cause is not diagnosed, and the machine was busiest then.
 
+## At 0bec25ef
+
+| Check | Result |
+|---|---|
+| Histories, 9 on each store | 27 of 27 pass |
+| The audit with every scenario and transfers | No violation |
+| `scripts/tail-faults` | 41 of 41 pass |
+| Scenarios of `transfers_under_faults.py` | 7 of 7 pass, and `add_without_transfer` fails as it must |
+| `rack-cut` and `forgotten-leader` at 4,000 groups | No violation, and all groups paired. At a load average of up to 150, **77% and 50% of the calls failed**, so these runs show only safety. |
+| `rack-cut-late-witness` | No violation or failed call. The stall was 19.6 s, and in a second run 8.4 s beside 17.9 s of 0.4.0. 0.3.0 had 3.3 s. |
+
+The soak with seed 3:
+
+```
+87 faults, {'violation_count': 0, 'verified_records': 7786262, 'verified_reads': 97027, 'verified_repeats': 143413, 'verified_snapshots': 31, 'unverified_records': 0}
+node_rss_mb        229.5    296.5    328.6    332.8    339.3    339.8
+witness_rss_mb      30.4     30.8     31.9     32.3     32.2     31.8
+backup_rss_mb       98.4    116.9    116.4    118.6    118.5    117.7
+disk_mb           1066.4   1200.4   1210.6   1198.7   1205.9   1200.8
+load_average       209.4    113.6     24.0     16.5     21.9     16.8
+p99_ms             339.2     10.7      2.5      2.8      2.7      2.8
+original: {"logical_time":1799524970584,"account_count":100601,"balance_sum":0,"held_sum":0,"rejected_sum":0,"in_transit_sum":0,"total":0}
+restored 600 groups with 52481070 offsets to the snapshot at 2027-01-09T20:02:52.706Z, on two copies
+restored: {"logical_time":1799524994896,"account_count":100601,"balance_sum":0,"held_sum":0,"rejected_sum":0,"in_transit_sum":0,"total":0}
+```
+
+## One bug
+
+At f0aec4ea, 19 of 20 runs of `restore_under_faults.py` passed. In one, the backup offered the times between a loss and its recovery, whose snapshots can mix both histories.
+A recovered leader served its waiting calls before it logged the recovery mark. baa6074b logs the mark first. The checks above precede it, and the parallel decoding of 830a1e6a.
+
+That scenario had restored a time of the outage, which 8e96c5c1 no longer offers. It now requires that gap, and restores both its ends.
+
 ## Changes to the history checker
 
 It was written for earlier releases, and is not in the repository. With the first change, it judged all 61 applicable doctored histories correctly.
@@ -54,7 +87,7 @@ All verdicts come from reading, unless a table above has a run.
 | `recover` waits 5 s for leaders | It narrows the race. After a longer outage the repair is still skipped with a warning. |
 | A `delta` beyond 2^52 needs `read` | It ends the search by refused calls. By reading, a name with `credit` can still raise a balance to its limit with applied adds, and so compute it. The log shows those adds. |
 | The second relay, relays from format version 5, and the grants of `Reconcile` | Correct. A write goes to the second relay only if it is repeatable or was not applied. |
-| 8e96c5c1 (restores), fa23ec6f (captures) and 7e7a8319 (idle groups of a tick) | No defect found |
+| 8e96c5c1 (restores), fa23ec6f (captures), 7e7a8319 (idle groups of a tick), and 57633078 to 464d5c5f (threads and polls) | No defect found by reading. A run found [one](#one-bug) in the first. |
 
 | Changed test | Verdict |
 |---|---|
