@@ -6,15 +6,18 @@ Steps. The group is on nodes 0 and 1:
 2. The backup must fail. Write the lost keys again, delete the backup's cursor, and trim past the loss.
 3. Back up again, and restore into a new cluster.
 
-Expected: the restored cluster has the latest value of all 101 keys. Duration: about 55 s.
+Expected: the restored cluster has the latest value of all 101 keys. Duration: about 55 s. --control corrupts nothing.
 """
 
 import json
+import sys
 import tempfile
 
 from restore_support import create_run
 from storage_support import StorageCluster
 from support import get_leader, report_result, wait_until
+
+IS_CONTROL = "--control" in sys.argv
 
 
 def create_records(prefix):
@@ -31,14 +34,17 @@ with tempfile.TemporaryDirectory() as url, StorageCluster(node_count=4) as clust
     cluster.wait_until_files_are_stable()
     cluster.stop_process("node-1")
     for path in cluster.list_data_files(0):
-        if (position := path.read_bytes().find(b"settlement-050")) >= 0:
+        if not IS_CONTROL and (position := path.read_bytes().find(b"settlement-050")) >= 0:
             with open(path, "r+b") as data_file:
                 data_file.seek(position)
                 data_file.write(b"S")
     cluster.run_command("cluster", "move-group", 0, "--to", 3, *cluster.store_flags).check_returncode()
-    assert wait_until(lambda: "LOST OFFSETS" in cluster.run_command("cluster", "status").stdout, 30), "no lost range"
-    result = cluster.run_command("backup", "run", "--once", "--timeout", "3s", "--to", url)
-    assert result.returncode != 0, "the backup has succeeded without the lost entries"
+    if not IS_CONTROL:
+        assert wait_until(lambda: "LOST OFFSETS" in cluster.run_command("cluster", "status").stdout, 30), (
+            "no lost range"
+        )
+        result = cluster.run_command("backup", "run", "--once", "--timeout", "3s", "--to", url)
+        assert result.returncode != 0, "the backup has succeeded without the lost entries"
 
     cluster.append_records(0, create_records(b"rewritten"))
     with open(f"{url}/backup.json") as descriptor_file:
