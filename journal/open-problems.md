@@ -1,26 +1,25 @@
 # Open problems
 
-Every known fault, failing seed and missed target, with its figure. 0.5.0 is in progress, and format version 5 can still change.
+Every known fault, failing seed and missed target, with its figure.
 
-## Next steps for 0.5.0
+## Next steps
 
-1. **Wrong answers and outages of the restore, before any speed work** (`outside-check-of-backup.md`).
-   - A restore that is killed during its repair of channels reports "is complete" when repeated. The trial balance can be wrong until `credits repair --all`.
-   - In an unmerged simulation of restores, seed 384 expires a restored idempotency key after 1.84 s of a 2 s window. The suspect is a smaller `max_clock_offset` in the new cluster.
-     The simulator's two `restore.rs` files are not compiled yet.
-   - A restored group hides an unchecked recovery of the original. By reading, a snapshot near a recovery with a loss can mix both histories.
-   - Before the restore locks a new cluster, the retry of a paid transfer gets `OVERDRAFT` there.
-   - The first backup of a restored cluster can stall after a compaction, because `compute_compacted_offset` counts the restore's empty appends.
-   - By reading: a snapshot can include later cursor commits and producer expiries, and `credits repair` ignores `redacted`.
-2. **Checks.** The simulator does not run restores, and the rate of a restore is not measured (`scripts/measure-restore`). The mutation `backup-continues-a-lost-history` survives. A second reader is due for the testers' fixes of the restore, the repair and the access lists.
-   `.ci/run --release` has not run as a whole, and the reproductions have not run since tails were sealed at their budget.
-3. **Failover.** `authorizations-rack-cut` is slower in every phase than at decf5b06, and costs more CPU time. Find out why. Bisect the stall of `many-nodes` (suspects: 1b544a3d, and the `nice` that 2c1cee39 removed). In the catch-up the shards are about 92% busy, so
-   the cost of a payment limits it (`takeover-preparation.md`). Measure `block_cache.rs` alone, and remove it if it gains nothing (`transfer-cost.md`).
-4. **Scale.** `design-size` completes only with five times the default timers, and 33 to 56% of its calls fail, because the CAS service loses its majority in the cut.
-   Try the witness on its own disk (`design-size.md`). `scripts/run-machine` is ready for separate machines, which wait for that local run.
-5. **Transfers at 150,000/s** need more than eight shard threads (`shard-threads.md`). A trial balance does not yield to payments.
-6. **Structure.** Not built: private components in `ShardContext`, one source selection for repairs, `classify_disk` in the simulator, shared history rules, merged support
-   modules of the reproductions, and the fixtures of format 5. The cycle check covers only `crates/`, and the simulator has cycles through `event.rs` and `checker/history.rs`.
+1. **Wrong answers and outages, before any speed work.**
+   - Ages use the current `max_clock_offset`. After it is lowered, also by a restore, an idempotency key can expire early: once after 1.84 s of a 2 s window.
+   - `--histories --seed 2422` fails at fa23ec6f: a read from a time gets an unjustified `OFFSET_OUT_OF_RANGE`. Not diagnosed.
+   - `backup_stalls_after_lost_entries`: the documented remedy for entries that both copies lost before their backup fails.
+   - A backup's snapshot can mix two histories if a logical time is ahead of a recovery, or its first leader dies before it logs the mark. The restore's repair covers those channels.
+   - Snapshots from before a backup's first run can include later cursor commits and producer expiries. A cluster without `--for-restore` answers as an empty ledger until it is locked.
+   - After a disk was full for 6 to 8 s, 4 of 5 pairings took 19 to 22 s.
+2. **Checks that did not run on the final code.** `checks/final-check-0.5.md` has those that did, and the reviews of most changed tests below.
+   - The 100,000 seeds, the storage seeds, the long model scenarios and the fuzzers. The simulator does not run restores, and its two `restore.rs` files are not compiled.
+   - `.ci/run --release` as a whole. At c7a5e463, 887 of 903 reproduction runs passed and 14 failed as expected. `many_groups` led to a fix, and the control of `unary_retries_collapse_node` got 68% instead of 80% on a busy machine.
+   - **Every published figure is from an earlier commit**, and the README has no chart. The change of threads in 7cdb81c5 was timed only in single runs of a prototype (`node/shared-thread.md`).
+3. **Failover.** The hung rack decides the p99 of the catch-up (`protocol/catch-up-timeline.md`). Shortened alternating runs showed no regression of the latency against decf5b06. That of `many-nodes` is not bisected.
+4. **Scale.** `design-size` completes only with five times the default timers, and 33 to 56% of its calls fail (`cluster/design-size.md`). 0.5.0 has never run on separate machines.
+5. **Transfers at 150,000/s** need more than eight shard threads (`ledger/transfer-cost.md`). A trial balance does not yield to payments. A restore reached 90 MB/s of 200, in one run on a busy machine.
+6. **Structure.** Not built: private components in `ShardContext`, one source selection for repairs, `classify_disk` in the simulator, and shared history rules.
+   The cycle check covers only `crates/`, and the simulator has cycles through `event.rs` and `checker/history.rs`.
 
 Latencies are p99 in ms. Figures are medians of three quiet runs, and those marked ~ are single, shortened, from a busy machine or from an earlier commit.
 
@@ -75,12 +74,12 @@ A proof is two executions that no process can tell apart.
 ## New in 0.5.0, without a failing test
 
 - **A recovery with a loss reverses credits** instead of restoring their debits, which can overdraw a payee. After a trim or corruption inside the lost range, the repair
-  is incomplete and exits with 1, and the trial balance can stay wrong. A replayed credit is decided again. A killed `credits repair --json` prints no reversal.
-- A holding cursor, such as the backup's, blocks trims on a full disk too. Entries that both copies lost before their backup stop all later snapshots, and the remedy is untested.
-  `backup verify` accepts a complete older state. parquet 60.3.0 overflows on a crafted file with a valid checksum. `cluster status` shows no unfinished restore.
+  is incomplete and exits with 1, and the trial balance can stay wrong. A replayed credit is decided again.
+- A holding cursor, such as the backup's, blocks trims on a full disk too. Entries that both copies lost before their backup stop all later snapshots.
+  `backup verify` accepts a complete older state. parquet 60.3.0 overflows on a crafted file with a valid checksum.
 - A silent leader stalls a consumer for about 1 s. A group that restarts empty loses its cursors. A late commit recreates a deleted cursor.
 - A node that misses a change of an access list applies the old one until it reaches the witness. All names share idempotency keys and hold IDs.
-  A name that may debit can find a balance from overdrafts. The capture of a whole hold is no row of a statement.
+  A name that may debit can find a balance from overdrafts. A capture is no row of a statement if the payer's key has no balance.
 - **Loss windows of tails**, as in a pair: a survivor that is reverted with its memory and does not reach its holder, and a takeover of writes from a holder that is reverted with its marker.
 - `tail_protected` is revoked when the holder fails, until the backfill ends. Retained tails keep their space on a full holder. A recovery from several tails needs `--accept-data-loss`.
 - A lost survivor whose holder loses power before it seals the tail needs `--accept-data-loss`. A clone that wins the node record blocks

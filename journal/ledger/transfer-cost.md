@@ -48,7 +48,7 @@ Change 2 has unsafe code, so it should be measured alone on a quiet machine, and
 
 ## Credits that yield to calls (not merged)
 
-These changes are on the branch `transfer-deferral`, which passed 2,000 seeds with transfers but came too late for 0.5.0.
+These changes passed 2,000 seeds with transfers, and are not merged.
 
 | Change | Design |
 |---|---|
