@@ -1,4 +1,4 @@
-# Covered by: snapshot_excludes_a_later_trim_of_an_idle_group
+# Covered by: snapshot_excludes_a_later_cursor_commit_and_trim_of_an_idle_group
 """A restore to a time before a mistaken trim lacks the trimmed records.
 
 Steps:
