@@ -14,8 +14,13 @@ Every known fault, failing seed and missed target, with its figure.
 2. **Checks that did not run on the final code.** `checks/final-check-0.5.md` has those that did, and the reviews of most changed tests below.
    - The 100,000 seeds, the storage seeds, the long model scenarios and the fuzzers. The simulator does not run restores, and its two `restore.rs` files are not compiled.
    - `.ci/run --release` as a whole. At c7a5e463, 887 of 903 reproduction runs passed and 14 failed as expected. `many_groups` led to a fix, and the control of `unary_retries_collapse_node` got 68% instead of 80% on a busy machine.
+   - The recovery marks and seals of 8e96c5c1 and baa6074b are not in the model. Their tests were not seen to fail without the fixes, no test forces the race of baa6074b,
+     and the mutation `backup-continues-a-lost-history` was not run again.
+   - Changed without a second reader: `lose_backed_up_entries` now requires the gap in the snapshots, and `transfer_model.rs` expects the row of a capture.
+     After it failed, `many_groups` got a wait before its kill, which was reviewed but not run. New reproductions ran fewer than 20 times.
    - **Every published figure is from an earlier commit**, and the README has no chart. The change of threads in 7cdb81c5 was timed only in single runs of a prototype (`node/shared-thread.md`).
 3. **Failover.** The hung rack decides the p99 of the catch-up (`protocol/catch-up-timeline.md`). Shortened alternating runs showed no regression of the latency against decf5b06. That of `many-nodes` is not bisected.
+   On a busy node, the joint campaign after a hung rack never starts. On a busy machine, `rack-cut-late-witness` stalled for 19.6 and 8.4 s, and 0.4.0 for 17.9 s.
 4. **Scale.** `design-size` completes only with five times the default timers, and 33 to 56% of its calls fail (`cluster/design-size.md`). 0.5.0 has never run on separate machines.
 5. **Transfers at 150,000/s** need more than eight shard threads (`ledger/transfer-cost.md`). A trial balance does not yield to payments. A restore reached 90 MB/s of 200, in one run on a busy machine.
 6. **Structure.** Not built: private components in `ShardContext`, one source selection for repairs, `classify_disk` in the simulator, and shared history rules.
