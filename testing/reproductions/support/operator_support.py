@@ -1,10 +1,11 @@
 """A ProcessCluster that can gain nodes, and helpers for the scripts that test operator commands."""
 
+import shutil
+import signal
 import sys
 import time
 
-
-from support import TWINLOG, ProcessCluster, append_with_retries, create_stub, log_pb2, wait_until
+from support import TWINLOG, ProcessCluster, append_with_retries, create_payment, create_stub, grpc, log_pb2, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -76,3 +77,61 @@ class OperatorCluster(ProcessCluster):
         applied_path.unlink(missing_ok=True)
         self.set_faults(node_id, faults)
         assert wait_until(applied_path.exists, 10, 0.001), f"node {node_id} has not applied its faults after 10 s"
+
+
+class PaymentCluster(OperatorCluster):
+    def create_stubs(self):
+        """Returns a stub for each running node."""
+        return [
+            create_stub(address)
+            for node_id, address in enumerate(self.endpoints)
+            if f"node-{node_id}" in self.processes
+        ]
+
+    def send_payment(self, group, timeout_s=20, min_copies=0):
+        """Adds 1 to the balance of alice in group. Returns the reply, or None after timeout_s."""
+        request = create_payment(group)
+        request.min_copies = min_copies
+        try:
+            return append_with_retries(self.create_stubs(), request, timeout_s, 1)
+        except grpc.RpcError:
+            return None
+
+    def get_balance(self, group):
+        """Returns the balance of alice in group, or None if the group does not answer."""
+        result = self.run_command("get", "--group", group, "alice", "--timeout", "10s")
+        if result.returncode:
+            return 0 if "not found" in result.stderr or "absent" in result.stderr else None
+        return int(result.stdout.split()[-1])
+
+    def find_single_copy_group(self, group):
+        return next((row for row in self.get_status()["single_copy_groups"] if row["group"] == group), None)
+
+    def wait_until_protected(self, group):
+        """Sends payments until one is protected by a tail, and returns the status row of group."""
+        assert wait_until(lambda: getattr(self.send_payment(group), "tail_protected", False), 30), (
+            f"no payment of group {group} is protected by a tail after 30 s"
+        )
+        return wait_until(lambda: self.find_single_copy_group(group), 10)
+
+    def terminate_node(self, node_id):
+        process = self.processes[f"node-{node_id}"]
+        process.send_signal(signal.SIGTERM)
+        process.wait(30)
+        self.stop_process(f"node-{node_id}")
+
+    def erase_node(self, node_id):
+        """Kills node_id, and deletes its data directory and its restart marker."""
+        self.stop_process(f"node-{node_id}", delete_marker=True)
+        shutil.rmtree(self.directory / f"node-{node_id}")
+
+    def replace_witness_store(self):
+        """Restarts the CAS service on empty directories."""
+        for index in range(3):
+            self.stop_process(f"witness-{index}", delete_marker=True)
+            shutil.rmtree(self.directory / f"witness-{index}")
+        for index in range(3):
+            self.start_witness(index)
+
+    def is_safe_to_stop(self, node_id):
+        return self.run_command("cluster", "status", "--safe-to-stop", node_id).returncode == 0

@@ -6,15 +6,11 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support import TWINLOG, LocalCluster, log_pb2
+from support import TWINLOG, LocalCluster, get_unix_ms, log_pb2
 from transfers_support import ACCOUNTS, CLIENT_COUNT, GROUP_COUNT, Operation, ScenarioRun
 
 # Seals and credits raise a logical time above the clock by a few milliseconds.
 MAX_LOGICAL_TIME_SKEW_MS = 100
-
-
-def get_unix_ms():
-    return time.time_ns() // 10**6
 
 
 class BackupRun(ScenarioRun):

@@ -1,8 +1,14 @@
-"""A two-node cluster whose data directories can have file systems of their own, and helpers for storage faults."""
+"""Clusters whose data directories can have file systems of their own, and helpers for storage faults."""
 
 import os
+import random
+import re
+import shutil
 import subprocess
 import time
+from pathlib import Path
+
+from rollback_support import FaultCluster, create_cut_rule
 
 from support import ProcessCluster, create_stub, get_error_name, grpc, log_pb2, wait_until
 
@@ -139,3 +145,88 @@ class StorageCluster(ProcessCluster):
             return time.monotonic() - state["since"] >= stable_s
 
         assert wait_until(is_stable, timeout_s), f"the data files still change after timeout_s={timeout_s}"
+
+
+class DiskCluster(FaultCluster):
+    def __init__(self, node_count=4, settings=()):
+        super().__init__(node_count, [part for setting in settings for part in ("--set", setting)])
+        self.node_ids, self.mounted_names = range(node_count), []
+        self.stubs = [create_stub(address) for address in self.endpoints]
+
+    def __exit__(self, *arguments):
+        for name in list(self.processes):
+            self.stop_process(name)
+        for name in self.mounted_names:
+            subprocess.run(["umount", "--lazy", self.directory / name])
+        super().__exit__(*arguments)
+
+    def mount_tmpfs(self, name, size_mib):
+        (self.directory / name).mkdir()
+        subprocess.check_call(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", self.directory / name])
+        self.mounted_names.append(name)
+
+    def get_free_bytes(self, name):
+        return shutil.disk_usage(self.directory / name).free
+
+    def fill_disk(self, name, free_bytes):
+        """Allocates all but free_bytes, as another program would."""
+        path = self.directory / name / "other-program" / "filler"
+        path.parent.mkdir(exist_ok=True)
+        with open(path, "ab") as filler:
+            while (byte_count := min(self.get_free_bytes(name) - free_bytes, 16 * MIB)) > 0:
+                try:
+                    os.posix_fallocate(filler.fileno(), os.path.getsize(path), byte_count)
+                except OSError:
+                    break
+
+    def delete_filler(self, name):
+        (self.directory / name / "other-program" / "filler").unlink(missing_ok=True)
+
+    def set_rack_cut(self, is_cut):
+        for node_id in self.node_ids:
+            other_ids = self.node_ids[1 - node_id % 2 :: 2]
+            remotes = [
+                address for other in other_ids for address in (self.get_peer_address(other), self.endpoints[other])
+            ]
+            self.set_faults(node_id, {"links": [create_cut_rule(remotes)] if is_cut else []})
+
+    def get_peak_rss_mib(self, name):
+        return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.processes[name].pid}/status").read_text())[1]) >> 10
+
+    def list_placements(self):
+        groups = self.call_with_retries("GetMetadata", log_pb2.GetMetadataRequest()).groups
+        return [(group.primary_node_id, group.secondary_node_id) for group in groups]
+
+    def call_with_retries(self, method_name, request, timeout_s=30, node_ids=None):
+        deadline = time.monotonic() + timeout_s
+        while True:
+            try:
+                return getattr(self.stubs[random.choice(node_ids or self.node_ids)], method_name)(request, timeout=3)
+            except grpc.RpcError as error:
+                is_transient = get_error_name(error) in ("UNAVAILABLE", "DEADLINE_EXCEEDED", "OVERLOADED", "NOT_LEADER")
+                if not is_transient or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.05)
+
+    def send_batch(self, node_id, requests, timeout_s=3):
+        """Returns the CallReply of each of the AppendRequests, or None where no reply has arrived."""
+        calls = [
+            log_pb2.Call(id=index + 1, timeout_ms=int(timeout_s * 1000), append=it) for index, it in enumerate(requests)
+        ]
+        messages, replies = [log_pb2.BatchRequest()], [None] * len(requests)
+        message_bytes = 0
+        for call in calls:
+            if (message_bytes := message_bytes + call.ByteSize()) > MIB:
+                messages.append(log_pb2.BatchRequest())
+                message_bytes = call.ByteSize()
+            messages[-1].calls.append(call)
+        try:
+            for message in self.stubs[node_id].Batch(iter(messages), timeout=timeout_s + 1):
+                for reply in message.replies:
+                    replies[reply.id - 1] = reply
+        except grpc.RpcError:
+            pass
+        return replies
+
+    def read_log(self, name):
+        return (self.directory / f"{name}.log").read_text(errors="replace")

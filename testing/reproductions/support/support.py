@@ -4,7 +4,7 @@ Run a script from the project's root, with a Python that has grpcio and grpcio-t
 
     TWINLOG=target/release/twinlog PYTHONPATH=testing/reproductions/support python3 testing/reproductions/AREA/NAME.py
 
-The stubs are generated from ./proto. $TWINLOG_0_4 is the binary of release 0.4.0. cc, etcd and minio come from PATH.
+The stubs are generated from ./proto. $TWINLOG_0_N is the binary of release 0.N.0. cc, etcd and minio come from PATH.
 The last line of a script starts with PASS (exit status 0), FAIL (1: the fault exists) or ERROR (2: a step did not complete).
 All files are in temporary directories, which are deleted at exit. KEEP_CLUSTER_DIRECTORY=1 keeps the data and the logs.
 """
@@ -29,6 +29,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPT_NAME = Path(sys.argv[0]).stem
+IS_CONTROL = "--control" in sys.argv
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 FINAL_STATUS_NAMES = ("FAILED_PRECONDITION", "INVALID_ARGUMENT", "NOT_FOUND", "PERMISSION_DENIED")
 CHANNEL_OPTIONS = [
@@ -55,6 +56,10 @@ def report_exception(exception_type, exception, stack_trace):
 
 def raise_interrupt(signal_number, _):
     raise KeyboardInterrupt(f"received signal {signal_number}")
+
+
+def get_unix_ms():
+    return time.time_ns() // 10**6
 
 
 def find_binary(variable_name):

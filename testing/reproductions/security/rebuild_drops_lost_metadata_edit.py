@@ -1,0 +1,61 @@
+# Expected failure: the bug is open.
+"""After `rebuild-store`, an unrelated grant to the same name makes a withdrawn grant permanent again.
+
+Steps, on 2 nodes with TLS and default settings:
+1. Grant `points` the right to read `loyalty/`. Kill node 1, and withdraw that grant. Node 0 denies the name.
+2. Kill node 0, and empty the store. Start node 1, and run `rebuild-store`.
+3. Grant `points` the right to credit `bonus/`. --control does this after step 4.
+4. Start node 0, which has cached the withdrawal.
+
+Expected: both nodes deny the read of `loyalty/1`. Duration: about 40 s.
+"""
+
+import json
+import time
+
+from access_support import call_method, is_denied
+from api_support import TlsCluster
+from command_support import run_printed_command
+from support import IS_CONTROL, log_pb2, log_pb2_grpc, report_result, wait_until
+
+
+def is_read_denied(node_id):
+    stub = log_pb2_grpc.LogStub(cluster.create_channel(node_id, "points"))
+    result = call_method(stub.Get, log_pb2.GetRequest(group=0, keys=[b"loyalty/1"]))
+    assert is_denied(result) or isinstance(result, log_pb2.GetReply), f"node {node_id} answers {result}"
+    return is_denied(result)
+
+
+def inject_fault(kind, target):
+    return json.loads(cluster.inject_fault(kind, "--target", target, "--json"))["id"]
+
+
+def grant_credit():
+    run_printed_command(cluster, "cluster", "access", "grant", "points", "credit", "--prefix", "bonus/")
+
+
+with TlsCluster() as cluster:
+    cluster.issue_certificate("points", "client")
+    cluster.run_command("cluster", "access", "grant", "points", "read", "--prefix", "loyalty/")
+    assert not is_read_denied(0), "node 0 denies the granted read"
+    node_1_fault_id = inject_fault("kill", "node:1")
+    run_printed_command(cluster, "cluster", "access", "withdraw", "points", "read", "--prefix", "loyalty/")
+    assert is_read_denied(0), "node 0 has not applied the withdrawal"
+    inject_fault("kill", "node:0")
+    for fault_id in (inject_fault("wipe", "witness"), node_1_fault_id):
+        cluster.run_command("local", "heal", "--id", fault_id)
+    time.sleep(3)
+    run_printed_command(cluster, "cluster", "rebuild-store", "--timeout", "3s")
+    if not IS_CONTROL:
+        grant_credit()
+    cluster.run_command("local", "heal")
+    time.sleep(3)
+    run_printed_command(cluster, "cluster", "rebuild-store")
+    cluster.run_command("cluster", "status", "--wait-paired", "60s")
+    if IS_CONTROL:
+        grant_credit()
+    wait_until(lambda: is_read_denied(0) and is_read_denied(1), 20, 1)
+    allowing_ids = [node_id for node_id in range(2) if not is_read_denied(node_id)]
+    run_printed_command(cluster, "cluster", "access", "list")
+
+report_result("no node allows the withdrawn read", f"the nodes {allowing_ids} allow it", not allowing_ids)
