@@ -15,11 +15,13 @@ pub enum StoredVersion {
     V4 = 4,
     /// Release 0.5.
     V5 = 5,
+    /// Release 0.6.
+    V6 = 6,
 }
 
 impl StoredVersion {
     /// Every version that this release decodes, in ascending order.
-    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
+    pub const ALL: [Self; 6] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6];
 
     /// Returns the number that stands for this version in files.
     pub const fn get_number(self) -> u32 {
@@ -54,15 +56,17 @@ pub enum ClusterVersion {
     V4 = 4,
     /// Release 0.5.
     V5 = 5,
+    /// Release 0.6.
+    V6 = 6,
 }
 
 impl ClusterVersion {
     /// The oldest version at which this release can run.
     pub const OLDEST: Self = Self::V4;
     /// The version of a new cluster, and of a cluster after `twinlog cluster finalize-upgrade`.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
     /// Every version at which this release can run, in ascending order.
-    pub const ALL: [Self; 2] = [Self::V4, Self::V5];
+    pub const ALL: [Self; 3] = [Self::V4, Self::V5, Self::V6];
 
     /// Returns the number that stands for this version in files and messages.
     pub const fn get_number(self) -> u32 {

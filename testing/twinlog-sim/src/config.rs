@@ -135,6 +135,8 @@ impl SimulationConfig {
         config.retention.idempotency_window_ms = choose(random, &[0, 200, 2000]);
         if seed % 4 == 3 {
             config.format_version = ClusterVersion::OLDEST;
+        } else if seed % 8 == 5 {
+            config.format_version = ClusterVersion::V5;
         }
         config
     }

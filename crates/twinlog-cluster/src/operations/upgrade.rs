@@ -111,22 +111,22 @@ mod tests {
 
     #[test]
     fn every_old_or_silent_node_blocks_the_upgrade_and_is_named() {
-        let reports = [(0, create_report(0, 1, 5)), (1, create_report(1, 4, 4)), (2, Err("refused".into()))].into();
+        let reports = [(0, create_report(0, 1, 6)), (1, create_report(1, 5, 5)), (2, Err("refused".into()))].into();
         let mut metadata = create_metadata(1);
         let message = raise_format_version(&mut metadata, &reports).unwrap_err().to_string();
-        assert!(message.contains("node 1 runs twinlog 0.4.0") && message.contains("node 2 does not answer (refused)"));
+        assert!(message.contains("node 1 runs twinlog 0.5.0") && message.contains("node 2 does not answer (refused)"));
         assert!(!message.contains("node 0"), "{message}");
         assert_eq!(metadata, create_metadata(1));
     }
 
     #[test]
     fn version_rises_once() {
-        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 5))).collect();
+        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 6))).collect();
         let mut metadata = create_metadata(2);
-        for previous_version in [2, 5] {
-            let expected = Finalization { previous_version, format_version: 5 };
+        for previous_version in [2, 6] {
+            let expected = Finalization { previous_version, format_version: 6 };
             assert_eq!(raise_format_version(&mut metadata, &reports).unwrap(), expected);
-            assert_eq!(metadata, create_metadata(5));
+            assert_eq!(metadata, create_metadata(6));
         }
     }
 
@@ -145,7 +145,7 @@ mod tests {
     #[test]
     fn node_with_a_higher_limit_than_the_store_blocks_the_upgrade() {
         let retention = Some(twinlog_proto::v1::RetentionPolicy { max_age_ms: 8, ..Default::default() });
-        let mut reports: NodeReports = (0..3).map(|node_id| (node_id, create_report(node_id, 4, 5))).collect();
+        let mut reports: NodeReports = (0..3).map(|node_id| (node_id, create_report(node_id, 4, 6))).collect();
         crate::test_support::get_node(&mut reports, 1).retention = Some(Default::default());
         let error =
             raise_format_version(&mut ClusterMetadata { retention, ..create_metadata(3) }, &reports).unwrap_err();

@@ -117,11 +117,11 @@ impl Fixture {
     async fn finalize_upgrade(&self) {
         let output = self.cluster.require_success(Current, FINALIZE_COMMAND).await;
         let expected_text = match self.format_version {
-            5 => "already has format version 5".to_owned(),
-            format_version => format!("from {format_version} to 5"),
+            6 => "already has format version 6".to_owned(),
+            format_version => format!("from {format_version} to 6"),
         };
         assert!(output.contains(&expected_text), "{output}");
-        assert_eq!(self.cluster.wait_until_paired("").await["format_version"], 5);
+        assert_eq!(self.cluster.wait_until_paired("").await["format_version"], 6);
     }
 
     pub async fn connect_client(&self) -> Client {
