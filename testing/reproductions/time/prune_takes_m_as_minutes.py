@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: age_of_a_snapshot_rejects_the_unit_m
 """`backup prune --before 1m` takes `m` as minutes, and permanently deletes all older snapshots without a confirmation.
 
 `cluster retention` rejects that unit, because operators write it for months.

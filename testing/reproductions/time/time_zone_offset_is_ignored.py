@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: every_time_argument_applies_the_utc_offset
 """`--from-time` and `--to-time` ignore the UTC offset of a time that has a fraction of a second.
 
 Steps:

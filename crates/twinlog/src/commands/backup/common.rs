@@ -1,8 +1,5 @@
 //! What the subcommands of `twinlog backup` share.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
-use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use twinlog_backup::{Backup, BackupStore, StoreOptions};
 
@@ -34,12 +31,4 @@ pub fn create_check_progress() -> impl Fn(u64, u64) + Sync {
         bar.set_length(file_count);
         bar.set_position(checked_count);
     }
-}
-
-/// Parses a UTC time in RFC 3339, or a duration before now, into Unix milliseconds.
-pub fn parse_time_or_age(text: &str) -> anyhow::Result<u64> {
-    let parse_age = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
-    let time = humantime::parse_rfc3339(text).ok().or_else(parse_age);
-    let time = time.context("expected a UTC time such as 2027-01-31T12:00:00Z, or an age such as 30d")?;
-    Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

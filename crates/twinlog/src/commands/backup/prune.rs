@@ -1,8 +1,9 @@
 //! `twinlog backup prune`.
 
-use super::common::{StoreArguments, create_check_progress, parse_time_or_age};
+use super::common::{StoreArguments, create_check_progress};
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
+use crate::time_arguments::parse_time_or_age;
 
 /// Permanently delete the files that only snapshots before a time need. Needs no cluster
 #[derive(clap::Args)]
@@ -10,7 +11,7 @@ pub struct Arguments {
     /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory
     #[arg(long, value_name = "URL")]
     from: String,
-    /// The earliest snapshot to keep: a UTC time such as 2027-01-31T12:00:00Z, or an age such as 30d
+    /// The earliest snapshot to keep: a time such as 2027-01-31T12:00:00Z, or an age such as 30d
     #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
     before: u64,
     #[command(flatten)]

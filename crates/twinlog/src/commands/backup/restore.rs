@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use twinlog_backup::{
@@ -13,11 +13,10 @@ use super::common::StoreArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::commands::data::repair::{RepairOptions, repair_channels};
 use crate::output::{print_json, print_line};
+use crate::time_arguments::parse_snapshot_time_ms;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// Rejects Unix seconds, which would restore the empty snapshot of 1970.
-const MIN_UNIX_MS: u64 = 100_000_000_000;
 
 /// Fill a new, empty cluster from a backup, or continue an interrupted restore
 ///
@@ -29,7 +28,8 @@ pub struct Arguments {
     #[arg(long, value_name = "URL")]
     from: String,
     /// Restore the snapshot at this time, in RFC 3339 or Unix milliseconds [default: the latest]
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    // An age is not accepted, because a repeated command must name the same snapshot.
+    #[arg(long, value_name = "TIME", value_parser = parse_snapshot_time_ms)]
     until: Option<u64>,
     /// Stop once a group has been unavailable, or on one copy, for this long
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
@@ -52,13 +52,6 @@ struct Report {
     duration_s: f64,
     /// Those that the repair has corrected.
     channels: Vec<serde_json::Value>,
-}
-
-/// An age is not accepted, because a repeated command must name the same snapshot.
-fn parse_time(text: &str) -> anyhow::Result<u64> {
-    let parse_date = || Some(humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64);
-    let time = text.parse().ok().filter(|time| *time >= MIN_UNIX_MS).or_else(parse_date);
-    time.context("expected a UTC time such as 2027-01-31T12:00:00Z, or Unix milliseconds")
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {

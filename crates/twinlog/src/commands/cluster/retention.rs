@@ -10,6 +10,7 @@ use twinlog_proto::v1::RetentionPolicy;
 use super::StoreArguments;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
+use crate::time_arguments::parse_age;
 
 const DAY_MS: u128 = 86_400_000;
 
@@ -34,7 +35,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 pub struct RetentionArguments {
     /// Drop records that are older than this, such as 90d. 0s turns the limit off
-    #[arg(long, value_name = "DURATION", value_parser = parse_limit)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_age)]
     retention_age: Option<Duration>,
     /// Drop a group's oldest records beyond this size, such as 20GB. 0 turns the limit off
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -44,16 +45,8 @@ pub struct RetentionArguments {
     idempotency_window: Option<Duration>,
 }
 
-fn parse_limit(text: &str) -> anyhow::Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
-    ensure!(duration.is_zero() || duration.as_millis() > 0, "the duration is below 1 ms");
-    let has_ambiguous_unit = text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m");
-    ensure!(duration.is_zero() || !has_ambiguous_unit, "the unit m means minutes: write min or months");
-    Ok(duration)
-}
-
 fn parse_window(text: &str) -> anyhow::Result<Duration> {
-    let window = parse_limit(text)?;
+    let window = parse_age(text)?;
     ensure!(!window.is_zero(), "0 could mean no window or no limit: write a duration, such as 1s or 100years");
     Ok(window)
 }
@@ -168,10 +161,10 @@ mod tests {
     #[test]
     fn unit_m_is_neither_accepted_nor_printed() {
         for text in ["6m", "1h 6m", "1h6m30s"] {
-            assert!(parse_limit(text).unwrap_err().to_string().contains("minutes"), "{text}");
+            assert!(parse_age(text).unwrap_err().to_string().contains("minutes"), "{text}");
         }
         for text in ["6min", "1h 6min 5ms", "90d"] {
-            assert_eq!(format_duration(parse_limit(text).unwrap()), text);
+            assert_eq!(format_duration(parse_age(text).unwrap()), text);
         }
     }
 }

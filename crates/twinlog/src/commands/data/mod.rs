@@ -35,6 +35,7 @@ use twinlog_client::{Client, Error, ErrorCode, Header};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{convert_stdout_error, open_buffered_stdout};
+use crate::time_arguments::parse_time_ms;
 
 const CONCURRENT_GROUP_COUNT: usize = 8;
 
@@ -62,22 +63,6 @@ impl CommonArguments {
 /// Returns the bytes of an argument, which need not be UTF-8.
 fn convert_to_bytes(argument: &OsString) -> Bytes {
     Bytes::copy_from_slice(argument.as_encoded_bytes())
-}
-
-/// Parses a time in UTC, and returns it as Unix milliseconds.
-fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
-    if let Ok(timestamp_ms) = text.parse() {
-        // A date without hyphens, or a time in seconds, would be a time before 1974.
-        anyhow::ensure!(
-            timestamp_ms == 0 || timestamp_ms >= 100_000_000_000,
-            "expected Unix milliseconds, or 2027-01-31"
-        );
-        return Ok(timestamp_ms);
-    }
-    let time = if text.contains(':') { text.to_owned() } else { format!("{text}T00:00:00Z") };
-    let time = humantime::parse_rfc3339_weak(&time).ok();
-    let time = time.context("expected a time in UTC, such as 2027-01-31 or 2027-01-31T08:00:00Z")?;
-    Ok(time.duration_since(std::time::UNIX_EPOCH)?.as_nanos().div_ceil(1_000_000) as u64)
 }
 
 fn parse_header(text: &str) -> anyhow::Result<Header> {
