@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: search_by_time_passes_appends_without_records_in_memory
 """After a restore from a base, `History` and `Read` convert a time into an offset below the trim point.
 
 1. Append 1,000 payments of one account, trim them, and wait for their compaction. Append 100 further payments.

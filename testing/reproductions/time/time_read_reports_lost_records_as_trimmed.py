@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: time_in_a_lost_range_that_includes_the_start_offset_is_lost_and_not_trimmed
 """A read from a time inside a lost range fails as trimmed, although the records from that time are lost and not trimmed.
 
 Steps, with default settings:

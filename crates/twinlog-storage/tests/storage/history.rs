@@ -45,11 +45,11 @@ impl TestNode {
         }
     }
 
-    fn find_offset_at_time(&mut self, timestamp_ms: u64) -> u64 {
+    pub fn find_offset_at_time(&mut self, timestamp_ms: u64) -> Result<u64, StorageError> {
         let lookup = self.storage.find_offset_at_time(GROUP, timestamp_ms).unwrap();
         let extract =
             |event: &Event| if let Event::OffsetFound { result, .. } = event { Some(result.clone()) } else { None };
-        self.wait_for_read(lookup, extract).unwrap()
+        self.wait_for_read(lookup, extract)
     }
 }
 
@@ -98,12 +98,31 @@ fn statements_have_every_retained_record_of_their_time_range_and_report_a_trim()
                 assert_eq!((statement.offsets, statement.error), (expected_offsets, None), "seed {seed}");
                 let expected_offset =
                     records.partition_point(|record| record.attributes.timestamp_ms < timestamps_ms.start);
-                let offset = node.find_offset_at_time(timestamps_ms.start) as usize;
+                let offset = node.find_offset_at_time(timestamps_ms.start).unwrap() as usize;
                 assert!(offset == expected_offset || (offset < expected_offset && expected_offset <= start_offset));
                 assert_eq!(statement.is_trimmed, offset < start_offset);
             }
         }
     }
+}
+
+/// Commits an append with `timestamp_ms` that takes `offset_count` offsets, and has records without keys if `has_records`.
+fn commit_append(node: &mut TestNode, log: &mut ModelLog, timestamp_ms: u64, offset_count: u64, has_records: bool) {
+    let offsets = log.get_next_offset()..log.get_next_offset() + offset_count;
+    let record = RecordRef { value: &[1; 100], ..RecordRef::default() };
+    let records = offsets.clone().filter(|_| has_records).map(|offset| (offset, record));
+    let command = CommandEncoder::default().encode_sparse_append(create_header(timestamp_ms, None), offsets, records);
+    node.commit_entry(GROUP, log.push_command(command));
+}
+
+#[test]
+fn search_by_time_passes_appends_without_records_in_memory() {
+    let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), StorageConfig::default(), 0);
+    let mut log = node.create_group(GROUP);
+    for (timestamp_ms, offset_count, has_records) in [(1000, 100, false), (1000, 1, true), (2000, 1, true)] {
+        commit_append(&mut node, &mut log, timestamp_ms, offset_count, has_records);
+    }
+    assert_eq!([1000, 1001, 2001].map(|timestamp_ms| node.find_offset_at_time(timestamp_ms).unwrap()), [0, 101, 102]);
 }
 
 #[test]

@@ -586,6 +586,18 @@ fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
 }
 
 #[test]
+fn time_in_a_lost_range_that_includes_the_start_offset_is_lost_and_not_trimmed() {
+    let mut pair = NodePair::new(100, create_config_with_one_segment());
+    pair.delete_segment_file(0, 99);
+    pair.salvage_and_transfer();
+    for (start_offset, expected) in [(1, Err(StorageError::Lost { group_id: GROUP, offsets: 0..100 })), (100, Ok(0))] {
+        let trim = pair.log.push_command(CommandEncoder::default().encode_trim(start_offset));
+        pair.commit_on_both(trim);
+        assert_eq!(pair.nodes[0].find_offset_at_time(50), expected, "start_offset is {start_offset}");
+    }
+}
+
+#[test]
 fn retention_by_age_keeps_recent_lost_records_before_a_segment_without_records() {
     let mut pair = NodePair::new(100, create_config_with_one_segment());
     pair.nodes[0].commit_entry(GROUP, pair.log.push_epoch_start(2));

@@ -503,7 +503,7 @@ impl Request {
             Self::Keys(read) => read.read_disk(disk, layout)?,
             Self::Scan(read) => read.read_disk(disk, layout)?,
             Self::History(read) => read.read_disk(disk, layout)?,
-            Self::Offset(search) => search.read_disk(disk, layout)?,
+            Self::Offset(search) => search.read_first_offset(disk, layout)?,
             Self::Records { from_offset, limits, result } => {
                 let mut collector = RecordCollector::new(*from_offset, *limits);
                 layout.read_records(disk, &mut collector)?;

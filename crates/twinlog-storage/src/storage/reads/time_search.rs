@@ -1,22 +1,24 @@
 //! Converts a time into an offset. The timestamps of a group never decrease.
 
-use twinlog_state_machine::iterate_records;
+use twinlog_state_machine::get_command;
 
 use crate::GroupLog;
 use crate::disk::layout::Layout;
 use crate::disk::segment_reader::SegmentReader;
-use crate::disk::{Disk, ReadError};
+use crate::disk::{Disk, ReadError, ReadFailure};
 
 /// Finds the offset after the last stored record whose timestamp is below a time. So records of unknown age, which are
 /// trimmed or lost, count as later ones.
 pub(super) struct TimeSearch {
     timestamp_ms: u64,
     offset: Option<u64>,
+    /// The start of the retained log when the job was prepared.
+    start_offset: u64,
 }
 
 impl TimeSearch {
     pub fn new(timestamp_ms: u64) -> Self {
-        Self { timestamp_ms, offset: (timestamp_ms == 0).then_some(0) }
+        Self { timestamp_ms, offset: (timestamp_ms == 0).then_some(0), start_offset: 0 }
     }
 
     /// Drops the result, which a job has read from another replica.
@@ -27,6 +29,7 @@ impl TimeSearch {
     /// Returns the offset, or `None` if [`Self::read_disk`] must search the current segments of `log`.
     pub fn find_offset(&mut self, log: &GroupLog) -> Option<u64> {
         if self.offset.is_none() {
+            self.start_offset = log.get_state().get_start_offset();
             let (first_offset, end_offset) = (log.memtable.get_start().offset, log.get_state().get_next_offset());
             // The last timestamp is 0 if the state has format version 1.
             if (1..self.timestamp_ms).contains(&log.get_state().get_last_timestamp_ms()) {
@@ -35,9 +38,10 @@ impl TimeSearch {
             let mut offsets = first_offset..end_offset;
             while !offsets.is_empty() {
                 let middle_offset = offsets.start.midpoint(offsets.end - 1);
-                let entry = log.get_entries_from_offset(middle_offset).next();
-                let record = entry.and_then(|entry| iterate_records(entry, 0).next());
-                if record.is_some_and(|record| record.attributes.timestamp_ms < self.timestamp_ms) {
+                // An append of a restore can have offsets without records.
+                let command = log.get_entries_from_offset(middle_offset).next().and_then(get_command);
+                let header = command.as_ref().and_then(|command| command.get_header());
+                if header.is_some_and(|header| header.timestamp_ms < self.timestamp_ms) {
                     offsets.start = middle_offset + 1;
                 } else {
                     offsets.end = middle_offset;
@@ -46,6 +50,19 @@ impl TimeSearch {
             self.offset = (offsets.start > first_offset || first_offset == 0).then_some(offsets.start);
         }
         self.offset
+    }
+
+    /// Like [`Self::read_disk`], but fails if the search ends below the retained log and that starts with lost records.
+    /// Their timestamps are unknown, so they may be the first ones from the time on.
+    pub fn read_first_offset(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadFailure> {
+        self.read_disk(disk, layout)?;
+        if let Some(lost) = layout.losses.find_offsets_from(self.start_offset)
+            && lost.0.contains(&self.start_offset)
+            && self.offset.take_if(|offset| *offset < self.start_offset).is_some()
+        {
+            return Err(lost.into());
+        }
+        Ok(())
     }
 
     pub fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadError> {
