@@ -147,6 +147,10 @@ impl Restriction<'_> {
                 if payer.minimum > 0 {
                     self.require_grant(Read, &payer.key, "the minimum of transfer.payer")?;
                 }
+                // An overdraft brings money into the ledger.
+                if payer.minimum < 0 {
+                    self.require_grant(Debit, &payer.key, "the negative minimum of transfer.payer")?;
+                }
             }
             // Only the leader knows the key of a hold.
             Some(Funding::HoldId(_)) | None => {

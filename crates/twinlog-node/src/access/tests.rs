@@ -54,6 +54,7 @@ fn each_request_needs_exactly_its_grants() {
         ),
         (create_transfer(create_payer(0)), vec![(TransferOut, "a/"), (TransferIn, "b/")]),
         (create_transfer(create_payer(9)), vec![(TransferOut, "a/"), (TransferIn, "b/"), (Read, "a/")]),
+        (create_transfer(create_payer(-1)), vec![(Debit, "a/"), (TransferIn, "b/")]),
         (GetRequest::new(["a/1", "b/1"]).into(), vec![(Read, "a/"), (Read, "b/")]),
         (HistoryRequest::new("a/1").into(), vec![(Read, "a/")]),
         (ScanRequest::default().into(), vec![(Read, "")]),
