@@ -10,6 +10,20 @@ Withdrawing one certificate needed a new CA.
 
 The price is that the operator distributes the file. The gauge `revoked_certificates` shows a process that lacks it.
 
-- webpki uses only the first list of an issuer (`RevocationOptions::check`), so a file with two is rejected.
 - A reload was rejected if the new CA file did not verify the process's own certificate. A revoked node would thus have ignored all other revocations. It now adopts the CA file alone.
-- A list with a wrong signature makes webpki reject every certificate of that CA. So `revoke` and `issue` check that the key belongs to the CA's certificate.
+- `revoke` and `issue` check that the key belongs to the CA's certificate.
+
+## Who checks the lists
+
+Release 0.5 passed the lists to webpki. That selects the first list with the issuer's name and a matching scope, skips the others, and checks no trust
+anchor. Four bugs followed, three of which left a revoked certificate valid while the gauge counted it.
+
+| Option | Result |
+|---|---|
+| One webpki verifier per CA, with only that CA's list | Not built. It still skips a list whose scope it does not match. |
+| Leave revoked CAs out of the trust anchors | Not built. A node below such a CA would find its own certificate unverifiable, and keep the previous file. |
+| Reject every list whose signer is not in the file | Not built. A root in the file with the list of an intermediate is a usual setup, and worked. |
+| Compare each chain with the entries after webpki has verified it (chosen) | No entry can be skipped. A signature is checked only when a serial number or a revoked CA's name matches. |
+
+A chain that contains a revoked certificate is refused even if another path would avoid it. A self-signed certificate is never revoked, because a root's own
+serial number can equal one that it has issued.

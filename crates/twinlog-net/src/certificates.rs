@@ -123,7 +123,19 @@ impl CertificateAuthority {
             let reason = format!("it does not belong to the first certificate of {}", ca_path.display());
             return Err(create_file_error(&key_path, reason));
         }
-        Issuer::from_ca_cert_der(&certificate, key).map_err(|error| create_file_error(&ca_path, error))
+        let issuer = Issuer::from_ca_cert_der(&certificate, key).map_err(|error| create_file_error(&ca_path, error))?;
+        // rcgen keeps one value of each attribute of a name, and verifiers compare the whole encoding.
+        let probe = CertificateParams::default().signed_by(issuer.key(), &issuer).map_err(create_tls_error)?;
+        let (_, probe) = x509_parser::parse_x509_certificate(probe.der()).map_err(create_tls_error)?;
+        if probe.issuer().as_raw() != parsed.1.subject().as_raw() {
+            let (subject, issuer_name) = (parsed.1.subject(), probe.issuer());
+            let reason = format!(
+                "this command would write its subject {subject} as {issuer_name}; issue and revoke certificates with that \
+                 CA's own tool, and append its revocation list to the CA file"
+            );
+            return Err(create_file_error(&ca_path, reason));
+        }
+        Ok(issuer)
     }
 
     /// Returns the paths of the certificate and the key that were issued as `name`.

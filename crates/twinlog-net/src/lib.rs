@@ -9,6 +9,7 @@ mod config;
 mod connection;
 mod connection_limits;
 mod credentials;
+mod crypto;
 mod error;
 pub mod fault;
 mod grpc;
@@ -24,6 +25,7 @@ mod pem;
 mod process;
 mod remote_certificates;
 mod resolver;
+mod revocation_check;
 #[cfg(feature = "program")]
 mod revocation_list;
 mod role;
@@ -34,6 +36,7 @@ mod tickets;
 mod timer;
 mod tls;
 mod trust;
+mod verifier;
 
 #[cfg(feature = "program")]
 pub use certificates::CertificateAuthority;
@@ -54,10 +57,10 @@ pub use listener::Listener;
 pub use logging::{LogFormat, LogOptions, finish_logging, initialize_logging, install_panic_hook};
 pub use network::Network;
 pub use node_identity::{IdentityMismatch, NodeIdentity};
-pub use pem::parse_pem_certificates;
 pub use process::{listen_for_server_signals, listen_for_termination, raise_open_file_limit};
 pub use role::{Permission, PermissionDenied, Role};
 pub use runtime::BackgroundRuntime;
 #[cfg(feature = "program")]
 pub use timer::PreciseTimer;
 pub use tls::{ServerIdentity, TlsOptions};
+pub use trust::create_client_config;

@@ -10,7 +10,7 @@ pub(crate) const LIST_START_LINE: &str = "-----BEGIN X509 CRL-----";
 pub(crate) const LIST_END_LINE: &str = "-----END X509 CRL-----";
 
 /// Returns the certificates in the `contents` of a PEM file, at least one. It skips none silently.
-pub fn parse_pem_certificates(contents: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
+pub(crate) fn parse_pem_certificates(contents: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
     let text = normalize_pem(contents);
     let certificates = CertificateDer::pem_slice_iter(text.as_bytes())
         .collect::<Result<Vec<_>, _>>()

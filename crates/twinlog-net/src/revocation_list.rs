@@ -4,7 +4,11 @@ use rcgen::{CertificateRevocationListParams, Issuer, KeyIdMethod, KeyPair, Revok
 use time::{Duration, OffsetDateTime};
 use x509_parser::{extensions::ParsedExtension, parse_x509_certificate, parse_x509_crl};
 
-use crate::pem::{LIST_END_LINE, LIST_START_LINE, normalize_pem, parse_pem_certificates, parse_revocation_lists};
+use crate::{
+    pem::{LIST_END_LINE, LIST_START_LINE, normalize_pem, parse_pem_certificates, parse_revocation_lists},
+    revocation_check::{get_public_key, is_certificate_signed_by, is_list_signed_by},
+    trust::TrustedAuthorities,
+};
 
 /// Returns the CA file `contents` with `certificate` in the revocation list of its first authority, for which `issuer`
 /// signs, and the number of certificates in that list.
@@ -18,6 +22,10 @@ pub(crate) fn add_revocation(
     if certificate.issuer() != authority.subject() {
         return Err(format!("its issuer is {}, expected {}", certificate.issuer(), authority.subject()).into());
     }
+    let public_key = get_public_key(&authority);
+    if !is_certificate_signed_by(&certificate, public_key) {
+        return Err(format!("it was issued by another CA with the subject {}", authority.subject()).into());
+    }
     if certificate.subject() == authority.subject() {
         return Err("it is the CA's own certificate; remove it from the CA files instead".into());
     }
@@ -26,7 +34,7 @@ pub(crate) fn add_revocation(
     for part in normalize_pem(contents).split_inclusive(&format!("\n{LIST_END_LINE}\n")) {
         let encoded_list = parse_revocation_lists(part.as_bytes())?.pop();
         match encoded_list.as_ref().map(|list| parse_x509_crl(list)).transpose()? {
-            Some((_, list)) if list.issuer() == authority.subject() => {
+            Some((_, list)) if list.issuer() == authority.subject() && is_list_signed_by(&list, public_key) => {
                 let entries = list.iter_revoked_certificates();
                 revoked_certs
                     .extend(entries.map(|entry| create_entry(entry.raw_serial(), entry.revocation_date.to_datetime())));
@@ -54,7 +62,10 @@ pub(crate) fn add_revocation(
         revoked_certs,
         key_identifier_method: key_identifier.map_or(KeyIdMethod::Sha256, KeyIdMethod::PreSpecified),
     };
-    Ok((format!("{}\n{}", text.trim_end(), list.signed_by(issuer)?.pem()?), list.revoked_certs.len()))
+    let text = format!("{}\n{}", text.trim_end(), list.signed_by(issuer)?.pem()?);
+    // A process that rejects the file enforces none of its new entries.
+    TrustedAuthorities::parse_pem(text.as_bytes())?;
+    Ok((text, list.revoked_certs.len()))
 }
 
 fn create_entry(serial_number: &[u8], revocation_time: OffsetDateTime) -> RevokedCertParams {

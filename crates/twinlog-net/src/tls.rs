@@ -22,10 +22,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::asn1_rs::Tag;
 
 use crate::{
-    NetError, Role, parse_address,
-    pem::{load_certificates, load_private_key, parse_pem_certificates, parse_revocation_lists, read_file},
+    NetError, Role,
+    crypto::create_crypto_provider,
+    parse_address,
+    pem::{load_certificates, load_private_key, read_file},
     tickets::ExpiringTicketer,
-    trust::{TrustedAuthorities, create_crypto_provider, read_validity},
+    trust::{TrustedAuthorities, read_validity},
 };
 
 /// The TLS flags, and the `[tls]` table of a config file. TLS is off if none is set.
@@ -145,12 +147,7 @@ impl TlsContext {
 
     fn new(authorities: TrustedAuthorities, own_certificate: Option<Arc<OwnCertificate>>) -> Result<Self, NetError> {
         let authorities = Arc::new(authorities);
-        // An external store may offer only TLS 1.2. Every listener of twinlog requires 1.3.
-        let client_config = ClientConfig::builder_with_provider(create_crypto_provider().into())
-            .with_safe_default_protocol_versions()
-            .map_err(create_tls_error)?
-            .with_webpki_verifier(authorities.server_verifier.clone())
-            .with_no_client_auth();
+        let client_config = authorities.create_client_config().map_err(create_tls_error)?;
         let mut context = Self {
             client_config,
             connectors: Mutex::default(),
@@ -174,7 +171,7 @@ impl TlsContext {
         let mut server_config = ServerConfig::builder_with_provider(create_server_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(create_tls_error)?
-            .with_client_cert_verifier(authorities.client_verifier.clone())
+            .with_client_cert_verifier(authorities.verifier.clone())
             .with_cert_resolver(resolver);
         // The default cache holds the sessions of 256 clients. Tickets need no memory here.
         server_config.ticketer = Arc::new(ExpiringTicketer::new().map_err(create_tls_error)?);
@@ -245,10 +242,7 @@ pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError 
 }
 
 fn load_authorities(path: &Path) -> Result<TrustedAuthorities, NetError> {
-    let contents = read_file(path)?;
-    let certificates = parse_pem_certificates(&contents).map_err(|error| create_file_error(path, error))?;
-    let revocation_lists = parse_revocation_lists(&contents).map_err(|error| create_file_error(path, error))?;
-    TrustedAuthorities::new(certificates, revocation_lists).map_err(|error| create_file_error(path, error))
+    TrustedAuthorities::parse_pem(&read_file(path)?).map_err(|error| create_file_error(path, error))
 }
 
 /// Returns the last common name of the subject of `certificate`, which is the most specific one.

@@ -1,21 +1,26 @@
 //! The CAs and revocation lists of a CA file, and the verification of a chain outside a handshake.
 
-use std::{collections::HashSet, io, ops::Range, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use rustls::{
-    RootCertStore,
-    client::{WebPkiServerVerifier, danger::ServerCertVerifier},
-    crypto::{CryptoProvider, ring},
+    ClientConfig, RootCertStore,
+    client::danger::ServerCertVerifier,
     pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime},
-    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    server::danger::ClientCertVerifier,
+};
+
+use crate::{
+    crypto::create_crypto_provider,
+    pem::{parse_pem_certificates, parse_revocation_lists},
+    revocation_check::Revocations,
+    verifier::ChainVerifier,
 };
 
 pub(crate) struct TrustedAuthorities {
     pub certificates: Vec<CertificateDer<'static>>,
     pub revocation_lists: Vec<CertificateRevocationListDer<'static>>,
     pub revoked_certificate_count: usize,
-    pub client_verifier: Arc<dyn ClientCertVerifier>,
-    pub server_verifier: Arc<WebPkiServerVerifier>,
+    pub verifier: Arc<ChainVerifier>,
     /// When the last of the CAs expires.
     pub expiry_time: UnixTime,
 }
@@ -31,23 +36,28 @@ impl TrustedAuthorities {
             expiry_time = expiry_time.max(read_validity(certificate)?.end);
             roots.add(certificate.clone()).map_err(io::Error::other)?;
         }
-        let (roots, provider) = (Arc::new(roots), Arc::new(create_crypto_provider()));
-        let client_verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(revocation_lists.clone())
-            .allow_unknown_revocation_status()
-            .build();
-        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider)
-            .with_crls(revocation_lists.clone())
-            .allow_unknown_revocation_status()
-            .build();
+        let revocations = Revocations::new(&certificates, &revocation_lists).map_err(io::Error::other)?;
         Ok(Self {
             certificates,
-            revoked_certificate_count: count_revoked_certificates(&revocation_lists)?,
             revocation_lists,
-            client_verifier: client_verifier.map_err(io::Error::other)?,
-            server_verifier: server_verifier.map_err(io::Error::other)?,
+            revoked_certificate_count: revocations.count_entries(),
+            verifier: Arc::new(ChainVerifier::new(roots, revocations).map_err(io::Error::other)?),
             expiry_time,
         })
+    }
+
+    /// Parses the `contents` of a CA file.
+    pub fn parse_pem(contents: &[u8]) -> Result<Self, String> {
+        Self::new(parse_pem_certificates(contents)?, parse_revocation_lists(contents)?)
+            .map_err(|error| error.to_string())
+    }
+
+    /// Returns the settings of a client without a certificate.
+    pub fn create_client_config(&self) -> Result<ClientConfig, rustls::Error> {
+        // An external store may offer only TLS 1.2. Every listener of twinlog requires 1.3.
+        let builder = ClientConfig::builder_with_provider(create_crypto_provider().into());
+        let builder = builder.with_safe_default_protocol_versions()?.dangerous();
+        Ok(builder.with_custom_certificate_verifier(self.verifier.clone()).with_no_client_auth())
     }
 
     /// Verifies the `chain` of the server `server_name`, or of a client, at `time`.
@@ -59,10 +69,8 @@ impl TrustedAuthorities {
     ) -> Result<(), rustls::Error> {
         let (certificate, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
         match server_name {
-            Some(name) => {
-                self.server_verifier.verify_server_cert(certificate, intermediates, name, &[], time).map(drop)
-            }
-            None => self.client_verifier.verify_client_cert(certificate, intermediates, time).map(drop),
+            Some(name) => self.verifier.verify_server_cert(certificate, intermediates, name, &[], time).map(drop),
+            None => self.verifier.verify_client_cert(certificate, intermediates, time).map(drop),
         }
     }
 
@@ -75,29 +83,9 @@ impl TrustedAuthorities {
     }
 }
 
-/// Fails for two `lists` of one CA, because the verifiers would ignore the second.
-fn count_revoked_certificates(lists: &[CertificateRevocationListDer<'_>]) -> io::Result<usize> {
-    let (mut issuers, mut revoked_count) = (HashSet::new(), 0);
-    for list in lists {
-        let (_, list) = x509_parser::parse_x509_crl(list).map_err(io::Error::other)?;
-        if list.version() != Some(x509_parser::x509::X509Version::V2) {
-            return Err(io::Error::other("it holds a revocation list of version 1; issue one with a CRL number"));
-        }
-        if let Some(issuer) = issuers.replace(list.issuer().to_string()) {
-            return Err(io::Error::other(format!("it holds two revocation lists of {issuer}; keep the newer")));
-        }
-        revoked_count += list.iter_revoked_certificates().count();
-    }
-    Ok(revoked_count)
-}
-
-/// Prefers AES-128-GCM, the fastest cipher on CPUs with AES instructions, and X25519, the fastest key exchange.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds much faster than aws-lc")]
-pub(crate) fn create_crypto_provider() -> CryptoProvider {
-    let mut provider = ring::default_provider();
-    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
-    provider
+/// Returns the settings of a client without a certificate, which applies the CAs and revocation lists of a CA file.
+pub fn create_client_config(ca_file_contents: &[u8]) -> Result<ClientConfig, String> {
+    TrustedAuthorities::parse_pem(ca_file_contents)?.create_client_config().map_err(|error| error.to_string())
 }
 
 /// Returns `not_before` and `not_after` of `certificate`.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: other_users_cannot_read_a_backup
 """`backup run` creates a directory and files that every local user can read. A node gives its data the modes 0700 and 0600.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: list_applies_only_to_the_key_that_has_signed_it
 """The CRL of a CA makes every certificate of its successor invalid if both CAs have the same subject.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: entry_applies_whatever_the_distribution_point_of_its_list
 """A CRL whose distribution point is a directory name revokes nothing, although the metric counts its entries.
 
 Steps:

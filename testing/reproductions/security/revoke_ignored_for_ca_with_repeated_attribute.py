@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: authority_with_a_repeated_attribute_neither_revokes_nor_issues
 """`tls revoke` writes a CRL that revokes nothing if the CA's subject repeats an attribute, as DC=com/DC=example does.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: revoked_intermediate_in_the_ca_file_revokes_all_below_it
 """The root's CRL does not revoke an intermediate CA that is in the CA file, and no node warns of that.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: error_that_quotes_the_request_reveals_no_session_token
 """A node copies the session token from an error of Amazon S3 into its log, and into the status that any client reads.
 
 1. Start a node with an S3 witness, TLS, and temporary credentials in AWS_ variables.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: each_request_needs_exactly_its_grants
 """A name with only transfer-out and transfer-in pays any amount out of nothing.
 
 1. The account shop/till has 100. The name `shop` has transfer-out on `shop/` and transfer-in on `customer/`.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::client::ReqwestConnector;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path};
 use tokio::task::spawn_blocking;
 use url::Url;
@@ -169,5 +170,6 @@ fn open_bucket(bucket: &str, options: StoreOptions) -> Result<Arc<dyn ObjectStor
     }
     twinlog_witness::install_tls_provider();
     let builder = builder.with_bucket_name(bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
-    Ok(Arc::new(builder.build()?))
+    let connector = twinlog_witness::RedactingConnector(ReqwestConnector::default());
+    Ok(Arc::new(builder.with_http_connector(connector).build()?))
 }

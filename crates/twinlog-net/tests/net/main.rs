@@ -3,6 +3,7 @@
 mod addresses;
 mod certificate_changes;
 mod config;
+mod external_authorities;
 mod faults;
 mod listeners;
 mod revocation;

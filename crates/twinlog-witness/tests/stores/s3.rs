@@ -275,6 +275,18 @@ async fn conflict_of_a_resent_write_does_not_pass_the_test_of_absent_keys() {
 
 #[tokio::test]
 #[ignore = "needs minio"]
+async fn revocation_list_in_the_ca_file_applies_to_the_store() {
+    let directory = TempDir::new().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    let server = MinioServer::start(Some(issue_certificate(&authority, "minio", Role::Node))).await;
+    assert_eq!(connect(&server.config).probe().await, Ok(()));
+    authority.revoke_certificate(&authority.get_paths("minio").0).unwrap();
+    let error = connect(&server.config).probe().await.unwrap_err();
+    assert!(error.to_string().contains("Revoked"), "{error}");
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
 async fn running_client_reloads_its_ca_file() {
     let directory = TempDir::new().unwrap();
     let authorities = ["a", "b"].map(|name| CertificateAuthority::create(&directory.path().join(name), 1).unwrap());
@@ -413,6 +425,35 @@ async fn temporary_credentials_are_renewed_once_the_store_reports_their_expiry()
     };
     let test_name = "s3::temporary_credentials_are_renewed_once_the_store_reports_their_expiry";
     run_with_temporary_credentials(test_name, &[], select_action).await;
+}
+
+#[tokio::test]
+async fn error_that_quotes_the_request_reveals_no_session_token() {
+    const TOKEN: &str = "session-token";
+    if let Some(witness) = connect_by_environment() {
+        for expected in ["SignatureDoesNotMatch", "502 Bad Gateway"] {
+            let error = witness.probe().await.unwrap_err().to_string();
+            assert!(
+                error.contains(expected) && !error.contains(TOKEN) && !error.contains(&hex::encode(TOKEN)),
+                "{error}"
+            );
+        }
+        return;
+    }
+    let has_answered = AtomicBool::new(false);
+    let select_action = move |head: &str| {
+        if head.starts_with("GET /credentials") {
+            create_credentials_response(TOKEN, Duration::from_secs(86_400))
+        } else if has_answered.swap(true, Ordering::Relaxed) {
+            create_response("502 Bad Gateway", &format!("<html>{head}</html>"))
+        } else {
+            let bytes = hex::encode(head);
+            let details = format!("<Message>{head}</Message><CanonicalRequestBytes>{bytes}</CanonicalRequestBytes>");
+            create_response("403 Forbidden", &format!("<Error><Code>SignatureDoesNotMatch</Code>{details}</Error>"))
+        }
+    };
+    run_with_temporary_credentials("s3::error_that_quotes_the_request_reveals_no_session_token", &[], select_action)
+        .await;
 }
 
 #[tokio::test]

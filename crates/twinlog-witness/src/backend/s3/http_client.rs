@@ -11,7 +11,8 @@ use object_store::{
     ClientConfigKey, ClientOptions,
     client::{HttpClient, HttpError, HttpRequest, HttpResponse},
 };
-use reqwest::{Certificate, redirect::Policy};
+use reqwest::redirect::Policy;
+use rustls::ClientConfig;
 use tokio::time::timeout;
 
 use super::{CONNECT_TIMEOUT, files::ReloadingFile, resolver::Resolver};
@@ -23,14 +24,14 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// No connection is discarded for this long after a late response, because new ones add to the load of a store that is only slow.
 const SLOW_STORE_DURATION: Duration = Duration::from_secs(2);
 
-type Authorities = Option<Arc<Vec<Certificate>>>;
+type Authorities = Option<Arc<ClientConfig>>;
 
 /// What all HTTP clients of one store share.
 #[derive(Debug)]
 pub(super) struct HttpSettings {
     pub resolver: Resolver,
     /// Replaces the system's CAs.
-    pub ca_file: Option<ReloadingFile<Vec<Certificate>>>,
+    pub ca_file: Option<ReloadingFile<ClientConfig>>,
 }
 
 impl HttpSettings {
@@ -48,8 +49,10 @@ impl HttpSettings {
             .timeout(REQUEST_TIMEOUT)
             .connect_timeout(CONNECT_TIMEOUT)
             .dns_resolver(self.resolver.clone());
-        if authorities.is_some() || is_set(ClientConfigKey::NoSystemCertificates) {
-            builder = builder.tls_certs_only(authorities.as_deref().into_iter().flatten().cloned());
+        if let Some(config) = authorities {
+            builder = builder.tls_backend_preconfigured(ClientConfig::clone(config));
+        } else if is_set(ClientConfigKey::NoSystemCertificates) {
+            builder = builder.tls_certs_only([]);
         }
         builder.build().map(HttpClient::new)
     }
@@ -135,9 +138,4 @@ impl ReloadingClient {
         }
         (current.client.clone(), current.generation)
     }
-}
-
-pub(super) fn parse_certificates(bundle: &[u8]) -> Result<Vec<Certificate>, String> {
-    let certificates = twinlog_net::parse_pem_certificates(bundle)?;
-    certificates.iter().map(|der| Certificate::from_der(der).map_err(|error| describe_error(&error))).collect()
 }

@@ -5,6 +5,7 @@
 
 mod files;
 mod http_client;
+mod redaction;
 mod renewal;
 mod resolver;
 mod secret;
@@ -31,17 +32,13 @@ use object_store::{
     path::Path,
 };
 use tokio::sync::OnceCell;
-use twinlog_net::FaultInjector;
+use twinlog_net::{FaultInjector, create_client_config};
 use url::Url;
 
+pub use self::redaction::RedactingConnector;
 use self::{
-    files::ReloadingFile,
-    http_client::{HttpSettings, parse_certificates},
-    renewal::RenewableProvider,
-    resolver::Resolver,
-    secret::SecretProvider,
-    transport::Transport,
-    versions::VersionPruner,
+    files::ReloadingFile, http_client::HttpSettings, redaction::find_element, renewal::RenewableProvider,
+    resolver::Resolver, secret::SecretProvider, transport::Transport, versions::VersionPruner,
 };
 use super::describe_error;
 use crate::{
@@ -125,14 +122,15 @@ impl S3Store {
                 .with_s3_express(false);
         }
         let ca_file =
-            config.tls.ca.as_ref().map(|path| ReloadingFile::load_file(path, parse_certificates)).transpose()?;
+            config.tls.ca.as_ref().map(|path| ReloadingFile::load_file(path, create_client_config)).transpose()?;
         install_tls_provider();
         let transport =
             Transport::new(region.clone(), HttpSettings { resolver: Resolver::new(host.into(), port), ca_file });
-        let http_client = transport.connect(&options).map_err(|error| describe_error(&error))?;
+        let connector = RedactingConnector(transport.clone());
+        let http_client = connector.connect(&options).map_err(|error| describe_error(&error))?;
         builder = builder
             .with_region(region)
-            .with_http_connector(transport.clone())
+            .with_http_connector(connector)
             .with_bucket_name(config.bucket.clone().unwrap_or_default())
             .with_client_options(options)
             .with_conditional_put(S3ConditionalPut::ETagMatch)
@@ -403,9 +401,9 @@ fn has_error_code(error: &Error, code: &str) -> bool {
         return false;
     };
     let text = source.to_string();
-    let find_element = |name: &str| Some(text.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
     // A proxy can fetch its error page from another bucket, which then reports the page's key as absent.
-    find_element("Code") == Some(code) && find_element("Key").is_none_or(|key| key.is_empty() || key.ends_with(path))
+    find_element(&text, "Code") == Some(code)
+        && find_element(&text, "Key").is_none_or(|key| key.is_empty() || key.ends_with(path))
 }
 
 fn convert_error(error: &Error) -> StoreError {

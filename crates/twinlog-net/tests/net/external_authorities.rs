@@ -1,0 +1,171 @@
+//! The revocation lists of CAs that `twinlog tls init` has not created.
+
+use std::fs;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, CrlDistributionPoint,
+    CrlIssuingDistributionPoint, DistinguishedName, DnType, IsCa, KeyIdMethod, KeyPair, RevokedCertParams,
+};
+use tempfile::TempDir;
+use time::OffsetDateTime;
+use twinlog_net::{CertificateAuthority, Network, Role, ServerIdentity, TlsOptions};
+
+use crate::create_listener;
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+fn create_parameters(name: &str, serial_number: u64) -> CertificateParams {
+    let mut parameters = CertificateParams::new(["node.twinlog.internal".to_owned()]).unwrap();
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.serial_number = Some(serial_number.into());
+    parameters.crl_distribution_points = vec![CrlDistributionPoint { uris: vec!["http://pki.invalid/a.crl".into()] }];
+    parameters
+}
+
+fn create_authority(mut parameters: CertificateParams, issuer: Option<&Authority>) -> Authority {
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let key = KeyPair::generate().unwrap();
+    match issuer {
+        Some(issuer) => CertifiedIssuer::signed_by(parameters, key, issuer).unwrap(),
+        None => CertifiedIssuer::self_signed(parameters, key).unwrap(),
+    }
+}
+
+fn create_root() -> Authority {
+    create_authority(create_parameters("root", 1), None)
+}
+
+/// Returns a PEM file with a key and its certificate.
+fn issue_certificate(issuer: &Authority, serial_number: u64) -> String {
+    let key = KeyPair::generate().unwrap();
+    key.serialize_pem() + &create_parameters("server", serial_number).signed_by(&key, issuer).unwrap().pem()
+}
+
+/// The list has another distribution point than the certificates, for which webpki would skip it.
+fn create_list(issuer: &Authority, serial_number: u64) -> String {
+    let now = OffsetDateTime::now_utc();
+    let serial_number = serial_number.into();
+    let distribution_point = CrlDistributionPoint { uris: vec!["http://pki.invalid/b.crl".into()] };
+    let list = CertificateRevocationListParams {
+        this_update: now,
+        next_update: now + time::Duration::DAY,
+        crl_number: 1.into(),
+        issuing_distribution_point: Some(CrlIssuingDistributionPoint { distribution_point, scope: None }),
+        revoked_certs: vec![RevokedCertParams {
+            serial_number,
+            revocation_time: now,
+            reason_code: None,
+            invalidity_date: None,
+        }],
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    list.signed_by(issuer).unwrap().pem().unwrap()
+}
+
+fn load_network(ca_text: &str, identity: &str) -> Result<Network, String> {
+    let directory = TempDir::new().unwrap();
+    let [ca, cert] = [("ca.pem", ca_text), ("identity.pem", identity)].map(|(name, text)| {
+        fs::write(directory.path().join(name), text).unwrap();
+        Some(directory.path().join(name))
+    });
+    Network::new(&TlsOptions { ca, key: cert.clone(), cert }).map_err(|error| error.to_string())
+}
+
+/// Returns whether a client with the CA file `ca_text` refuses the server `identity` as revoked, or accepts it.
+async fn is_revoked(ca_text: &str, identity: &str) -> bool {
+    let network = load_network(ca_text, identity).unwrap();
+    let (listener, address) = create_listener(&network).await;
+    let server = tokio::spawn(futures::StreamExt::collect::<Vec<_>>(listener));
+    let result = network.connect(&address, ServerIdentity::Node).await;
+    server.abort();
+    result.inspect_err(|error| assert!(error.to_string().contains("Revoked"), "{error}")).is_err()
+}
+
+#[tokio::test]
+async fn entry_applies_whatever_the_distribution_point_of_its_list() {
+    let root = create_root();
+    // The root has this serial number too.
+    let ca_text = root.pem() + &create_list(&root, 1);
+    assert!(is_revoked(&ca_text, &issue_certificate(&root, 1)).await);
+    assert!(!is_revoked(&ca_text, &(issue_certificate(&root, 2) + &root.pem())).await);
+}
+
+#[tokio::test]
+async fn revoked_intermediate_in_the_ca_file_revokes_all_below_it() {
+    let root = create_root();
+    let [revoked, other] =
+        [2, 3].map(|index| create_authority(create_parameters(&format!("{index}"), index), Some(&root)));
+    let issuing = create_authority(create_parameters("issuing", 4), Some(&revoked));
+    let intermediates = [&issuing, &revoked, &other].map(Authority::pem).concat() + &create_list(&root, 2);
+    for ca_text in [root.pem() + &intermediates, intermediates] {
+        for (issuer, expected) in [(&revoked, true), (&issuing, true), (&other, false)] {
+            assert_eq!(is_revoked(&ca_text, &issue_certificate(issuer, 2)).await, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn list_of_an_intermediate_outside_the_ca_file_applies() {
+    let root = create_root();
+    let intermediate = create_authority(create_parameters("issuing", 2), Some(&root));
+    let ca_text = root.pem() + &create_list(&intermediate, 2);
+    for (serial_number, expected) in [(2, true), (3, false)] {
+        let identity = issue_certificate(&intermediate, serial_number) + &intermediate.pem();
+        assert_eq!(is_revoked(&ca_text, &identity).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn list_applies_only_to_the_key_that_has_signed_it() {
+    let (old_root, new_root) = (create_root(), create_root());
+    let ca_text = [old_root.pem(), create_list(&old_root, 2), new_root.pem(), create_list(&new_root, 3)].concat();
+    for (issuer, serial_number, expected) in
+        [(&old_root, 2, true), (&old_root, 3, false), (&new_root, 2, false), (&new_root, 3, true)]
+    {
+        assert_eq!(is_revoked(&ca_text, &issue_certificate(issuer, serial_number)).await, expected);
+    }
+    let result = load_network(&(new_root.pem() + &create_list(&old_root, 2)), &issue_certificate(&new_root, 2));
+    assert!(result.map(drop).unwrap_err().contains("has not signed the revocation list"));
+}
+
+/// Returns a directory for `twinlog tls`, with the key of `root` and `identity` as `server.pem`.
+fn create_directory(root: &Authority, ca_text: &str, identity: &str) -> (TempDir, CertificateAuthority) {
+    let directory = TempDir::new().unwrap();
+    for (name, text) in [("ca.pem", ca_text), ("ca-key.pem", &root.key().serialize_pem()), ("server.pem", identity)] {
+        fs::write(directory.path().join(name), text).unwrap();
+    }
+    let authority = CertificateAuthority::from_directory(directory.path());
+    (directory, authority)
+}
+
+#[tokio::test]
+async fn revocation_leaves_the_list_and_the_certificates_of_another_key_alone() {
+    let (old_root, new_root) = (create_root(), create_root());
+    let ca_text = [new_root.pem(), old_root.pem(), create_list(&old_root, 2)].concat();
+    let (_directory, authority) = create_directory(&new_root, &ca_text, &issue_certificate(&old_root, 3));
+    let (ca_path, certificate_path) = (authority.get_own_paths().0, authority.get_paths("server").0);
+    let error = authority.revoke_certificate(&certificate_path).unwrap_err();
+    assert!(error.to_string().contains("another CA with the subject"), "{error}");
+
+    let identity = issue_certificate(&new_root, 3);
+    fs::write(&certificate_path, &identity).unwrap();
+    assert_eq!(authority.revoke_certificate(&certificate_path).unwrap(), 1);
+    for identity in [identity, issue_certificate(&old_root, 2)] {
+        assert!(is_revoked(&fs::read_to_string(&ca_path).unwrap(), &identity).await);
+    }
+}
+
+#[test]
+fn authority_with_a_repeated_attribute_neither_revokes_nor_issues() {
+    let mut parameters = create_parameters("root", 1);
+    parameters.distinguished_name.push(DnType::CustomDnType(vec![2, 5, 4, 3]), "second common name");
+    let root = create_authority(parameters, None);
+    let (_directory, authority) = create_directory(&root, &root.pem(), &issue_certificate(&root, 2));
+    for result in [
+        authority.revoke_certificate(&authority.get_paths("server").0).map(drop),
+        authority.issue_certificate("client", Role::Client, &[], 1).map(drop),
+    ] {
+        assert!(result.unwrap_err().to_string().contains("would write its subject"));
+    }
+}
