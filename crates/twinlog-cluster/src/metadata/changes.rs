@@ -226,7 +226,7 @@ mod tests {
         MetadataChange::AddNode(NodeInfo {
             node_id,
             rack: rack.to_owned(),
-            newest_format_version: 5,
+            newest_format_version: twinlog_proto::format::ClusterVersion::NEWEST.get_number(),
             ..NodeInfo::default()
         })
     }
@@ -245,7 +245,7 @@ mod tests {
             let create_info = |&(node_id, rack): &(u32, &str)| NodeInfo {
                 node_id,
                 rack: rack.into(),
-                newest_format_version: 5,
+                newest_format_version: twinlog_proto::format::ClusterVersion::NEWEST.get_number(),
                 ..NodeInfo::default()
             };
             MetadataChange::ReplaceRack { rack: rack.into(), new_nodes: nodes.iter().map(create_info).collect() }
