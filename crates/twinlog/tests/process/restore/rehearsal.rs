@@ -1,4 +1,4 @@
-//! Loses a cluster under a load of transfers and holds, and restores it from MinIO.
+//! Loses a cluster under a load of transfers and holds, and restores it from a directory or from MinIO.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -97,9 +97,19 @@ async fn compact_groups(client: &Client) {
 
 #[tokio::test]
 async fn lost_ledger_is_restored_to_one_snapshot_and_restored_again() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    rehearse_restore(directories.each_ref().map(TestBackup::new_in_directory)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn lost_ledger_is_restored_from_minio() {
     let minio = MinioServer::start().await;
-    let [backup, second_backup] = ["first", "second"]
-        .map(|name| TestBackup { url: format!("s3://backups/{name}"), environment: minio.get_environment() });
+    let create_backup = |name| TestBackup { url: format!("s3://backups/{name}"), environment: minio.get_environment() };
+    rehearse_restore(["first", "second"].map(create_backup)).await;
+}
+
+async fn rehearse_restore([backup, second_backup]: [TestBackup; 2]) {
     let cluster = TestCluster::start(4, GROUP_COUNT).await;
     let (client, outcomes) = (cluster.connect_client().await, RefCell::new(Vec::new()));
     let wait_for_transfers = async |count| {
