@@ -46,7 +46,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_CALL_TIMEOUT_MS as u
 pub(super) struct PauseLimits {
     /// For streams that wait long.
     pub permits: Semaphore,
-    /// For the bytes that HTTP/2 holds meanwhile.
+    /// For the bytes that their readers and HTTP/2 hold meanwhile.
     pub unread_budget: Arc<Budget>,
 }
 
@@ -87,7 +87,7 @@ impl MessageReader {
             if permit.is_none() && pause_time.get_or_insert_with(Instant::now).elapsed() > MAX_PAUSE_WITHOUT_PERMIT {
                 permit = Some(limits.permits.try_acquire().map_err(|_| shortage)?);
             }
-            let unread_bytes = self.body.flow_control().used_capacity();
+            let unread_bytes = self.unread_bytes.len() + self.body.flow_control().used_capacity();
             let _unread_charge = (unread_bytes > UNCHARGED_UNREAD_BYTES)
                 .then(|| limits.unread_budget.try_charge(unread_bytes))
                 .transpose()?;

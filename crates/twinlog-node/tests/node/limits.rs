@@ -1,9 +1,9 @@
 //! A client that does not read its replies, does not finish its requests or never pauses leaves room for others.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use tonic::{body::Body, codegen::Service, transport::Channel};
@@ -94,6 +94,16 @@ async fn incomplete_requests_are_bounded() {
 
 #[tokio::test]
 async fn unread_bytes_of_many_connections_are_bounded() {
+    check_limit_of_unread_bytes(Duration::ZERO).await;
+}
+
+/// HTTP/2 then has only the rest of its window, because the node has taken the first frame and sent no window update.
+#[tokio::test]
+async fn first_frames_count_as_unread_bytes() {
+    check_limit_of_unread_bytes(Duration::from_millis(300)).await;
+}
+
+async fn check_limit_of_unread_bytes(delay_after_first_frame: Duration) {
     let cluster = TestCluster::start(2, false).await;
     // Each message lacks its last byte. About 15 fill the budget, and 64 more may wait with 1 MiB each.
     let prefix = [&[0][..], &(MAX_MESSAGE_BYTES as u32).to_be_bytes()].concat();
@@ -102,9 +112,15 @@ async fn unread_bytes_of_many_connections_are_bounded() {
     let start = tokio_util::sync::CancellationToken::new();
     for _ in 0..100 {
         let mut channel = create_second_address_channel(&cluster);
-        let message = message.clone();
-        let frames = stream::once(start.clone().cancelled_owned());
-        let frames = frames.map(move |()| Ok::<_, Infallible>(Frame::data(message.clone()))).chain(stream::pending());
+        let (first_part, second_part) = (message.slice(..256 << 10), message.slice(256 << 10..));
+        let parts =
+            stream::once(start.clone().cancelled_owned().map(|()| first_part)).chain(stream::once(async move {
+                if !delay_after_first_frame.is_zero() {
+                    tokio::time::sleep(delay_after_first_frame).await;
+                }
+                second_part
+            }));
+        let frames = parts.map(|part| Ok::<_, Infallible>(Frame::data(part))).chain(stream::pending());
         let request = http::Request::post("/twinlog.v1.Log/Batch").body(Body::new(StreamBody::new(frames))).unwrap();
         std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
         let mut response = channel.call(request).await.unwrap().into_body();
