@@ -18,5 +18,5 @@
 - **Option not taken:** The CRC could correct one flipped bit, also in an entry. That would pass the scripts, but disks lose sectors.
 - **Tests:** `wal_links.rs` of `twinlog-storage`, in which a test fails without each row of the table, and the reproduction of this name.
 - **What remains:** A corrupt entry ([unique-wal-damage-archives-later-records](unique-wal-damage-archives-later-records.md)).
-  A corrupt last frame is dropped as a whole after a reboot, or if its header is corrupt. That is one flush, within a second before a crash.
+  A last frame with a corrupt header is [dropped as a whole](corrupt-last-frame-is-dropped.md).
   At version 5 `LogEnd` is redundant, and can go with the writing of version 4.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: corrupt_entry_of_the_last_frame_costs_no_earlier_entry_after_any_restart
 """One flipped bit in the last payment of the last WAL frame also loses the intact payments before it in that flush.
 
 Steps, on 2 nodes with 1 group and default settings:

@@ -204,9 +204,14 @@ impl RecordDecoder {
         Self { remaining: bytes, end_distance, frame_seed, needs_bound_checksum: false }
     }
 
+    /// Makes the iteration end at a record whose header is not bound to this frame, as those of format version 4 are.
+    pub fn require_bound_checksums(&mut self) {
+        self.needs_bound_checksum = true;
+    }
+
     /// Searches the remaining bytes for the consecutive records with which the frame ends.
     pub fn find_last_records(mut self) -> Vec<DecodedRecord> {
-        self.needs_bound_checksum = true;
+        self.require_bound_checksums();
         while !self.remaining.is_empty() {
             let records: Vec<_> = self.by_ref().collect();
             if self.end_distance < FRAME_ALIGNMENT as u64 {

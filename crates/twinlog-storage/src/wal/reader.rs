@@ -35,6 +35,8 @@ struct Frame {
     position: usize,
     /// The end of the file's previous frame that has a valid header, or 0.
     previous_end_position: usize,
+    /// Set if the frame is accepted although its flush may not have ended. Its range can then have older records.
+    may_be_torn: bool,
 }
 
 impl Frame {
@@ -93,7 +95,8 @@ impl<F: FnMut(WalItem)> WalReader<F> {
                 position += FRAME_ALIGNMENT;
                 continue;
             };
-            let frame = Frame { header, file: file.clone(), encoding, position, previous_end_position };
+            let frame =
+                Frame { header, file: file.clone(), encoding, position, previous_end_position, may_be_torn: false };
             position = frame.get_end_position();
             previous_end_position = position;
             self.read_frame(frame);
@@ -111,8 +114,12 @@ impl<F: FnMut(WalItem)> WalReader<F> {
             header.last_sequence.0 + 1 == first_sequence.0
                 || (header.file_number == frame.header.file_number && header.last_sequence < first_sequence)
         };
-        if let Some(defective) = self.defective_frame.take().filter(is_continued) {
-            self.accept_frame(defective);
+        if let Some(defective) = self.defective_frame.take() {
+            // An earlier start has accepted the frame, reported a gap of one write, and continued in a new file.
+            let was_accepted = frame.position == 0 && defective.header.last_sequence.0 + 2 == first_sequence.0;
+            if was_accepted || is_continued(&defective) {
+                self.accept_frame(Frame { may_be_torn: was_accepted, ..defective });
+            }
         }
         if frame.is_intact() {
             self.accept_frame(frame);
@@ -128,6 +135,9 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         if header.last_sequence > self.last_sequence {
             let frame_seed = compute_frame_seed(self.magic, header.file_number, header.last_sequence);
             let mut decoder = RecordDecoder::new(frame.get_records(), header.records_length, frame_seed);
+            if frame.may_be_torn {
+                decoder.require_bound_checksums();
+            }
             self.report_records(header.first_sequence.0..=header.last_sequence.0, &mut decoder);
             self.report_last_records(header.last_sequence, decoder);
         }
@@ -220,8 +230,12 @@ impl<F: FnMut(WalItem)> WalReader<F> {
                 marker.writer_boot_id == frame.header.boot_id && marker.sequence == frame.header.last_sequence
             })
         };
-        if let Some(frame) = self.defective_frame.take().filter(was_flushed) {
-            self.accept_frame(frame);
+        if let Some(frame) = self.defective_frame.take() {
+            // The gap below makes every replica old, so the frame's intact records are kept whether or not it is torn.
+            let precedes_gap = self.is_file_missing && frame.header.last_sequence >= durable_sequence;
+            if was_flushed(&frame) || precedes_gap {
+                self.accept_frame(Frame { may_be_torn: !was_flushed(&frame), ..frame });
+            }
         }
         self.report_gap(durable_sequence);
         if self.is_file_missing {

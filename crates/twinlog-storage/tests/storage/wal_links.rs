@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{EntryPayload, Generation};
-use twinlog_storage::{ClusterVersion, DiskImage, RestorationStep, SimulatedFileSystem, StorageConfig};
+use twinlog_storage::{ClusterVersion, DiskImage, DiskStatus, RestorationStep, SimulatedFileSystem, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
@@ -56,6 +56,10 @@ fn create_image(version: ClusterVersion) -> (DiskImage, ModelLog) {
     (image, log)
 }
 
+fn read_stream(image: &DiskImage) -> Vec<u8> {
+    image.0[FILE_NAME].chunks(512).flat_map(|sector| &sector[..SECTOR_PAYLOAD_BYTES]).copied().collect()
+}
+
 /// A range of the stream of the WAL file.
 enum WalPart {
     Header(Range<usize>),
@@ -64,8 +68,7 @@ enum WalPart {
 
 /// Returns the headers of the frames, and the parts of the records other than appends, without those of the last frame.
 fn list_parts_without_entries(image: &DiskImage) -> Vec<WalPart> {
-    let stream: Vec<u8> =
-        image.0[FILE_NAME].chunks(512).flat_map(|sector| &sector[..SECTOR_PAYLOAD_BYTES]).copied().collect();
+    let stream = read_stream(image);
     let read_length = |position: usize| u32::from_le_bytes(*stream[position..].first_chunk().unwrap()) as usize;
     let (mut parts, mut position, mut earlier_part_count) = (Vec::new(), 0, 0);
     while stream[position..].starts_with(&stream[..8]) {
@@ -87,13 +90,18 @@ fn list_parts_without_entries(image: &DiskImage) -> Vec<WalPart> {
     parts
 }
 
-/// Inverts `range` of the stream, and returns a node that has restored what it can without a peer.
-fn restore_corrupt_image(image: &DiskImage, range: Range<usize>) -> TestNode {
+/// Returns a disk with `image`, in whose stream `range` is inverted.
+fn corrupt_image(image: &DiskImage, range: Range<usize>) -> SimulatedFileSystem {
     let (disk, mut image) = (SimulatedFileSystem::default(), image.clone());
     let contents = image.0.get_mut(FILE_NAME).unwrap();
     range.for_each(|position| contents[position + position / SECTOR_PAYLOAD_BYTES * 8] ^= 0xff);
     disk.restore_image(image);
-    let mut node = TestNode::open_with_config(&disk, create_config(), 1);
+    disk
+}
+
+/// Inverts `range` of the stream, and returns a node that has restored what it can without a peer.
+fn restore_corrupt_image(image: &DiskImage, range: Range<usize>) -> TestNode {
+    let mut node = TestNode::open_with_config(&corrupt_image(image, range), create_config(), 1);
     while let Some(step) = node.storage.take_restoration_step(GROUP, &[]) {
         let previous_index = node.get_last_index(GROUP).get_previous();
         match step {
@@ -161,4 +169,42 @@ fn no_corrupt_range_links_entries_that_did_not_follow_each_other() {
             assert!(is_prefix, "version {version}, {length} corrupt bytes at {start}");
         }
     }
+}
+
+/// Returns the files and the log of a node whose last frame has 20 appends, and the stream positions of that frame and its end.
+fn create_image_with_large_last_frame() -> (DiskImage, ModelLog, Range<usize>) {
+    let mut pair = NodePair::new_at_version(0, create_config(), ClusterVersion::NEWEST);
+    let (node, mut log) = (&mut pair.nodes[0], pair.log);
+    node.recovery.node_file.save_metadata(1, Bytes::new()).unwrap();
+    node.run_jobs();
+    for _ in 0..20 {
+        push_record(&mut log);
+        node.storage.append_entries(GROUP, &log.entries[log.entries.len() - 1..]).unwrap();
+    }
+    node.run_jobs();
+    let image = pair.disks[0].save_image();
+    let stream = read_stream(&image);
+    let position = stream.windows(8).rposition(|bytes| bytes == &stream[..8]).unwrap();
+    let records_length = u64::from_le_bytes(*stream[position + 40..].first_chunk().unwrap()) as usize;
+    (image, log, position..position + FRAME_HEADER_BYTES + records_length)
+}
+
+#[test]
+fn corrupt_entry_of_the_last_frame_costs_no_earlier_entry_after_any_restart() {
+    let (image, log, frame) = create_image_with_large_last_frame();
+    let disk = corrupt_image(&image, frame.end - 1..frame.end);
+    for start_count in 1..=3 {
+        let mut node = TestNode::open_with_config(&disk, create_config(), 0);
+        assert_eq!(node.get_last_index(GROUP), log.get_last_index().get_previous(), "start {start_count}");
+        assert_eq!(node.list_disk_statuses()[0], DiskStatus::RolledBack);
+        node.run_jobs();
+    }
+}
+
+#[test]
+#[ignore = "expected failure: the checksums of the records depend on values in the header of their frame"]
+fn corrupt_header_of_the_last_frame_costs_no_entry() {
+    let (image, log, frame) = create_image_with_large_last_frame();
+    let node = TestNode::open_with_config(&corrupt_image(&image, frame.start..frame.start + 1), create_config(), 0);
+    assert_eq!(node.get_last_index(GROUP), log.get_last_index());
 }
