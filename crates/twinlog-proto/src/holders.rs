@@ -5,13 +5,16 @@ use crate::v1::{ClusterMetadata, NodeDescriptor, NodeState};
 
 const CANDIDATE_COUNT: usize = 2;
 
-fn get_host(node: &NodeDescriptor) -> &str {
-    node.peer_address.rsplit_once(':').map_or("", |(host, _)| host)
+impl NodeDescriptor {
+    /// Returns the host of the peer address, which the nodes of one machine share.
+    pub fn get_peer_host(&self) -> &str {
+        self.peer_address.rsplit_once(':').map_or("", |(host, _)| host)
+    }
 }
 
 impl ClusterMetadata {
     /// Returns the nodes that may hold the tails of `node_id`: active ones on the next machines in the cyclic order of its
-    /// rack. Nodes share a machine if their peer addresses have one host. There are none before format version 5.
+    /// rack. There are none before format version 5.
     pub fn list_holder_candidates(&self, node_id: u32) -> Vec<u32> {
         let own_node = self.find_node(node_id).filter(|_| self.allows_format_version(ClusterVersion::V5));
         let Some(own_node) = own_node else { return Vec::new() };
@@ -35,9 +38,9 @@ impl ClusterMetadata {
             node.rack == own_node.rack && (node.node_id == own_node.node_id || node.state() == NodeState::Active)
         };
         let mut nodes: Vec<_> =
-            self.nodes.iter().filter(is_eligible).map(|node| (get_host(node), node.node_id)).collect();
+            self.nodes.iter().filter(is_eligible).map(|node| (node.get_peer_host(), node.node_id)).collect();
         nodes.sort_unstable();
-        let has_other_machine = nodes.iter().any(|(host, _)| *host != get_host(own_node));
+        let has_other_machine = nodes.iter().any(|(host, _)| *host != own_node.get_peer_host());
         let machines = nodes.chunk_by(|first, second| has_other_machine && first.0 == second.0);
         let mut machines: Vec<Vec<u32>> = machines.map(|nodes| nodes.iter().map(|node| node.1).collect()).collect();
         machines.sort_unstable();

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: colocated_replicas_are_on_separate_machines_also_after_a_further_loss
 """`evacuate-rack` puts both copies of a group on one machine, although its rack has another machine.
 
 Each rack has two machines with two nodes each. The nodes of a machine share the host of their peer addresses, as

@@ -181,6 +181,8 @@ enum MoveStart {
     /// A limit, the state of the group or the lack of a reachable destination delays the move.
     Delayed,
     NoSpace,
+    /// Every destination is on the machine of the staying replica.
+    NoOtherMachine,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -394,7 +396,9 @@ impl<'a> Planner<'a> {
     fn start_requested_move(&mut self, request: RequestedMove, rack: &[u32], destinations: &[u32]) {
         let group = request.group as usize;
         let GroupPlacement { primary_node_id, secondary_node_id, .. } = self.plan.groups[group];
-        let from_node_id = if rack.contains(&primary_node_id) { primary_node_id } else { secondary_node_id };
+        let replaces_primary =
+            rack.contains(&primary_node_id) && !self.racks.is_same_machine(secondary_node_id, request.to_node_id);
+        let from_node_id = if replaces_primary { primary_node_id } else { secondary_node_id };
         if [primary_node_id, secondary_node_id].contains(&request.to_node_id) {
             return;
         }
@@ -506,8 +510,11 @@ impl<'a> Planner<'a> {
         if is_running && !changes_running_move && leader.state() == GroupState::Paired {
             return MoveStart::Delayed;
         }
-        let destinations = destinations.iter().copied().filter(|node_id| *node_id != staying_node_id);
-        let has_destination = destinations.clone().next().is_some();
+        let has_destination = destinations.iter().any(|node_id| *node_id != staying_node_id);
+        let destinations = destinations.iter().copied().filter(|id| !self.racks.is_same_machine(staying_node_id, *id));
+        if has_destination && destinations.clone().next().is_none() {
+            return MoveStart::NoOtherMachine;
+        }
         let destinations = destinations.filter(|&node_id| {
             // A move within the rack does not add to its data.
             let is_additional_copy =

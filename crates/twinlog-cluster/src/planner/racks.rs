@@ -1,6 +1,8 @@
 //! The rack of a new replica. A group is *colocated*, with both copies in one rack, only while the other rack is lost
 //! (journal/cluster/lost-rack.md).
 
+use std::collections::BTreeMap;
+
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement};
 
@@ -17,6 +19,16 @@ pub(super) struct Rack {
     is_working: bool,
     /// Release 0.4 cannot move a colocated group.
     allows_colocation: bool,
+    /// The machine of each node. It is empty in a rack of one machine, where each node counts as a machine.
+    hosts: BTreeMap<u32, String>,
+}
+
+fn list_hosts(metadata: &ClusterMetadata, node_ids: &[u32]) -> BTreeMap<u32, String> {
+    let nodes = Vec::from_iter(metadata.nodes.iter().filter(|node| node_ids.binary_search(&node.node_id).is_ok()));
+    if nodes.iter().all(|node| node.get_peer_host() == nodes[0].get_peer_host()) {
+        return BTreeMap::new();
+    }
+    nodes.iter().map(|node| (node.node_id, node.get_peer_host().to_owned())).collect()
 }
 
 pub(super) struct Racks(pub [Rack; 2]);
@@ -27,6 +39,7 @@ impl Racks {
             destinations: list_destinations(&node_ids, conditions, goal),
             is_working: is_rack_working(conditions, &node_ids),
             allows_colocation: metadata.allows_format_version(ClusterVersion::V5),
+            hosts: list_hosts(metadata, &node_ids),
             node_ids,
         })))
     }
@@ -37,6 +50,12 @@ impl Racks {
 
     pub fn is_same_rack(&self, node_id: u32, other_node_id: u32) -> bool {
         self.get_rack_index(node_id) == self.get_rack_index(other_node_id)
+    }
+
+    /// Returns whether the two nodes must not have both replicas of a group.
+    pub fn is_same_machine(&self, node_id: u32, other_node_id: u32) -> bool {
+        let hosts = &self.0[self.get_rack_index(node_id)].hosts;
+        node_id == other_node_id || hosts.get(&node_id).is_some_and(|host| hosts.get(&other_node_id) == Some(host))
     }
 }
 
@@ -71,15 +90,22 @@ impl Planner<'_> {
         move_to_rack(staying_rack)
     }
 
-    /// Moves one replica of each colocated group to the other rack, if that works.
+    /// Moves one replica of each colocated group to the other rack, if that works, or else off a shared machine.
     pub(super) fn separate_colocated_groups(&mut self) {
         let racks = self.racks;
         for group in 0..self.plan.groups.len() {
             let GroupPlacement { primary_node_id, secondary_node_id, leaving_node_id, .. } = self.plan.groups[group];
-            let other_rack = &racks.0[1 - racks.get_rack_index(primary_node_id)];
-            if !racks.is_same_rack(primary_node_id, secondary_node_id) || !other_rack.is_working {
+            if !racks.is_same_rack(primary_node_id, secondary_node_id) {
                 continue;
             }
+            let rack_index = racks.get_rack_index(primary_node_id);
+            let destination_rack = if racks.0[1 - rack_index].is_working {
+                &racks.0[1 - rack_index]
+            } else if racks.is_same_machine(primary_node_id, secondary_node_id) {
+                &racks.0[rack_index]
+            } else {
+                continue;
+            };
             let is_member = |id| self.leaders[group].is_some_and(|(_, leader)| leader.pair_node_ids.contains(&id));
             let from_node_id = [primary_node_id, secondary_node_id]
                 .into_iter()
@@ -88,9 +114,9 @@ impl Planner<'_> {
                 .max_by_key(|id| (!is_member(*id), self.conditions[id].is_draining, self.get_replica_count(*id)));
             // A node that returns before the move has ended only has to catch up.
             let returned_node_id = leaving_node_id
-                .filter(|id| other_rack.destinations.contains(id) && self.space.can_add_group(*id, group));
+                .filter(|id| destination_rack.destinations.contains(id) && self.space.can_add_group(*id, group));
             let destinations =
-                if returned_node_id.is_some() { returned_node_id.as_slice() } else { &other_rack.destinations };
+                if returned_node_id.is_some() { returned_node_id.as_slice() } else { &destination_rack.destinations };
             if from_node_id.is_none_or(|node_id| self.start_move(group, node_id, destinations) == MoveStart::Delayed) {
                 self.plan.waiting_count += 1;
             }

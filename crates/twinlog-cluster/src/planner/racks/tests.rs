@@ -106,3 +106,61 @@ fn dead_node_of_a_colocated_group_is_replaced_in_the_surviving_rack() {
     let plan = plan_moves(&metadata, &create_reports(&metadata, &[0, 3, 4, 5]), &goal, MoveLimits::default());
     assert_eq!(plan.unwrap().started_moves, [Move { group: 0, from_node_id: 0, to_node_id: 2 }]);
 }
+
+/// Returns the metadata of two racks with two machines of two nodes each.
+fn create_machine_metadata(group_count: u32) -> ClusterMetadata {
+    let mut metadata = create_metadata(4, group_count);
+    for node in &mut metadata.nodes {
+        node.peer_address = format!("machine-{}:{}", node.node_id / 2, 7400 + node.node_id);
+    }
+    metadata
+}
+
+#[track_caller]
+fn assert_separate_machines_of_first_rack(metadata: &ClusterMetadata) {
+    for placement in &metadata.groups {
+        let mut machines = Vec::from_iter(placement.list_node_ids().map(|node_id| node_id / 2));
+        machines.sort_unstable();
+        assert_eq!(machines, [0, 1], "{placement:?}");
+    }
+}
+
+#[test]
+fn colocated_replicas_are_on_separate_machines_also_after_a_further_loss() {
+    let mut metadata = create_machine_metadata(24);
+    for lost_node_ids in [&[4, 5, 6, 7][..], &[0, 4, 5, 6, 7]] {
+        complete_moves(&mut metadata, lost_node_ids);
+        assert_separate_machines_of_first_rack(&metadata);
+    }
+}
+
+#[test]
+fn replicas_that_share_a_machine_are_separated() {
+    let mut metadata = create_machine_metadata(4);
+    metadata.groups.fill(GroupPlacement {
+        primary_node_id: 0,
+        secondary_node_id: 1,
+        moved: true,
+        leaving_node_id: None,
+    });
+    complete_moves(&mut metadata, &[4, 5, 6, 7]);
+    assert_separate_machines_of_first_rack(&metadata);
+}
+
+#[test]
+fn requested_move_of_a_colocated_group_replaces_the_replica_on_the_same_machine() {
+    let mut metadata = create_machine_metadata(1);
+    metadata.groups.fill(GroupPlacement {
+        primary_node_id: 0,
+        secondary_node_id: 2,
+        moved: true,
+        leaving_node_id: None,
+    });
+    let reports = create_reports(&metadata, &[4, 5, 6, 7]);
+    for (to_node_id, from_node_id) in [(1, 0), (3, 2)] {
+        let goal =
+            MoveGoal { requested_move: Some(crate::RequestedMove { group: 0, to_node_id }), ..MoveGoal::default() };
+        let plan = plan_moves(&metadata, &reports, &goal, MoveLimits::default()).unwrap();
+        assert_eq!(plan.started_moves, [Move { group: 0, from_node_id, to_node_id }]);
+    }
+}
