@@ -74,6 +74,8 @@ pub enum IndexValue {
     /// For an expired producer, only its presence has a meaning.
     Record(LatestRecord),
     Result(KeyBinding),
+    /// The replica has lost the key's latest record. Only a lookup that isolates its keys returns this.
+    Lost,
 }
 
 impl<'a> IndexQuery<'a> {
@@ -155,11 +157,11 @@ impl RowTarget {
 }
 
 impl IndexValue {
-    /// Returns the record, unless this is the result of an idempotency key.
+    /// Returns the record, unless it is lost or this is the result of an idempotency key.
     pub fn into_record(self) -> Option<LatestRecord> {
         match self {
             Self::Record(record) => Some(record),
-            Self::Result(_) => None,
+            Self::Result(_) | Self::Lost => None,
         }
     }
 
@@ -167,7 +169,7 @@ impl IndexValue {
     pub fn get_value_bytes(&self) -> usize {
         match self {
             Self::Record(record) => record.value.len(),
-            Self::Result(_) => 0,
+            Self::Result(_) | Self::Lost => 0,
         }
     }
 }

@@ -61,9 +61,21 @@ fn run_to_completion<T>(client: &RefCell<RepairClient<'_>>, future: impl Future<
 impl Simulation {
     /// Returns the plan of `twinlog credits repair`. Only a loss justifies each of its channels.
     pub fn plan_channel_repair(&mut self, scope: RepairScope) -> Result<Result<RepairPlan, api::Error>, Violation> {
+        self.plan_channel_repair_with(scope, |_, _, _| {})
+    }
+
+    /// The same, and runs `prepare_call` before each call of the repair.
+    pub fn plan_channel_repair_with(
+        &mut self,
+        scope: RepairScope,
+        prepare_call: impl Fn(&mut Self, u32, &Request),
+    ) -> Result<Result<RepairPlan, api::Error>, Violation> {
         let group_count = self.config.group_count;
         let client = RepairClient::new(self, usize::MAX);
-        let caller = async |group, request| client.borrow_mut().call_group(group, request);
+        let caller = async |group, request| {
+            prepare_call(client.borrow_mut().simulation, group, &request);
+            client.borrow_mut().call_group(group, request)
+        };
         let plan = run_to_completion(&client, plan_repair(&caller, group_count, scope))?;
         for channel in plan.iter().flat_map(|plan| &plan.channels) {
             let id = (channel.source_group, channel.destination_group);
@@ -86,7 +98,7 @@ impl Simulation {
     ) -> Result<Result<(), api::Error>, Violation> {
         let client = RepairClient::new(self, max_call_count);
         let caller = async |group, request| client.borrow_mut().call_group(group, request);
-        run_to_completion(&client, execute_repair(&caller, plan, true))
+        run_to_completion(&client, execute_repair(&caller, plan, true, |_, _| {}))
     }
 
     /// Tries a repair if a node reports a stopped channel or an unchecked group, and returns whether one does.

@@ -29,6 +29,14 @@ impl HoldTable {
     }
 }
 
+/// Appends `page` to `list`. Another leader may have served it, which does not know the logical times of the outcomes of
+/// the credits that `list` omits (X15).
+fn merge_credit_pages(mut list: ListCreditsReply, page: ListCreditsReply) -> ListCreditsReply {
+    list.records.extend(page.records);
+    let logical_time = list.logical_time.max(page.logical_time);
+    ListCreditsReply { records: list.records, end_offset: list.end_offset, logical_time, ..page }
+}
+
 /// Each write has one outcome for its `idempotency_key` in its group, so it is safe to repeat after any error.
 /// For records, conditions, `min_copies` or `credit_wait_ms` in the same call, pass [`AppendRequest::new_transfer`] or
 /// a related request to [`Client::append`].
@@ -118,7 +126,8 @@ impl Client {
         self.capture_hold(id.clone(), group, id, [Credit { headers, ..Credit::new(payee_key, amount) }]).await
     }
 
-    /// Returns all pages of the pending credits that `group` has debited as one, with the `end_offset` of the first.
+    /// Returns all pages of the pending credits that `group` has debited as one, with the `end_offset` of the first
+    /// and the highest `logical_time`.
     pub async fn list_pending_credits(&self, group: u32) -> Result<ListCreditsReply, Error> {
         let read_page = async |from_sequence| {
             let request = ListCreditsRequest { group, from_sequence, no_forward: false };
@@ -127,8 +136,7 @@ impl Client {
         let mut list = read_page(0).await?;
         while list.next_sequence > 0 {
             let page = read_page(list.next_sequence).await?;
-            list.records.extend(page.records);
-            list = ListCreditsReply { records: list.records, end_offset: list.end_offset, ..page };
+            list = merge_credit_pages(list, page);
         }
         Ok(list)
     }
@@ -150,6 +158,25 @@ impl Client {
             if request.cursor.is_none() {
                 return Ok(());
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_credit_pages_have_the_first_end_offset_and_the_highest_logical_time() {
+        let create_page = |end_offset, logical_time| ListCreditsReply {
+            records: vec![Record::default()],
+            end_offset,
+            logical_time,
+            ..Default::default()
+        };
+        for (first_time, second_time) in [(90, 70), (70, 90)] {
+            let list = merge_credit_pages(create_page(5, first_time), create_page(6, second_time));
+            assert_eq!((list.records.len(), list.end_offset, list.logical_time), (2, 5, 90));
         }
     }
 }

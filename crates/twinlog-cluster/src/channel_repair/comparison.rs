@@ -84,7 +84,9 @@ async fn compare_block(
 
 /// Returns whether `received` is a credit in the log of `source`, and not before `acknowledged`.
 fn is_consistent(source: &GroupView, (acknowledged, received): (Position, Position)) -> bool {
-    let is_in_log = received.generation == source.generation
+    // A forced recovery of release 0.5 could leave the generation of a restored group unchanged.
+    let may_have_loss = source.recovery.is_some_and(|mark| (2..source.generation).contains(&mark.generation));
+    let is_in_log = (received.generation == source.generation && !may_have_loss)
         || source.pending_debits.get(&received.sequence).is_some_and(|debit| debit.get_position() == received);
     received == acknowledged || (received.sequence > acknowledged.sequence && is_in_log)
 }

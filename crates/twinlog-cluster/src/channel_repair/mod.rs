@@ -16,7 +16,7 @@ use twinlog_proto::limits::MAX_CORRECTION_CREDITS;
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as CallResult};
 
 pub use self::difference::ChannelRepair;
-use self::reader::{CONCURRENT_CALL_COUNT, GroupReader};
+use self::reader::{CONCURRENT_CALL_COUNT, Debit, GroupReader, RowKind};
 
 /// Sends a request to the leader of a group, with retries.
 pub trait GroupCaller: AsyncFn(u32, Request) -> CallResult {}
@@ -63,31 +63,50 @@ pub async fn plan_repair(
     let comparison = comparison::compare_channels(&reader, scope).await?;
     let windows = log_windows::read_windows(&reader, comparison.suspects).await?;
     let groups = reader.get_groups();
+    let create_repair = |(id, window): (ChannelId, _)| {
+        ChannelRepair::from_window(id, [id.0, id.1].map(|group| groups[&group].generation), window)
+    };
+    let channels: Vec<_> = windows.into_iter().filter_map(create_repair).collect();
+    let checks = stream::iter(&channels).map(|channel| check_channel_unchanged(&reader, channel));
+    checks.buffer_unordered(CONCURRENT_CALL_COUNT).try_collect::<()>().await?;
     let unchecked_groups = groups.iter().filter(|(_, view)| view.is_unchecked());
     Ok(RepairPlan {
         compared_channel_count: comparison.channel_count,
-        channels: windows
-            .into_iter()
-            .filter_map(|(id, window)| {
-                ChannelRepair::from_window(id, [id.0, id.1].map(|group| groups[&group].generation), window)
-            })
-            .collect(),
+        channels,
         unavailable_groups: (0..group_count).filter(|group| !groups.contains_key(group)).collect(),
         unchecked_groups: unchecked_groups.map(|(group, view)| (*group, view.generation)).collect(),
         logical_time: comparison.logical_time,
     })
 }
 
+/// Fails if the destination has logged a credit or a correction since the comparison. The two logs were then read at
+/// different positions of the channel, and their difference shows no loss.
+async fn check_channel_unchanged(
+    reader: &GroupReader<'_, impl GroupCaller>,
+    channel: &ChannelRepair,
+) -> Result<(), api::Error> {
+    let (source, destination, expected) = (channel.source_group, channel.destination_group, channel.received_offset);
+    let offset = reader.read_rows(destination, RowKind::Received, &[source]).await?[0].offset;
+    if offset != expected {
+        let message = format!(
+            "the channel from group {source} to group {destination} has received_offset {offset:?}, expected {expected:?}"
+        );
+        return Err(api::Error::not_applied(ErrorCode::ConditionFailed, message));
+    }
+    Ok(())
+}
+
 /// Corrects the channels of `plan`, the incomplete ones only with `accepts_incomplete`. Then marks each recovered group
-/// whose channels all agree as checked.
+/// whose channels all agree as checked. Passes each replay that has become an in-doubt hold to `report_in_doubt`.
 pub async fn execute_repair(
     caller: &impl GroupCaller,
     plan: &RepairPlan,
     accepts_incomplete: bool,
+    report_in_doubt: impl Fn(&ChannelRepair, &Debit),
 ) -> Result<(), api::Error> {
     let (channels, skipped_channels): (Vec<_>, Vec<_>) =
         plan.channels.iter().partition(|channel| channel.is_complete || accepts_incomplete);
-    let corrections = stream::iter(channels).map(|channel| correct_channel(caller, channel));
+    let corrections = stream::iter(channels).map(|channel| correct_channel(caller, channel, &report_in_doubt));
     // The failure of one channel, such as a conflict with another repair, does not end the others.
     let results: Vec<_> = corrections.buffer_unordered(CONCURRENT_CALL_COUNT).collect().await;
     let logical_times = results.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -106,7 +125,11 @@ pub async fn execute_repair(
 }
 
 /// Logs the reversals of `channel` and then its replays, and returns the logical time of the last entry.
-async fn correct_channel(caller: &impl GroupCaller, channel: &ChannelRepair) -> Result<u64, api::Error> {
+async fn correct_channel(
+    caller: &impl GroupCaller,
+    channel: &ChannelRepair,
+    report_in_doubt: impl Fn(&ChannelRepair, &Debit),
+) -> Result<u64, api::Error> {
     let (group, generation) = (channel.destination_group, channel.generation);
     let (mut reversals, mut replays) = (channel.reversals.iter(), channel.replays.iter());
     let mut received_offset = channel.received_offset;
@@ -123,13 +146,15 @@ async fn correct_channel(caller: &impl GroupCaller, channel: &ChannelRepair) -> 
             in_doubt: channel.is_in_doubt,
             ..Default::default()
         };
-        let debits = replays.by_ref().take(MAX_CORRECTION_CREDITS - correction.reversals.len());
-        correction.replays = debits.map(|debit| debit.outbox.clone()).collect();
+        let debits: Vec<_> = replays.by_ref().take(MAX_CORRECTION_CREDITS - correction.reversals.len()).collect();
+        (correction.replays, correction.replay_logical_times) =
+            debits.iter().map(|debit| (debit.outbox.clone(), debit.logical_time)).unzip();
         let is_last = reversals.len() + replays.len() == 0;
         correction.position = Some(if is_last { channel.position } else { channel.interim_position });
         let request =
             api::ReconcileRequest { group, generation, correction: Some(correction.into()), ..Default::default() };
         let reply = api::ReconcileReply::try_from(caller(group, request.into()).await)?;
+        debits.iter().take(reply.in_doubt_count as usize).for_each(|debit| report_in_doubt(channel, debit));
         if is_last {
             return Ok(reply.logical_time);
         }

@@ -126,7 +126,7 @@ pub(super) struct GroupReader<'a, C> {
 }
 
 impl<'a, C: GroupCaller> GroupReader<'a, C> {
-    /// Reads the view of each group. Fails while a leader still accepts channel messages of an earlier generation.
+    /// Reads the view of each group. Fails while a leader can still commit a credit of an earlier generation.
     pub async fn new(caller: &'a C, group_count: u32) -> Result<Self, api::Error> {
         let mut reader = Self { caller, groups: BTreeMap::new() };
         let views = stream::iter(0..group_count).map(async |group| (group, reader.read_view(group).await));
@@ -143,7 +143,7 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
             && let Some((group, _)) = reader.groups.iter().find(|(_, view)| view.generation_sum < generation_sum)
         {
             let message =
-                format!("the cluster metadata of the leader of group {group} lacks the latest forced recovery");
+                format!("the leader of group {group} can still commit credits from before the latest forced recovery");
             return Err(api::Error::not_applied(ErrorCode::GenerationMismatch, message));
         }
         Ok(reader)

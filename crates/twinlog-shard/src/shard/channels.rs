@@ -30,7 +30,7 @@ impl Shard {
 
     pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {
         let context = &self.context;
-        let ChannelMessage { cluster_id, sender, mut deliveries, mut replies } =
+        let ChannelMessage { cluster_id, sender, deliveries, mut replies } =
             ChannelMessage::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
         if cluster_id != context.metadata.cluster_id {
             let message =
@@ -38,10 +38,7 @@ impl Shard {
             return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
         }
         tracing::trace!(%sender, ?deliveries, ?replies, "a channel message arrives");
-        // A late item of an earlier generation would change a channel after its check (X11).
-        deliveries.retain(|(tag, delivery)| {
-            delivery.source_generation >= context.metadata.get_generation(tag.source_group.0)
-        });
+        // A late acknowledgement of an earlier generation would change a channel after its check (X11).
         replies.retain(|(tag, reply)| match reply {
             DeliveryReply::Acknowledgement(acknowledgement) => {
                 acknowledgement.generation >= context.metadata.get_generation(tag.destination_group.0)

@@ -8,7 +8,7 @@ use twinlog_proto::v1::{
     self as api, AppendRequest, Credit, CreditState, ErrorCode, NewHold, NewRecord, Payer, call::Request,
     call_reply::Result as Reply, system_record::Row,
 };
-use twinlog_shard::ShardConfig;
+use twinlog_shard::{Input, ShardConfig};
 use twinlog_storage::StorageConfig;
 
 use crate::pair::{START_UNIX_MS, ShardPair};
@@ -30,7 +30,26 @@ fn create_hold(id: &str, amount: u64, timeout: Duration) -> AppendRequest {
     create_transfer(&format!("open-{id}-{amount}"), []).with_hold(NewHold::new(id.to_owned(), amount, timeout))
 }
 
+/// Returns a channel message of node 0 in `cluster_id`, whose checksum has `flipped_bits`.
+fn create_channel_message(cluster_id: u64, items: &[u8], flipped_bits: u32) -> Request {
+    let mut message = [&[5][..], &cluster_id.to_le_bytes(), &[0; 4], items].concat();
+    message.extend((twinlog_core::compute_checksum(&message) ^ flipped_bits).to_le_bytes());
+    Request::Deliver(api::DeliverRequest { message: message.into(), ..Default::default() })
+}
+
+/// Returns the delivery of 30 from generation 1 of group 1 to `bob` in group 0.
+fn create_delivery() -> Request {
+    create_channel_message(1, b"\0\x01\x01\0\x01\0\0\x01\0\x01\x01\x01\x01\x05\x3c\x03bob", 0)
+}
+
 impl ShardPair {
+    /// Gives the leader metadata in which group 1 has generation 2.
+    fn report_recovery_of_source(&mut self) {
+        let mut metadata = self.runtime.block_on(self.witness.get_metadata()).unwrap().unwrap().metadata;
+        (metadata.version, metadata.generations) = (metadata.version + 1, [(1, 2)].into());
+        self.nodes[LEADER].inputs.push(Input::Metadata(metadata.into()));
+    }
+
     fn execute_call(&mut self, node_index: usize, request: impl Into<Request>) -> Reply {
         let call_id = self.start_call(node_index, request);
         while self.find_reply(call_id).is_none() {
@@ -148,6 +167,48 @@ fn rejected_credit_becomes_a_hold_and_keeps_its_state_after_the_refund() {
     pair.run_for(2 * SECOND);
     assert_eq!([0, 1].map(|group| pair.get_ledger(FOLLOWER, group).count_rejected_credits()), [0, 0]);
     assert_eq!((pair.execute_transfer(request), pair.get_balance(0, "bank")), (expected, Some(-4)));
+}
+
+#[test]
+fn credit_sees_the_uncommitted_balance_that_replaces_a_large_value() {
+    let mut pair = ShardPair::start(2);
+    let create_put =
+        |value: Vec<u8>| AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("bob", value)]) };
+    assert_eq!(pair.execute_transfer(create_put(vec![b'x'; 1 << 20])), Ok(vec![]));
+    pair.nodes[FOLLOWER].is_wal_stalled = true;
+    pair.start_call(LEADER, create_put(b"5".into()));
+    pair.start_call(LEADER, create_delivery());
+    pair.nodes[FOLLOWER].is_wal_stalled = false;
+    pair.run_for(SECOND);
+    assert_eq!(pair.get_balance(0, "bob"), Some(35));
+}
+
+#[test]
+fn queued_credit_is_not_logged_after_a_recovery_of_its_source() {
+    for (has_recovery, expected_balance) in [(false, Some(30)), (true, None)] {
+        let mut pair = ShardPair::start(2);
+        pair.submit_calls(LEADER, vec![api::Call { request: Some(create_delivery()), ..Default::default() }]);
+        if has_recovery {
+            pair.report_recovery_of_source();
+        }
+        pair.run_for(SECOND);
+        assert_eq!(pair.get_balance(0, "bob"), expected_balance);
+    }
+}
+
+#[test]
+fn leader_reports_a_recovery_only_after_the_commit_of_the_earlier_credits() {
+    let mut pair = ShardPair::start(2);
+    pair.nodes[LEADER].is_wal_stalled = true;
+    pair.start_call(LEADER, create_delivery());
+    pair.report_recovery_of_source();
+    for expected in [(0, None), (2, Some(30))] {
+        let reply = pair.execute_call(LEADER, api::ListCreditsRequest::default());
+        let Reply::ListCredits(reply) = reply else { panic!("the reply is {reply:?}, expected a list of credits") };
+        assert_eq!((reply.generation_sum, pair.get_balance(0, "bob")), expected);
+        pair.nodes[LEADER].is_wal_stalled = false;
+        pair.run_for(SECOND);
+    }
 }
 
 #[test]
@@ -297,10 +358,7 @@ fn message_of_another_cluster_or_with_a_flipped_bit_is_rejected() {
     let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.cluster_id = 7);
     let cases = [(7_u64, 0, None), (8, 0, Some(ErrorCode::PermissionDenied)), (7, 1, Some(ErrorCode::InvalidArgument))];
     for (cluster_id, flipped_bits, expected_code) in cases {
-        let mut message = [&[5][..], &cluster_id.to_le_bytes(), &[0; 4]].concat();
-        message.extend((twinlog_core::compute_checksum(&message) ^ flipped_bits).to_le_bytes());
-        let request = api::DeliverRequest { message: message.into(), ..Default::default() };
-        let reply = pair.execute_call(LEADER, Request::Deliver(request));
+        let reply = pair.execute_call(LEADER, create_channel_message(cluster_id, &[], flipped_bits));
         assert_eq!(if let Reply::Error(error) = reply { Some(error.code()) } else { None }, expected_code);
     }
 }

@@ -61,8 +61,9 @@ impl<'a> Correction<'a> {
         CreditOrigin { source_group: self.source_group, sequence }
     }
 
-    /// Adds the reversals and the replays to `transaction`, and returns the new bound of the credits that are in doubt.
-    pub(super) fn log_credits(&self, transaction: &mut Transaction<'_>) -> Result<Option<u64>, api::Error> {
+    /// Adds the reversals and the replays to `transaction`, and returns the new bound of the credits that are in doubt,
+    /// and how many replays the previous bound has turned into holds.
+    pub(super) fn log_credits(&self, transaction: &mut Transaction<'_>) -> Result<(Option<u64>, u32), api::Error> {
         let row = transaction.rows.find_record(&RowKey::for_received_position(self.source_group));
         let (offset, expected_offset) = (row.map(|(offset, _)| offset), self.request.received_offset);
         if offset != expected_offset {
@@ -72,19 +73,23 @@ impl<'a> Correction<'a> {
             );
             return Err(api::Error::not_applied(ErrorCode::ConditionFailed, message));
         }
-        let in_doubt_until = match row {
-            _ if self.request.in_doubt => Some(transaction.header.get_logical_time()),
+        let previous_bound = match row {
             Some((_, SystemRecord::Received { in_doubt_until, .. })) => in_doubt_until,
             _ => None,
         };
+        let bound = self.request.in_doubt.then(|| transaction.header.get_logical_time()).or(previous_bound);
         transaction.raise_logical_time(self.request.logical_time);
         self.request.reversals.iter().try_for_each(|reversal| self.reverse_credit(transaction, reversal))?;
+        let (mut logical_times, mut in_doubt_count) = (self.request.replay_logical_times.iter().copied(), 0);
         for &api::OutboxCredit { sequence, generation, term, ref credit } in &self.request.replays {
             let (position, mut body) = (ChannelPosition { sequence, generation, term }, Vec::new());
             let credit = convert_credit(credit.as_ref(), &mut body);
-            transaction.log_outcome(self.create_origin(sequence), (position, credit), false);
+            // The lost outcome may have been such a hold, and a trimmed record may have applied the credit before.
+            let is_in_doubt = Some(logical_times.next().unwrap_or(0)) <= previous_bound;
+            in_doubt_count += u32::from(is_in_doubt);
+            transaction.log_outcome(self.create_origin(sequence), (position, credit), is_in_doubt);
         }
-        Ok(in_doubt_until)
+        Ok((bound, in_doubt_count))
     }
 
     /// Takes the amount from the credit's hold or account. If the hold is closed, or the account is closed or cannot take

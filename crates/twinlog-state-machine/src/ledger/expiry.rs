@@ -13,6 +13,8 @@ use crate::{HoldRef, LedgerState, RowKey, SystemRecord, TimerRef};
 const MAX_BATCH_TIMER_COUNT: u64 = MAX_APPEND_RECORDS as u64 / 4;
 /// The delay of the next attempt to read a hold that corruption has destroyed.
 const UNREADABLE_HOLD_DELAY_MS: u64 = 1 << 16;
+/// The delay of the next attempt to read a record that another replica may restore.
+const REPAIR_DELAY_MS: u64 = 1 << 11;
 
 /// What the last lookup has shown about a queue of timers.
 #[derive(Clone, Copy)]
@@ -101,6 +103,10 @@ impl HoldExpiry {
         for TimerQueue { delay_ms, numbers } in std::mem::take(&mut self.batch) {
             let mut hint = QueueHint { min_due_ms: 0, timer_count: 4 * (numbers.end - numbers.start) };
             for number in numbers.clone() {
+                if transaction.rows.awaits_repair(&RowKey::for_timer(delay_ms, number)) {
+                    hint = QueueHint { min_due_ms: self.batch_time_ms + REPAIR_DELAY_MS, ..QueueHint::default() };
+                    break;
+                }
                 let timer = find_timer(transaction.rows, delay_ms, number);
                 if let Some((_, timer)) = timer.filter(|row| !self.is_in_batch(row)) {
                     hint = QueueHint { min_due_ms: timer.due_ms, timer_count: number - numbers.start + 4 };
@@ -135,6 +141,9 @@ impl HoldExpiry {
         match rows.find_hold(hold_id).filter(|(offset, _)| *offset == hold_offset) {
             // A hold that was overdue can have two timers.
             Some((offset, _)) if transaction.has_closed_hold(offset) => {}
+            Some((_, hold)) if rows.awaits_repair(&RowKey::for_balance(hold.credit.key)) => {
+                transaction.add_rounded_timer(hold_id, hold_offset, REPAIR_DELAY_MS);
+            }
             Some(row @ (_, hold)) if hold.has_expired(self.batch_time_ms) => {
                 transaction.close_hold(hold_id, row, 0);
                 transaction.counts.expired_holds += 1;
@@ -148,6 +157,9 @@ impl HoldExpiry {
                     offset = transaction.replace_hold(hold_id, offset, HoldRef { deadline_ms, ..hold });
                 }
                 transaction.add_rounded_timer(hold_id, offset, deadline_ms.saturating_sub(transaction.hold_time_ms));
+            }
+            None if rows.awaits_repair(&RowKey::for_hold(hold_id)) => {
+                transaction.add_rounded_timer(hold_id, hold_offset, REPAIR_DELAY_MS);
             }
             None if rows.is_unreadable(&RowKey::for_hold(hold_id)) => {
                 transaction.add_rounded_timer(hold_id, hold_offset, UNREADABLE_HOLD_DELAY_MS);

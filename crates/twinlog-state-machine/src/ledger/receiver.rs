@@ -146,6 +146,13 @@ impl CreditReceiver {
         }
     }
 
+    /// Returns whether `delivery` needs a record that another replica may still restore.
+    pub fn awaits_repair(&self, delivery: &Delivery, rows: &Rows) -> bool {
+        let mut awaits_repair = false;
+        self.visit_keys(delivery, rows, |key| awaits_repair |= rows.awaits_repair(&key));
+        awaits_repair
+    }
+
     /// Adds the new credits of `deliveries` to `transaction`, which the caller must log, and returns the
     /// acknowledgement of each delivery.
     pub fn apply_deliveries<'a>(
@@ -222,15 +229,17 @@ impl CreditReceiver {
     }
 
     /// Adds the records of `correction` to `transaction`, which the caller must log (X11). An error leaves it empty.
+    /// Returns how many replays have become holds because they are in doubt.
     pub fn apply_correction(
         &mut self,
         transaction: &mut Transaction<'_>,
         correction: &Correction<'_>,
-    ) -> Result<(), api::Error> {
-        let in_doubt_until = correction.log_credits(transaction).inspect_err(|_| transaction.discard_records())?;
+    ) -> Result<u32, api::Error> {
+        let (in_doubt_until, in_doubt_count) =
+            correction.log_credits(transaction).inspect_err(|_| transaction.discard_records())?;
         let logical_time = transaction.header.get_logical_time();
         let channel = RecentChannel { received: correction.position, in_doubt_until, logical_time, is_used: true };
         self.log_position(transaction, correction.source_group, channel);
-        Ok(())
+        Ok(in_doubt_count)
     }
 }

@@ -43,7 +43,7 @@ enum RowValue {
         timestamp_ms: u64,
         value: Bytes,
     },
-    /// Corruption has destroyed the record, or its value is too large for a balance.
+    /// The replica has lost the record.
     Unreadable,
 }
 
@@ -52,6 +52,8 @@ enum RowValue {
 pub struct Rows {
     keys: RowKeys,
     values: SmallVec<[RowValue; 4]>,
+    /// Set once no other replica can restore the unreadable records.
+    is_loss_final: bool,
 }
 
 impl Rows {
@@ -70,17 +72,29 @@ impl Rows {
                     value: record.value,
                 }
             }
+            Some(IndexValue::Lost) => RowValue::Unreadable,
             _ => RowValue::Absent,
         });
-        Self { values: values.collect(), keys }
+        Self { values: values.collect(), keys, is_loss_final: false }
     }
 
-    /// Adds a key whose lookup fails permanently.
-    pub fn add_unreadable_key(&mut self, key: RowKey) {
-        if let Err(position) = self.keys.0.binary_search(&key) {
-            self.keys.0.insert(position, key);
-            self.values.insert(position, RowValue::Unreadable);
-        }
+    pub fn count_unreadable_keys(&self) -> usize {
+        self.values.iter().filter(|value| matches!(value, RowValue::Unreadable)).count()
+    }
+
+    /// Lets decisions treat the unreadable records as destroyed, because every replica lacks them.
+    pub fn declare_loss_final(&mut self) {
+        self.is_loss_final = true;
+    }
+
+    /// Returns whether another replica may still restore one of the records.
+    pub fn has_repairable_loss(&self) -> bool {
+        !self.is_loss_final && self.count_unreadable_keys() > 0
+    }
+
+    /// Returns whether another replica may still restore the record of `key`. No decision may then depend on it.
+    pub fn awaits_repair(&self, key: &RowKey) -> bool {
+        !self.is_loss_final && self.is_unreadable(key)
     }
 
     pub fn contains_key(&self, key: &RowKey) -> bool {

@@ -138,6 +138,7 @@ struct TestLog {
     records: Vec<Record>,
     /// The keys whose latest records the next transaction cannot read.
     unreadable_keys: Vec<RowKey>,
+    is_loss_repairable: bool,
 }
 
 impl LogView for TestLog {
@@ -164,12 +165,14 @@ impl TestLog {
         latest_values.entry(RowKey::for_balance(b"k")).or_default();
         latest_values.entry(RowKey::for_balance(b"k/suspense")).or_default();
         latest_values.entry(RowKey::for_received_position(0)).or_default();
-        latest_values.retain(|key, _| !self.unreadable_keys.contains(key));
+        latest_values.extend(self.unreadable_keys.drain(..).map(|key| (key, Some(IndexValue::Lost))));
         let mut keys = RowKeys::default();
         latest_values.keys().for_each(|key| keys.insert(key.clone()));
         let mut rows =
             Rows::new(&mut LeaderState::new(self), self, keys, &mut latest_values.into_values().collect::<Vec<_>>());
-        self.unreadable_keys.drain(..).for_each(|key| rows.add_unreadable_key(key));
+        if !self.is_loss_repairable {
+            rows.declare_loss_final();
+        }
         let mut transaction =
             Transaction::new(0, &self.state, &rows, CommandHeader::new(StoredVersion::V5, timestamp_ms));
         fill_transaction(&mut transaction);
@@ -231,6 +234,32 @@ fn hold_whose_timer_is_lost_expires_once_after_requests_have_found_it() {
     // The key is absent, so each expiry would leave a rejected credit.
     let ledger = log.state.get_ledger();
     assert_eq!((ledger.get_open_hold_count(), ledger.count_rejected_credits()), (0, 1));
+}
+
+#[test]
+fn hold_expires_into_its_account_after_the_repair_of_its_timer_record_or_balance() {
+    for key in [RowKey::for_timer(50, 0), RowKey::for_hold(b"h"), RowKey::for_balance(b"k")] {
+        let (mut log, mut expiry) = (TestLog { is_loss_repairable: true, ..TestLog::default() }, HoldExpiry::default());
+        log.open_account();
+        log.log_transaction(100, |transaction| {
+            transaction.open_hold(b"k", &NewHold::new("h", 4, Duration::from_millis(50)))
+        });
+        log.unreadable_keys.push(key.clone());
+        log.expire_holds(&mut expiry, 200);
+        assert_eq!(log.state.get_ledger().get_open_hold_count(), 1, "{key:?}");
+        log.expire_holds(&mut expiry, 3000);
+        assert_eq!((log.state.get_ledger().get_open_hold_count(), log.get_balance()), (0, &b"5"[..]), "{key:?}");
+    }
+}
+
+#[test]
+fn rejected_credit_of_a_later_generation_gets_an_id_that_no_earlier_one_had() {
+    let origin = Some(CreditOrigin { source_group: 7, sequence: 9 });
+    for (generation, expected_id) in [(1, "rejected/7/9"), (5, "rejected/7/9/5")] {
+        let mut log = TestLog::default();
+        log.log_transaction(100, |transaction| assert!(!transaction.apply_credit(CREDIT, origin, generation)));
+        assert_eq!(log.records[0].key, RowKey::for_hold(expected_id.as_bytes()).get_record_key());
+    }
 }
 
 /// A source whose entries 1 and 2 each have a credit for group 7.
@@ -388,6 +417,26 @@ fn credits_after_a_lost_position_become_holds_and_stay_pending() {
         assert_eq!(source.deliver_credits(&mut log, &mut receiver), [CreditState::Applied]);
         assert_eq!(log.get_balance(), b"91");
     }
+}
+
+#[test]
+fn replay_of_a_credit_that_an_earlier_correction_has_declared_in_doubt_becomes_a_hold() {
+    let mut log = TestLog::default();
+    log.open_account();
+    let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
+    assert!(log.apply_correction(&mut receiver, &api::ChannelCorrection { in_doubt: true, ..Default::default() }));
+    let create_replay =
+        |sequence, amount| api::OutboxCredit { sequence, credit: Some(Credit::new("k", amount)), ..Default::default() };
+    let correction = api::ChannelCorrection {
+        received_offset: Some(1),
+        replays: vec![create_replay(1, 30), create_replay(2, 4)],
+        replay_logical_times: vec![100, 101],
+        ..Default::default()
+    };
+    log.log_transaction(200, |transaction| {
+        assert_eq!(receiver.apply_correction(transaction, &Correction::new(&correction)), Ok(1));
+    });
+    assert_eq!((log.get_balance(), log.state.get_ledger().count_rejected_credits()), (&b"5"[..], 1));
 }
 
 #[test]

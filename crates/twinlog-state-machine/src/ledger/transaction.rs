@@ -172,8 +172,9 @@ impl<'a> Transaction<'a> {
             return true;
         }
         let mut key = RowKey::for_rejected_hold(origin.unwrap_or(self.get_local_origin()));
-        if self.rows.find_record(&key).is_some() || self.rows.is_unreadable(&key) {
-            // The source has lost entries, and has used the sequence again.
+        let is_source_recovered = generation > 1 && origin.is_some_and(|origin| origin.source_group != self.group);
+        if is_source_recovered || self.rows.find_record(&key).is_some() || self.rows.is_unreadable(&key) {
+            // The source may have lost entries and used the sequence again, and a refund's idempotency key is the ID.
             key.append_suffix(format!("/{generation}").as_bytes());
         }
         self.add_credit_hold(&key, credit, origin);

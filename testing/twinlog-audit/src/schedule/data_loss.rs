@@ -155,13 +155,15 @@ impl Driver<'_> {
         };
         let is_affected =
             |group| lost_node_id.is_none_or(|node_id| self.load.client.get_replica_node_ids(group).contains(&node_id));
-        for group in
-            (0..self.load.client.get_group_count()).filter(|&group| is_affected(group) && is_unavailable(group))
-        {
+        let mut groups = Vec::from_iter(0..self.load.client.get_group_count());
+        groups.retain(|&group| is_affected(group) && is_unavailable(group));
+        for &group in &groups {
+            let flag = if groups.last() == Some(&group) { "" } else { " --skip-repair" };
             let [first_node_id, second_node_id] = self.load.client.get_replica_node_ids(group);
             let kept_node_id = if Some(first_node_id) == lost_node_id { second_node_id } else { first_node_id };
             self.load.client.recorder.record_event(Event::ForcedRecovery { group });
-            let arguments = format!("cluster recover --group {group} --keep-node {kept_node_id} --accept-data-loss");
+            let arguments =
+                format!("cluster recover --group {group} --keep-node {kept_node_id} --accept-data-loss{flag}");
             self.cluster.run_command(&arguments).await?;
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Transfers, holds and snapshots under random and scripted faults.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -68,8 +69,16 @@ fn execute_transfer(
     source: u32,
     destination: u32,
 ) -> Result<Result<CreditState, ErrorCode>, Violation> {
+    execute_transfer_to(simulation, source, (destination, "account-0".to_owned()))
+}
+
+fn execute_transfer_to(
+    simulation: &mut Simulation,
+    source: u32,
+    (destination, key): (u32, String),
+) -> Result<Result<CreditState, ErrorCode>, Violation> {
     let id = format!("{:?}", simulation.get_time());
-    let credit = Credit::new("account-0", 1).with_group(destination).with_header("false", id.clone());
+    let credit = Credit::new(key, 1).with_group(destination).with_header("false", id.clone());
     let request =
         AppendRequest::new_transfer(Payer::new_external("account-external"), [credit]).with_idempotency_key(id);
     let request =
@@ -337,6 +346,62 @@ fn repair_that_is_killed_within_a_channel_continues_in_the_next_run() -> TestRes
         assert_eq!(counts.sum::<usize>(), expected_count);
         simulation.execute_channel_repair(&plan, 1)?.ok();
     }
+    simulation.finish()
+}
+
+#[test]
+fn plan_that_overlaps_another_repair_reverses_no_later_credit() -> TestResult {
+    let (mut simulation, other) = lose_entries_of_group(false, |simulation, other| {
+        assert_eq!(execute_transfer(simulation, 0, other)?, Ok(CreditState::Applied));
+        Ok(())
+    })?;
+    let other_plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+    let is_repaired = Cell::new(false);
+    let result = simulation.plan_channel_repair_with(RepairScope::UncheckedGroups, |simulation, group, request| {
+        // This call starts the read of the outcomes, which follows that of the debits.
+        let reads_outcomes = matches!(request, Request::ListCredits(request) if request.from_sequence == u64::MAX);
+        if group == other && reads_outcomes && !is_repaired.replace(true) {
+            simulation.execute_channel_repair(&other_plan, usize::MAX).unwrap().unwrap();
+            for _ in 0..3 {
+                assert_eq!(execute_transfer(simulation, 0, other), Ok(Ok(CreditState::Applied)));
+            }
+        }
+    })?;
+    assert_eq!(result.unwrap_err().code(), ErrorCode::ConditionFailed);
+    simulation.finish()
+}
+
+#[test]
+fn credits_wait_for_a_peer_that_has_the_lost_balances() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    simulation.allow_lost_records();
+    let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
+    let source = find_group_outside(&simulation, 4, pair);
+    let transfer_to_all_accounts = |simulation: &mut Simulation| {
+        (0..100)
+            .try_for_each(|number| execute_transfer_to(simulation, source, (0, format!("account-{number}"))).map(drop))
+    };
+    transfer_to_all_accounts(&mut simulation)?;
+    simulation.run_for(5 * SECOND)?;
+    let stop = simulation.start_fault(Fault::Stop { node_id: follower });
+    simulation.run_for(2 * SECOND)?;
+    for _ in 0..40 {
+        simulation.start_fault(Fault::FlipBit { node_id: leader, file_name_part: ".data" });
+    }
+    simulation.inject_fault(Fault::Stop { node_id: leader }, SECOND);
+    simulation.run_until("the leader has lost ranges", 400 * SECOND, |simulation| {
+        Ok(!simulation.list_lost_offsets(leader, 0).is_empty())
+    })?;
+    transfer_to_all_accounts(&mut simulation)?;
+    assert!(
+        simulation.count_credits_in_transit() > 0,
+        "the lost offsets are {:?}",
+        simulation.list_lost_offsets(leader, 0)
+    );
+    simulation.end_fault(stop);
+    wait_until_paired(&mut simulation)?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!((simulation.count_credits_in_transit(), simulation.sum_metric("rejected_credits")?), (0, 0));
     simulation.finish()
 }
 

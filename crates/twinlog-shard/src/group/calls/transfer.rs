@@ -118,7 +118,7 @@ impl Group {
         let state = self.leader_state.as_ref().map(|leader| &leader.state);
         let (end_offset, logical_time) =
             state.map_or((0, 0), |state| (state.get_next_offset(), state.get_logical_time()));
-        api::ReconcileReply { header: Some(self.create_header(context)), end_offset, logical_time }
+        api::ReconcileReply { header: Some(self.create_header(context)), end_offset, logical_time, in_doubt_count: 0 }
     }
 
     /// Answers a `Reconcile` whose entry is in the log, that has failed, or that for `None` could not log its entry.

@@ -27,7 +27,10 @@ impl Group {
             ledger.expiry.start_batch(leader.state.get_ledger(), hold_time_ms);
         }
         let expiry = &ledger.expiry;
-        match ledger.expiry_lookup.poll_rows(context, self.id, leader, |rows, visit| expiry.visit_keys(rows, visit)) {
+        match ledger
+            .expiry_lookup
+            .poll_rows(context, (self.id, &self.replica), leader, |rows, visit| expiry.visit_keys(rows, visit))
+        {
             Poll::Pending => {}
             Poll::Ready(Err(_)) => ledger.is_expiry_due = false,
             Poll::Ready(Ok(rows)) => {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use twinlog_consensus::{LogIndex, NodeId, ReadRound, ReadStatus, prefetch_front};
+use twinlog_proto::v1::ClusterMetadata;
 use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery};
 
 use super::LedgerLeader;
@@ -34,14 +35,38 @@ impl Inbox {
         self.deliveries.range(..self.batch_length).map(|(_, delivery)| delivery)
     }
 
-    fn remove_deliveries(&mut self, count: usize) -> impl Iterator<Item = ReplyAddress> {
+    fn remove_deliveries(&mut self, count: usize) -> impl Iterator<Item = (ReplyAddress, Delivery)> {
         self.byte_count -= self.deliveries.range(..count).map(|(_, delivery)| delivery.get_byte_count()).sum::<usize>();
-        self.deliveries.drain(..count).map(|(address, _)| address)
+        self.deliveries.drain(..count)
     }
+
+    /// Rejects the deliveries of the batch that meet `is_rejected`.
+    fn reject_from_batch(
+        &mut self,
+        context: &mut ShardContext,
+        is_rejected: impl Fn(&ShardContext, &Delivery) -> bool,
+    ) {
+        for index in (0..self.batch_length).rev() {
+            if is_rejected(context, &self.deliveries[index].1)
+                && let Some((address, delivery)) = self.deliveries.remove(index)
+            {
+                self.batch_length -= 1;
+                self.byte_count -= delivery.get_byte_count();
+                context.reject_delivery(address, Some(context.get_node_id()));
+            }
+        }
+    }
+}
+
+/// Returns whether a forced recovery has ended `generation` of `source_group`. Its credits would change a channel after
+/// the check of that (X11).
+fn is_source_outdated(metadata: &ClusterMetadata, source_group: u32, generation: u64) -> bool {
+    generation < metadata.get_generation(source_group)
 }
 
 pub(super) struct PendingAcknowledgement {
     address: ReplyAddress,
+    source_generation: u64,
     /// The last entry that the decision saw.
     required_index: LogIndex,
     /// Set if the commit of that entry does not prove the acknowledgement.
@@ -59,12 +84,20 @@ impl ShardContext {
 impl LedgerLeader {
     fn reject_deliveries(&mut self, context: &mut ShardContext, count: usize, leader_hint: Option<NodeId>) {
         self.inbox_lookup.cancel_lookup();
-        self.inbox.remove_deliveries(count).for_each(|address| context.reject_delivery(address, leader_hint));
+        self.inbox.remove_deliveries(count).for_each(|(address, _)| context.reject_delivery(address, leader_hint));
     }
 
     pub(super) fn reject_all_deliveries(&mut self, context: &mut ShardContext, leader_hint: Option<NodeId>) {
         self.reject_deliveries(context, self.inbox.deliveries.len(), leader_hint);
         self.acknowledgements.drain(..).for_each(|pending| context.reject_delivery(pending.address, leader_hint));
+    }
+
+    /// Returns whether an entry after `commit_index` may have a credit of a generation that `metadata` has ended.
+    pub(super) fn has_outdated_uncommitted_credit(&self, metadata: &ClusterMetadata, commit_index: LogIndex) -> bool {
+        self.acknowledgements.iter().any(|pending| {
+            pending.required_index > commit_index
+                && is_source_outdated(metadata, pending.address.1.source_group.0, pending.source_generation)
+        })
     }
 
     /// Frees the capacity that a burst of deliveries has left.
@@ -139,7 +172,7 @@ impl Group {
         if !inbox_lookup.is_started() {
             inbox.batch_length = CreditReceiver::count_batch(inbox.deliveries.iter().map(|(_, delivery)| delivery));
         }
-        let rows = match inbox_lookup.poll_rows(context, self.id, leader, |rows, visit| {
+        let rows = match inbox_lookup.poll_rows(context, (self.id, &self.replica), leader, |rows, visit| {
             inbox.iterate_batch().for_each(|delivery| receiver.visit_keys(delivery, rows, &mut *visit));
         }) {
             Poll::Pending => return Poll::Pending,
@@ -149,6 +182,11 @@ impl Group {
             }
             Poll::Ready(Ok(rows)) => rows,
         };
+        let has_repairable_loss = rows.has_repairable_loss();
+        inbox.reject_from_batch(context, |context, delivery| {
+            is_source_outdated(&context.metadata, delivery.source_group, delivery.source_generation)
+                || (has_repairable_loss && receiver.awaits_repair(delivery, &rows))
+        });
         let acknowledgements = self.log_transaction(context, &rows, |ledger, _, transaction| {
             ledger.receiver.apply_deliveries(transaction, ledger.inbox.iterate_batch())
         });
@@ -156,13 +194,14 @@ impl Group {
             return Poll::Ready(());
         };
         let required_index = self.replica.get_log().get_last_index();
-        for (address, mut acknowledgement) in
+        for ((address, delivery), mut acknowledgement) in
             ledger.inbox.remove_deliveries(acknowledgements.len()).zip(acknowledgements)
         {
             let read_round = (!acknowledgement.is_match).then(|| self.replica.start_read().expect("the replica leads"));
             acknowledgement.is_leader_confirmed = required_index > previous_index || read_round.is_some();
             ledger.acknowledgements.push_back(PendingAcknowledgement {
                 address,
+                source_generation: delivery.source_generation,
                 required_index,
                 read_round,
                 acknowledgement,

@@ -5,6 +5,7 @@ use std::task::Poll;
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, RecoveryMark};
 use twinlog_state_machine::{Correction, Rows, create_recovery_mark};
+use twinlog_storage::StorageError;
 
 use crate::calls::{Call, convert_storage_error};
 use crate::context::ShardContext;
@@ -83,10 +84,17 @@ impl Group {
             && let Some(call) = ledger.corrections.pop_front()
         {
             let correction = Correction::new(&call.request);
-            match ledger.correction_lookup.poll_rows(context, self.id, leader, |_, visit| correction.visit_keys(visit))
+            match ledger
+                .correction_lookup
+                .poll_rows(context, (self.id, &self.replica), leader, |_, visit| correction.visit_keys(visit))
             {
                 Poll::Pending => return ledger.corrections.push_front(call),
                 Poll::Ready(Err(error)) => context.refuse_call(call.caller, convert_storage_error(error)),
+                Poll::Ready(Ok(rows)) if rows.has_repairable_loss() => {
+                    let detail = "the correction needs a lost record that another replica may restore".to_owned();
+                    let error = StorageError::Damaged { group_id: self.id, detail };
+                    context.refuse_call(call.caller, convert_storage_error(error));
+                }
                 Poll::Ready(Ok(rows)) => {
                     let result = self.log_correction(context, &rows, &correction);
                     self.finish_reconciliation(context, call.caller, result);
@@ -112,7 +120,8 @@ impl Group {
         let result = self.log_transaction(context, rows, |ledger, _, transaction| {
             ledger.receiver.apply_correction(transaction, correction)
         })?;
-        let result = result.map(|()| self.create_reconcile_reply(context));
+        let result =
+            result.map(|in_doubt_count| api::ReconcileReply { in_doubt_count, ..self.create_reconcile_reply(context) });
         let index = self.replica.get_log().get_last_index();
         Some(result.inspect(|reply| context.channels.add_correction_reply(key, index, *reply)))
     }

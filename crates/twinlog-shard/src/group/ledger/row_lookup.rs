@@ -4,14 +4,14 @@ use std::mem;
 use std::task::Poll;
 
 use smallvec::SmallVec;
-use twinlog_consensus::GroupId;
-use twinlog_state_machine::{IndexValue, LeaderState, RowKey, RowKeys, Rows};
+use twinlog_consensus::{GroupId, Replica};
+use twinlog_state_machine::{LeaderState, RowKey, RowKeys, Rows};
 use twinlog_storage::{Lookup, ReadId, StorageError};
 
 use crate::calls::KeyLookupResult;
 use crate::context::ShardContext;
 
-/// No balance and no system record has a larger value.
+/// No balance and no system record has a larger value, so the lookup omits it.
 const MAX_ROW_BYTES: usize = 16 << 10;
 
 /// A lookup that is repeated until its rows name no further key.
@@ -21,11 +21,6 @@ pub(super) struct RowLookup(Option<Box<Progress>>);
 #[derive(Default)]
 struct Progress {
     keys: RowKeys,
-    unreadable_keys: Vec<RowKey>,
-    /// After a permanent failure the keys are read one by one, so that one of them cannot block the others.
-    single_key_index: Option<usize>,
-    /// The number of `keys` before the last such pass.
-    failed_key_count: usize,
     read_id: Option<ReadId>,
     result: Option<KeyLookupResult>,
 }
@@ -59,7 +54,7 @@ impl RowLookup {
     pub fn poll_rows(
         &mut self,
         context: &mut ShardContext,
-        group_id: GroupId,
+        (group_id, replica): (GroupId, &Replica),
         leader: &mut LeaderState,
         visit_keys: impl Fn(&Rows, &mut dyn FnMut(RowKey)),
     ) -> Poll<Result<Rows, StorageError>> {
@@ -71,68 +66,46 @@ impl RowLookup {
             visit_keys(&Rows::default(), &mut |key| progress.keys.insert(key));
         }
         while let Some(result) = progress.result.take().or_else(|| progress.start_read(context, group_id)) {
-            let Some(mut values) = progress.isolate_unreadable_keys(result)? else { continue };
-            let mut rows = Rows::new(leader, context.get_log(group_id), mem::take(&mut progress.keys), &mut values);
-            progress.unreadable_keys.iter().for_each(|key| rows.add_unreadable_key(key.clone()));
+            let mut rows = Rows::new(leader, context.get_log(group_id), mem::take(&mut progress.keys), &mut result?);
             let mut missing_keys = Vec::new();
             visit_keys(&rows, &mut |key| missing_keys.extend((!rows.contains_key(&key)).then_some(key)));
             if missing_keys.is_empty() {
-                context.counters.unreadable_ledger_rows += progress.unreadable_keys.len() as u64;
+                let unreadable_count = rows.count_unreadable_keys();
+                if unreadable_count > 0 && is_loss_final(context, group_id, replica) {
+                    rows.declare_loss_final();
+                    context.counters.unreadable_ledger_rows += unreadable_count as u64;
+                }
                 return Poll::Ready(Ok(rows));
             }
             progress.keys = rows.into_keys(missing_keys);
-            progress.keys.retain(|key| !progress.unreadable_keys.contains(key));
-            progress.failed_key_count = 0;
         }
         self.0 = Some(Box::new(progress));
         Poll::Pending
     }
 }
 
+/// Returns whether the peer of `replica` and every other reachable source have answered that they lack its lost records.
+fn is_loss_final(context: &ShardContext, group_id: GroupId, replica: &Replica) -> bool {
+    !context.storage.is_damaged(group_id)
+        && replica.get_peer().is_none_or(|peer| !context.storage.may_have_lost_entries(group_id, peer.node_id))
+}
+
 impl Progress {
     /// Returns `None` if the read needs the disk.
     fn start_read(&mut self, context: &mut ShardContext, group_id: GroupId) -> Option<KeyLookupResult> {
-        let keys = self.keys.as_slice();
-        let keys = self.single_key_index.map_or(keys, |index| &keys[index..=index]);
-        let queries: SmallVec<[_; 4]> = keys.iter().map(RowKey::to_query).collect();
+        let queries: SmallVec<[_; 4]> = self.keys.as_slice().iter().map(RowKey::to_query).collect();
         if queries.len() > 1 {
             let log = context.get_log(group_id);
             context.storage.prefetch_lookups(queries.iter().map(|query| (log, query.key)));
         }
-        match context.storage.read_index(group_id, &queries, keys.len() * MAX_ROW_BYTES) {
+        match context.storage.read_isolated_keys(group_id, &queries, MAX_ROW_BYTES) {
             Ok(Lookup::Ready(values)) => Some(Ok(values)),
             Ok(Lookup::Pending(read_id)) => {
-                if self.single_key_index.is_some() {
-                    context.storage.skip_repair_wait(read_id);
-                }
                 context.channels.add_lookup(read_id, group_id);
                 self.read_id = Some(read_id);
                 None
             }
             Err(error) => Some(Err(error)),
         }
-    }
-
-    /// Returns the values of all `keys`, or `None` if another read is needed.
-    fn isolate_unreadable_keys(
-        &mut self,
-        result: KeyLookupResult,
-    ) -> Result<Option<Vec<Option<IndexValue>>>, StorageError> {
-        let is_permanent = matches!(result, Err(StorageError::Lost { .. } | StorageError::ValuesTooLarge { .. }));
-        let key_count = self.keys.as_slice().len();
-        let next_index = match (self.single_key_index, result) {
-            (None, Ok(values)) => return Ok(Some(values)),
-            (None, Err(_)) if is_permanent && mem::replace(&mut self.failed_key_count, key_count) != key_count => 0,
-            (Some(index), Ok(_)) => index + 1,
-            (Some(index), Err(_)) if is_permanent => {
-                let unreadable_key = self.keys.as_slice()[index].clone();
-                self.keys.retain(|key| *key != unreadable_key);
-                self.unreadable_keys.push(unreadable_key);
-                index
-            }
-            (_, Err(error)) => return Err(error),
-        };
-        self.single_key_index = Some(next_index).filter(|index| *index < self.keys.as_slice().len());
-        Ok(None)
     }
 }

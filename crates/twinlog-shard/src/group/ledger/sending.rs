@@ -187,13 +187,15 @@ impl Group {
             let visit_keys = |_: &Rows, visit: &mut dyn FnMut(RowKey)| {
                 groups.iter().copied().map(RowKey::for_settled_position).for_each(visit);
             };
-            let std::task::Poll::Ready(result) = ledger.position_lookup.poll_rows(context, self.id, leader, visit_keys)
+            let std::task::Poll::Ready(result) =
+                ledger.position_lookup.poll_rows(context, (self.id, &self.replica), leader, visit_keys)
             else {
                 return;
             };
             ledger.has_position_lookup_failed = result.is_err();
             let Ok(rows) = result else { return };
-            for group in groups {
+            ledger.has_position_lookup_failed = rows.has_repairable_loss();
+            for group in groups.into_iter().filter(|group| !rows.awaits_repair(&RowKey::for_settled_position(*group))) {
                 ledger.sender.load_position(group, &rows);
                 ledger.schedule_deliveries(context, GroupId(group));
             }

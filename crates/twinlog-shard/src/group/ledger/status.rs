@@ -54,6 +54,15 @@ impl Group {
         status.stopped_channels.extend(self.iterate_stopped_channels().take(free_count));
     }
 
+    /// Returns the sum of the generations in the metadata, or 0 while a credit of an earlier one can still commit (X11).
+    fn sum_enforced_generations(&self, context: &ShardContext) -> u64 {
+        let (metadata, commit_index) = (&context.metadata, self.replica.get_commit_index());
+        if self.ledger.as_ref().is_some_and(|ledger| ledger.has_outdated_uncommitted_credit(metadata, commit_index)) {
+            return 0;
+        }
+        metadata.generations.values().fold(0, |sum, generation| sum.saturating_add(*generation))
+    }
+
     /// Returns the page of committed, pending credits that starts at `from_sequence`.
     pub(in crate::group) fn list_credits(&self, context: &ShardContext, from_sequence: u64) -> api::ListCreditsReply {
         let state = context.get_log(self.id).get_state();
@@ -66,11 +75,7 @@ impl Group {
             logical_time: logical_time.max(acknowledged_time),
             stopped_channels: self.iterate_stopped_channels().collect(),
             recovery: self.find_recovery_mark(context),
-            generation_sum: context
-                .metadata
-                .generations
-                .values()
-                .fold(0, |sum, generation| sum.saturating_add(*generation)),
+            generation_sum: self.sum_enforced_generations(context),
             has_transfers: state.has_ledger(),
             trim_logical_time: state.get_ledger().get_trim_logical_time(),
             ..Default::default()

@@ -33,6 +33,17 @@ impl Storage {
         self.reads.read_index(&mut self.context, group_id, queries, max_value_bytes)
     }
 
+    /// Like [`Self::read_index`], but no key fails the others. A lost one yields [`IndexValue::Lost`], and a record whose
+    /// value exceeds `max_value_bytes` has an empty value.
+    pub fn read_isolated_keys(
+        &mut self,
+        group_id: GroupId,
+        queries: &[IndexQuery<'_>],
+        max_value_bytes: usize,
+    ) -> Result<Lookup<Vec<Option<IndexValue>>>, StorageError> {
+        self.reads.read_isolated_keys(&mut self.context, group_id, queries, max_value_bytes)
+    }
+
     /// Appends entries from `first_index` to `entries`: at least one if any exists, then up to `max_bytes` of payload.
     /// Returns a read_id instead if `first_index` is on disk. Fails below [`crate::GroupLog::get_first_sendable_index`].
     pub fn read_entries(

@@ -1,9 +1,11 @@
 //! Lookups in the key index: in the memtable, in the cache and in the key runs.
 
+use std::sync::{Arc, Weak};
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinlog_consensus::{GroupId, LogIndex};
-use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue, RowTarget, TrimPoint};
+use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue, RecordAttributes, RowTarget, TrimPoint};
 
 use super::{ReadQueue, Request};
 use crate::disk::key_cache::{CacheId, StoredKey};
@@ -20,6 +22,10 @@ type IndexValues = Vec<Option<IndexValue>>;
 pub(super) struct KeyRead {
     keys: SmallVec<[RequestedKey; 2]>,
     max_value_bytes: usize,
+    /// True if a loss and `max_value_bytes` apply to each key, and fail no other.
+    isolates_keys: bool,
+    /// That of the group when such a read was last evaluated.
+    layout: Weak<Layout>,
     /// True if the result is an [`Event::KeysRead`].
     returns_records: bool,
     /// The incarnation and the checkpoint index for which the keys' `stored` fields are valid.
@@ -40,6 +46,8 @@ struct RequestedKey {
     is_cacheable: bool,
     /// What the segments hold, once it is known.
     stored: Option<StoredKey>,
+    /// Replaces `stored` for an isolated key that is lost or too large, until the layout changes.
+    isolated_value: Option<IndexValue>,
     /// True if neither the memtable nor `stored` answers the request.
     needs_disk: bool,
 }
@@ -75,6 +83,17 @@ impl ReadQueue {
         self.start_key_read(context, group_id, read)
     }
 
+    pub fn read_isolated_keys(
+        &mut self,
+        context: &mut Context,
+        group_id: GroupId,
+        queries: &[IndexQuery<'_>],
+        max_value_bytes: usize,
+    ) -> Result<Lookup<IndexValues>, StorageError> {
+        let read = create_key_read(context, group_id, queries.iter().copied(), max_value_bytes);
+        self.start_key_read(context, group_id, KeyRead { isolates_keys: true, ..read })
+    }
+
     fn start_key_read(
         &mut self,
         context: &mut Context,
@@ -103,11 +122,14 @@ fn create_key_read<'a>(
         needs_entry: query.needs_entry,
         is_cacheable: !matches!(query.key, IndexKey::Idempotency(_)),
         stored: None,
+        isolated_value: None,
         needs_disk: false,
     });
     KeyRead {
         keys: keys.collect(),
         max_value_bytes,
+        isolates_keys: false,
+        layout: Weak::new(),
         returns_records: false,
         stored_version: Default::default(),
         checkpoint_watch: None,
@@ -133,6 +155,9 @@ pub(super) fn read_memory_keys(
     read.trim_point.start_offset = read.trim_point.start_offset.max(log.get_compacted_offset());
     let cache = &context.disk.key_cache;
     let is_same_cache = std::mem::replace(&mut read.cache_id, log.cache_id) == log.cache_id;
+    if read.isolates_keys && read.layout.as_ptr() != Arc::as_ptr(&log.stored.layout) {
+        read.keys.iter_mut().for_each(|key| key.isolated_value = None);
+    }
     let mut results = Vec::with_capacity(read.keys.len());
     for key in &mut read.keys {
         let keys = log.index_keys(&context.disk.key_hasher);
@@ -145,6 +170,10 @@ pub(super) fn read_memory_keys(
             let is_live = target.is_live(read.trim_point);
             let command = (is_live && key.needs_entry).then(|| log.get_memtable_command(row.index));
             results.push(if is_live { target.read_value(command) } else { None });
+            continue;
+        }
+        if key.isolated_value.is_some() {
+            results.push(key.isolated_value.clone());
             continue;
         }
         match &key.stored {
@@ -165,14 +194,27 @@ pub(super) fn read_memory_keys(
         results.push(key.get_stored_value(read.trim_point));
     }
 
-    if results.iter().flatten().map(IndexValue::get_value_bytes).sum::<usize>() > read.max_value_bytes {
+    if read.isolates_keys {
+        results.iter_mut().flatten().for_each(|value| _ = remove_large_value(value, read.max_value_bytes));
+    } else if results.iter().flatten().map(IndexValue::get_value_bytes).sum::<usize>() > read.max_value_bytes {
         return Err(StorageError::ValuesTooLarge { group_id, max_bytes: read.max_value_bytes });
     }
     if read.keys.iter().all(|key| !key.needs_disk) {
         return Ok(Some(results));
     }
+    read.layout = Arc::downgrade(&log.stored.layout);
     read.checkpoint_watch = Some(log.keys.checkpoint_watch.get_or_insert_default().clone());
     Ok(None)
+}
+
+/// Empties the value of a record if it exceeds `max_value_bytes`, and returns whether it does.
+fn remove_large_value(value: &mut IndexValue, max_value_bytes: usize) -> bool {
+    let is_large = value.get_value_bytes() > max_value_bytes;
+    if is_large && let IndexValue::Record(record) = value {
+        let attributes = RecordAttributes { expires: record.attributes.expires, ..RecordAttributes::default() };
+        *record = LatestRecord { offset: record.offset, value: Bytes::new(), attributes };
+    }
+    is_large
 }
 
 fn convert_to_records(values: IndexValues) -> Vec<Option<LatestRecord>> {
@@ -210,7 +252,12 @@ impl KeyRead {
         let rows = find_rows(disk, &layout.runs, &hashes)?;
         for (key, row) in self.keys.iter_mut().filter(|key| is_unknown(key)).zip(rows) {
             let indexed_version = row.as_ref().map(|row| row.version);
-            let version = layout.resolve_version(disk, &key.loss_key, key.hash, indexed_version, self.trim_point)?;
+            let version = layout.resolve_version(disk, &key.loss_key, key.hash, indexed_version, self.trim_point);
+            if self.isolates_keys && version.is_err() {
+                key.isolated_value = Some(IndexValue::Lost);
+                continue;
+            }
+            let version = version?;
             let command = row.filter(|row| Some(row.version) == version).and_then(|row| row.command);
             key.stored = Some(StoredKey { target: version.map(Version::get_target), command });
         }
@@ -220,10 +267,14 @@ impl KeyRead {
                 // The lookup fails, so the remaining values are not needed.
                 break;
             }
-            if let Some(target) = key.get_unread_target(self.trim_point) {
-                key.stored =
-                    Some(StoredKey { target: Some(target), command: Some(layout.read_row_command(disk, target)?) });
-                value_bytes += key.get_stored_value(self.trim_point).map_or(0, |value| value.get_value_bytes());
+            let Some(target) = key.get_unread_target(self.trim_point) else { continue };
+            let command = layout.read_row_command(disk, target)?;
+            key.stored = Some(StoredKey { target: Some(target), command: Some(command) });
+            let Some(mut value) = key.get_stored_value(self.trim_point) else { continue };
+            if !self.isolates_keys {
+                value_bytes += value.get_value_bytes();
+            } else if remove_large_value(&mut value, self.max_value_bytes) {
+                (key.stored, key.isolated_value) = (None, Some(value));
             }
         }
         Ok(())

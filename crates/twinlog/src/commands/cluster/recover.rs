@@ -11,7 +11,7 @@ use twinlog_cluster::{
     select_unavailable_groups, wait_for_tail_checks,
 };
 use twinlog_proto::format::ClusterVersion;
-use twinlog_proto::v1::ClusterMetadata;
+use twinlog_proto::v1::{ClusterMetadata, TransferStatus};
 
 use super::inspect_selected_cluster;
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 ///
 /// A group whose lost survivor has left a complete tail replica loses nothing, and keeps its generation. Any other group
 /// needs --accept-data-loss, and gets a new generation. Its other replica is retired, and that data stays on its disk.
-/// Once all groups are available, the command runs `twinlog credits repair`.
+/// The command then runs `twinlog credits repair`. In a cluster with transfers, it fails if that cannot finish.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The groups to recover
@@ -52,7 +52,8 @@ pub struct Arguments {
     /// Confirm the possible loss that --dry-run prints
     #[arg(long)]
     accept_data_loss: bool,
-    /// Leave the channels of transfers as they are, in order to read `twinlog credits repair --dry-run` first
+    /// Leave the channels of transfers as they are: other groups are still to be recovered, or you want to read
+    /// `twinlog credits repair --dry-run` first
     #[arg(long)]
     skip_repair: bool,
     /// How long to wait for the witness store, and then for the new leaders. The node abandons the recovery after this
@@ -116,7 +117,8 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
             request.groups.len()
         );
     }
-    let is_finished = request.groups.is_empty() && (has_led_group || !takeovers.is_empty());
+    let resumes_repair = !arguments.skip_repair && lacks_only_repair(&metadata, &reports, &request);
+    let is_finished = resumes_repair || (request.groups.is_empty() && (has_led_group || !takeovers.is_empty()));
     let mut plans = if is_finished { Vec::new() } else { plan_recovery(&metadata, &reports, &request)? };
     ensure!(
         is_finished || !plans.is_empty(),
@@ -148,6 +150,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
             cluster: &arguments.cluster,
             timeout,
             is_skipped: arguments.skip_repair,
+            has_forced_recovery: resumes_repair || !plans.is_empty(),
         };
         repair_result = repair.run_repair(&metadata, output.json.then_some(&mut channels)).await;
     }
@@ -164,12 +167,28 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         .context("the groups are recovered, but the trial balance can be wrong until `twinlog credits repair` succeeds")
 }
 
+/// Returns whether an earlier run has recovered all groups of `request`, and has not finished the repair.
+fn lacks_only_repair(metadata: &ClusterMetadata, reports: &NodeReports, request: &RecoveryRequest) -> bool {
+    let leaders = index_leaders(metadata, reports);
+    let kept_replicas = reports.get(&request.keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
+    let recovered_groups: BTreeSet<_> =
+        kept_replicas.filter(|replica| replica.started_generation == Some(true)).map(|replica| replica.group).collect();
+    request.groups.iter().all(|group| recovered_groups.contains(group) && leaders.contains_key(group))
+        && iterate_transfer_statuses(reports).any(|status| status.unchecked_group_count > 0)
+}
+
+fn iterate_transfer_statuses(reports: &NodeReports) -> impl Iterator<Item = &TransferStatus> {
+    reports.values().flatten().filter_map(|status| status.transfers.as_ref())
+}
+
 /// The last step of the command.
 struct ChannelRepairStep<'a> {
     admin: &'a AdminClient,
     cluster: &'a ClusterArguments,
     timeout: Duration,
     is_skipped: bool,
+    /// Only a leader reports an unchecked group, and one of these may have lost its leader again.
+    has_forced_recovery: bool,
 }
 
 impl ChannelRepairStep<'_> {
@@ -178,9 +197,8 @@ impl ChannelRepairStep<'_> {
         let start_time = Instant::now();
         loop {
             let reports = self.admin.collect_reports(metadata).await;
-            let mut statuses = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
             if self.is_skipped
-                || statuses.all(|status| status.ledger_group_count == 0)
+                || iterate_transfer_statuses(&reports).all(|status| status.ledger_group_count == 0)
                 || index_leaders(metadata, &reports).len() == metadata.groups.len()
                 || start_time.elapsed() >= LEADER_TIMEOUT
             {
@@ -190,24 +208,28 @@ impl ChannelRepairStep<'_> {
         }
     }
 
-    /// Repairs the channels of the recovered groups if all groups are available, and otherwise says that this is due.
+    /// Repairs the channels of the recovered groups if all groups are available, and otherwise fails.
     async fn run_repair(
         &self,
         metadata: &ClusterMetadata,
         json_channels: Option<&mut Vec<Value>>,
     ) -> anyhow::Result<()> {
         let reports = self.wait_for_leaders(metadata).await;
-        let statuses = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
-        let has_transfers = statuses.clone().any(|status| status.ledger_group_count > 0);
+        let has_transfers = iterate_transfer_statuses(&reports).any(|status| status.ledger_group_count > 0);
         let unavailable_count = metadata.groups.len() - index_leaders(metadata, &reports).len();
-        if statuses.clone().all(|status| status.unchecked_group_count == 0) {
+        let is_unchecked = iterate_transfer_statuses(&reports).any(|status| status.unchecked_group_count > 0);
+        if !(is_unchecked || (self.has_forced_recovery && unavailable_count > 0)) {
             return Ok(());
         }
         if self.is_skipped || unavailable_count > 0 {
-            if has_transfers {
+            ensure!(
+                self.is_skipped || !has_transfers,
+                "{unavailable_count} groups are unavailable, so no channel was compared. The recovery of the last one \
+                 runs the repair; if they resume by themselves, run this command again"
+            );
+            if has_transfers || unavailable_count > 0 {
                 eprintln!(
-                    "warning: the trial balance can be wrong until the channels are repaired. {unavailable_count} groups are \
-                     unavailable: the recovery of the last one runs `twinlog credits repair`, and otherwise you must"
+                    "warning: if you use transfers, the trial balance can be wrong until `twinlog credits repair` succeeds"
                 );
             }
             return Ok(());

@@ -81,6 +81,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                     format!("group {group} has no rejected credit {id:?}, or it is already refunded")
                 })?;
                 let reply = client.refund_rejected_credit(group, &hold, convert_to_bytes(&to)).await?;
+                ensure!(
+                    !reply.deduplicated || client.get_hold(group, id.clone()).await?.is_none(),
+                    "nothing was paid, because an earlier request has used the idempotency key {id:?}: pay the credit with \
+                     `twinlog hold capture` and another key"
+                );
                 print_reply(&client, vec![Credit::new(convert_to_bytes(&to), hold.amount)], &reply, common.output.json)
             })
         }

@@ -64,7 +64,11 @@ pub async fn repair_channels(
                 None => new_channels.try_for_each(print_channel)?,
             }
             if !options.dry_run {
-                result = execute_repair(&caller, plan, options.accept_incomplete).await.and(result);
+                result = execute_repair(&caller, plan, options.accept_incomplete, |channel, debit| {
+                    warn_of_in_doubt_replay(channel, debit.outbox.sequence)
+                })
+                .await
+                .and(result);
             }
         }
         match result {
@@ -81,6 +85,14 @@ pub async fn repair_channels(
         print_summary(compared_channel_count, &report, options)?;
     }
     check_agreement(&plan, options)
+}
+
+fn warn_of_in_doubt_replay(channel: &ChannelRepair, sequence: u64) {
+    eprintln!(
+        "warning: the replay of sequence {sequence} from group {} has become a hold in group {}, because an earlier repair \
+         has declared it in doubt",
+        channel.source_group, channel.destination_group
+    );
 }
 
 fn check_agreement(plan: &RepairPlan, options: RepairOptions) -> anyhow::Result<()> {

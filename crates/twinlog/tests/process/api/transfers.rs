@@ -181,16 +181,12 @@ async fn commands_move_money_and_refuse_bad_input_without_a_change() {
     shell.assert_fails(&format!("append --group {group} --records-file export.jsonl"), "would lose the money in holds");
 }
 
-#[tokio::test]
-async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired() {
-    let shell = Shell::new(TestCluster::start(4, 8).await);
-    let (cluster, client) = (&shell.cluster, shell.cluster.connect_client().await);
-    let metadata = client.get_metadata();
-    let group = find_group_with_shared_nodes(&metadata, 0);
-    let credit = Credit::new("shop", 5).with_group(group);
+/// Pays `credit`, and wipes both nodes of its group. Returns the groups that only those nodes had, and one of the nodes.
+async fn lose_credit(cluster: &TestCluster, client: &Client, credit: &Credit) -> (Vec<String>, u32) {
+    let (metadata, group) = (client.get_metadata(), credit.group());
     client.append(create_deposit("lost", [credit.clone()])).await.unwrap();
     // The system record after the debit and its outbox record settles the credit.
-    wait_until("the settlement", CONDITION_TIMEOUT, async || read_log(&client, 0).await.len() > 2).await.unwrap();
+    wait_until("the settlement", CONDITION_TIMEOUT, async || read_log(client, 0).await.len() > 2).await.unwrap();
     let placement = metadata.groups[group as usize];
     for node_id in placement.list_node_ids() {
         cluster.inject(&format!("wipe --target node:{node_id}")).await;
@@ -199,11 +195,47 @@ async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired
     let is_lost = |group: &usize| {
         metadata.groups[*group].list_node_ids().all(|id| placement.list_node_ids().any(|other| other == id))
     };
-    let lost_groups =
-        (0..metadata.groups.len()).filter(is_lost).map(|group| group.to_string()).collect::<Vec<_>>().join(",");
+    ((0..metadata.groups.len()).filter(is_lost).map(|group| group.to_string()).collect(), placement.primary_node_id)
+}
+
+#[tokio::test]
+async fn recovery_fails_until_its_repair_succeeds_and_a_repeated_one_resumes_that() {
+    let shell = Shell::new(TestCluster::start(4, 8).await);
+    let (cluster, client) = (&shell.cluster, shell.cluster.connect_client().await);
+    let group = find_group_with_shared_nodes(&client.get_metadata(), 0);
+    let (lost_groups, node_id) = lose_credit(cluster, &client, &Credit::new("shop", 5).with_group(group)).await;
+    let run_recovery = |groups: &[String], flag: &str| {
+        let groups = groups.join(",");
+        let command =
+            format!("cluster recover --group {groups} --keep-node {node_id} --accept-data-loss --timeout 2m{flag}");
+        shell.run_with_input(&command, b"")
+    };
+    let has_recovered_first_group = async || {
+        let output = run_recovery(&lost_groups[..1], "");
+        assert!(!output.status.success(), "{output:?}");
+        convert_to_text(&output.stderr).contains("groups are unavailable, so no channel was compared")
+    };
+    wait_until("the first recovery", CONDITION_TIMEOUT, has_recovered_first_group).await.unwrap();
+    let has_recovered = async || run_recovery(&lost_groups[1..], " --skip-repair").status.success();
+    wait_until("the second recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
+    cluster.wait_for_status("all pairs", |status| status.is_fully_paired()).await;
+    assert_eq!(get_balance(&client, group, "shop").await, None);
+
+    let has_repaired = async || run_recovery(&lost_groups, "").status.success();
+    wait_until("the repair", CONDITION_TIMEOUT, has_repaired).await.unwrap();
+    assert_eq!(get_balance(&client, group, "shop").await, Some(5));
+}
+
+#[tokio::test]
+async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired() {
+    let shell = Shell::new(TestCluster::start(4, 8).await);
+    let (cluster, client) = (&shell.cluster, shell.cluster.connect_client().await);
+    let group = find_group_with_shared_nodes(&client.get_metadata(), 0);
+    let credit = Credit::new("shop", 5).with_group(group);
+    let (lost_groups, node_id) = lose_credit(cluster, &client, &credit).await;
     let recovery = format!(
-        "cluster recover --group {lost_groups} --keep-node {} --accept-data-loss --skip-repair --timeout 2m",
-        placement.primary_node_id
+        "cluster recover --group {} --keep-node {node_id} --accept-data-loss --skip-repair --timeout 2m",
+        lost_groups.join(",")
     );
     let has_recovered = async || shell.run_with_input(&recovery, b"").status.success();
     wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();

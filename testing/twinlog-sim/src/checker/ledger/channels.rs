@@ -179,7 +179,15 @@ impl Checker {
             let open_holds = history.ledger.list_open_holds(&history.records, record.offset);
             let is_open = |id| open_holds.iter().any(|other| other.id == id);
             require!(!is_open(hold.id.clone()), Conservation, "a rejected credit replaces an open hold");
-            if (is_open(expected_hold.id.clone()) || may_be_held) && hold.id.starts_with(&expected_hold.id) {
+            // The source of a credit can have used its sequence before, and its hold must not repeat that ID.
+            let is_repeated = |earlier: &&Record| {
+                earlier.offset < record.offset && get_open_hold(earlier).is_some_and(|other| other.id == hold.id)
+            };
+            let outcomes = record.source_group.map_or_else(Vec::new, |source| history.list_outcomes(source));
+            require!(!outcomes.iter().any(is_repeated), Conservation, "a rejected credit repeats an earlier ID");
+            let has_recovery =
+                record.source_group.is_some_and(|source| self.groups[source as usize].histories.len() > 1);
+            if (has_recovery || may_be_held) && hold.id.starts_with(&expected_hold.id) {
                 expected_hold.id = hold.id.clone();
             }
         }
