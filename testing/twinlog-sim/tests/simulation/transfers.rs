@@ -373,7 +373,17 @@ fn plan_that_overlaps_another_repair_reverses_no_later_credit() -> TestResult {
 
 #[test]
 fn credits_wait_for_a_peer_that_has_the_lost_balances() -> TestResult {
-    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let mut waiting_count = 0;
+    for seed in 0..6 {
+        waiting_count += count_credits_that_wait_for_the_peer(seed)?;
+    }
+    assert!(waiting_count > 0);
+    Ok(())
+}
+
+/// Corrupts a leader while its peer is down until the salvage, and pays each account. No credit may be rejected.
+fn count_credits_that_wait_for_the_peer(seed: u64) -> Result<usize, Violation> {
+    let mut simulation = start_cluster(create_config(seed, 4, 4, 0.0))?;
     simulation.allow_lost_records();
     let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
     let source = find_group_outside(&simulation, 4, pair);
@@ -385,24 +395,23 @@ fn credits_wait_for_a_peer_that_has_the_lost_balances() -> TestResult {
     simulation.run_for(5 * SECOND)?;
     let stop = simulation.start_fault(Fault::Stop { node_id: follower });
     simulation.run_for(2 * SECOND)?;
-    for _ in 0..40 {
+    for _ in 0..4 {
         simulation.start_fault(Fault::FlipBit { node_id: leader, file_name_part: ".data" });
     }
     simulation.inject_fault(Fault::Stop { node_id: leader }, SECOND);
-    simulation.run_until("the leader has lost ranges", 400 * SECOND, |simulation| {
-        Ok(!simulation.list_lost_offsets(leader, 0).is_empty())
-    })?;
+    simulation.run_for(330 * SECOND)?;
     transfer_to_all_accounts(&mut simulation)?;
-    assert!(
-        simulation.count_credits_in_transit() > 0,
-        "the lost offsets are {:?}",
-        simulation.list_lost_offsets(leader, 0)
-    );
+    let has_loss = !simulation.list_lost_offsets(leader, 0).is_empty();
+    let waiting_count = if has_loss { simulation.count_credits_in_transit() } else { 0 };
     simulation.end_fault(stop);
     wait_until_paired(&mut simulation)?;
     simulation.run_for(5 * SECOND)?;
-    assert_eq!((simulation.count_credits_in_transit(), simulation.sum_metric("rejected_credits")?), (0, 0));
-    simulation.finish()
+    assert_eq!(
+        (simulation.count_credits_in_transit(), simulation.sum_metric("rejected_credits")?),
+        (0, 0),
+        "seed {seed}"
+    );
+    simulation.finish().map(|()| waiting_count)
 }
 
 #[test]

@@ -244,11 +244,13 @@ async fn transfers_of_format_5_are_recovered_from_their_tails_and_restored_from_
     let metadata = fixture.connect_client().await.get_metadata();
     for group in (0..GROUP_COUNT).filter(|group| !GROUPS_OF_NODE_0.contains(group)) {
         let peer_node_id = metadata.list_placed_nodes(group).find(|&node_id| node_id != 2).unwrap();
-        let command =
-            format!("cluster recover --group {group} --keep-node {peer_node_id} --accept-data-loss --timeout 2m");
+        let command = format!(
+            "cluster recover --group {group} --keep-node {peer_node_id} --accept-data-loss --skip-repair --timeout 2m"
+        );
         fixture.cluster.require_success(Release::Current, &command).await;
     }
     fixture.cluster.wait_until_paired("").await;
+    fixture.cluster.require_success(Release::Current, "credits repair").await;
     let client = fixture.connect_client().await;
     verify_history(&fixture, &client, ROUND_COUNT).await;
     verify_balances(&client, ROUND_COUNT).await;
