@@ -38,6 +38,12 @@ pub(super) struct KeyRead {
     trim_point: TrimPoint,
 }
 
+#[derive(Clone, Copy)]
+enum Omission {
+    Lost,
+    TooLarge,
+}
+
 struct RequestedKey {
     hash: KeyHash,
     loss_key: LossKey,
@@ -46,8 +52,8 @@ struct RequestedKey {
     is_cacheable: bool,
     /// What the segments hold, once it is known.
     stored: Option<StoredKey>,
-    /// Replaces `stored` for an isolated key that is lost or too large, until the layout changes.
-    isolated_value: Option<IndexValue>,
+    /// Set for an isolated key whose value a job has not read, until the layout changes.
+    omission: Option<Omission>,
     /// True if neither the memtable nor `stored` answers the request.
     needs_disk: bool,
 }
@@ -122,7 +128,7 @@ fn create_key_read<'a>(
         needs_entry: query.needs_entry,
         is_cacheable: !matches!(query.key, IndexKey::Idempotency(_)),
         stored: None,
-        isolated_value: None,
+        omission: None,
         needs_disk: false,
     });
     KeyRead {
@@ -156,7 +162,7 @@ pub(super) fn read_memory_keys(
     let cache = &context.disk.key_cache;
     let is_same_cache = std::mem::replace(&mut read.cache_id, log.cache_id) == log.cache_id;
     if read.isolates_keys && read.layout.as_ptr() != Arc::as_ptr(&log.stored.layout) {
-        read.keys.iter_mut().for_each(|key| key.isolated_value = None);
+        read.keys.iter_mut().for_each(|key| key.omission = None);
     }
     let mut results = Vec::with_capacity(read.keys.len());
     for key in &mut read.keys {
@@ -172,8 +178,11 @@ pub(super) fn read_memory_keys(
             results.push(if is_live { target.read_value(command) } else { None });
             continue;
         }
-        if key.isolated_value.is_some() {
-            results.push(key.isolated_value.clone());
+        if let Some(omission) = key.omission {
+            results.push(match omission {
+                Omission::Lost => Some(IndexValue::Lost),
+                Omission::TooLarge => key.get_stored_value(read.trim_point),
+            });
             continue;
         }
         match &key.stored {
@@ -195,7 +204,7 @@ pub(super) fn read_memory_keys(
     }
 
     if read.isolates_keys {
-        results.iter_mut().flatten().for_each(|value| _ = remove_large_value(value, read.max_value_bytes));
+        results.iter_mut().flatten().for_each(|value| remove_large_value(value, read.max_value_bytes));
     } else if results.iter().flatten().map(IndexValue::get_value_bytes).sum::<usize>() > read.max_value_bytes {
         return Err(StorageError::ValuesTooLarge { group_id, max_bytes: read.max_value_bytes });
     }
@@ -207,14 +216,14 @@ pub(super) fn read_memory_keys(
     Ok(None)
 }
 
-/// Empties the value of a record if it exceeds `max_value_bytes`, and returns whether it does.
-fn remove_large_value(value: &mut IndexValue, max_value_bytes: usize) -> bool {
-    let is_large = value.get_value_bytes() > max_value_bytes;
-    if is_large && let IndexValue::Record(record) = value {
+/// Empties the value of a record if it exceeds `max_value_bytes`.
+fn remove_large_value(value: &mut IndexValue, max_value_bytes: usize) {
+    if value.get_value_bytes() > max_value_bytes
+        && let IndexValue::Record(record) = value
+    {
         let attributes = RecordAttributes { expires: record.attributes.expires, ..RecordAttributes::default() };
         *record = LatestRecord { offset: record.offset, value: Bytes::new(), attributes };
     }
-    is_large
 }
 
 fn convert_to_records(values: IndexValues) -> Vec<Option<LatestRecord>> {
@@ -254,7 +263,7 @@ impl KeyRead {
             let indexed_version = row.as_ref().map(|row| row.version);
             let version = layout.resolve_version(disk, &key.loss_key, key.hash, indexed_version, self.trim_point);
             if self.isolates_keys && version.is_err() {
-                key.isolated_value = Some(IndexValue::Lost);
+                key.omission = Some(Omission::Lost);
                 continue;
             }
             let version = version?;
@@ -270,11 +279,12 @@ impl KeyRead {
             let Some(target) = key.get_unread_target(self.trim_point) else { continue };
             let command = layout.read_row_command(disk, target)?;
             key.stored = Some(StoredKey { target: Some(target), command: Some(command) });
-            let Some(mut value) = key.get_stored_value(self.trim_point) else { continue };
+            let byte_count = key.get_stored_value(self.trim_point).map_or(0, |value| value.get_value_bytes());
             if !self.isolates_keys {
-                value_bytes += value.get_value_bytes();
-            } else if remove_large_value(&mut value, self.max_value_bytes) {
-                (key.stored, key.isolated_value) = (None, Some(value));
+                value_bytes += byte_count;
+            } else if byte_count > self.max_value_bytes {
+                key.stored = Some(StoredKey { target: Some(target), command: None });
+                key.omission = Some(Omission::TooLarge);
             }
         }
         Ok(())
