@@ -83,6 +83,14 @@ impl AdminClient {
         {
             peer_ids.extend(placement.list_node_ids().filter(|id| !node_ids.contains(id)));
         }
+        // The leader of a tail needs the store to replace its holder.
+        let reports = self.collect_reports(&metadata).await;
+        let is_held = |replica: &twinlog_proto::v1::ReplicaStatus| {
+            replica.holder_node_id.is_some_and(|id| node_ids.contains(&id))
+        };
+        let leaders =
+            reports.iter().filter(|(_, report)| report.iter().flat_map(|status| &status.replicas).any(is_held));
+        peer_ids.extend(leaders.map(|(node_id, _)| *node_id).filter(|id| !node_ids.contains(id)));
         let peers: Vec<_> = peer_ids.iter().filter_map(|peer_id| metadata.find_node(*peer_id)).collect();
         let results = join_all(peers.iter().map(|peer| self.check_store(&peer.client_address))).await;
         let (metadata, mut reports) = self.inspect_cluster(endpoints).await?;

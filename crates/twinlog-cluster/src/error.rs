@@ -129,6 +129,8 @@ pub enum ClusterError {
     LastNodeOfRack { node_id: u32, rack: String },
     #[error("{group_count} groups still have a replica on node {node_id}; drain it first")]
     NodeNotEmpty { node_id: u32, group_count: usize },
+    #[error("{group_count} groups may still need a tail on node {node_id}; see `twinlog cluster status`")]
+    NodeHoldsTails { node_id: u32, group_count: usize },
     #[error("group {group} does not exist; the cluster has {group_count} groups, numbered from 0")]
     UnknownGroup { group: u32, group_count: usize },
     #[error("group {group} is available on node {leader_node_id}, so it needs no forced recovery")]
@@ -140,6 +142,11 @@ pub enum ClusterError {
          retired, or stop it for good and attest that with --stopped-node {node_id}"
     )]
     ReplicaNotRetired { group: u32, node_id: u32 },
+    #[error(
+        "the nodes {node_ids:?} are unreachable or inactive, and a tail there may have the only copy of acknowledged writes \
+         of group {group}; start them, or give those writes up by adding each node that is stopped for good to --stopped-node"
+    )]
+    HoldersUnavailable { group: u32, node_ids: Vec<u32> },
     #[error("node {node_id} is attested to be stopped, but it answers")]
     NodeNotStopped { node_id: u32 },
     #[error(
@@ -186,9 +193,9 @@ pub enum ClusterError {
     RecoverySuperseded { group: u32, node_id: u32 },
     #[error(
         "the recovery of group {group} is not complete after {timeout:?}, and the node has abandoned it unless it had \
-         written the register; see `twinlog cluster status`, then run this command again"
+         written the register ({reason}); see `twinlog cluster status`, then run this command again"
     )]
-    RecoveryTimeout { group: u32, timeout: Duration },
+    RecoveryTimeout { group: u32, timeout: Duration, reason: String },
 }
 
 impl ClusterError {

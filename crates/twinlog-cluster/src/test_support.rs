@@ -5,7 +5,8 @@ use std::sync::Arc;
 use twinlog_net::Network;
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
-    ClusterMetadata, GroupPlacement, GroupState, NodeDescriptor, NodeStatus, ReplicaRole, ReplicaStatus,
+    ClusterMetadata, GroupPlacement, GroupState, NodeDescriptor, NodeStatus, ReplicaRole, ReplicaStatus, RetainedTail,
+    TailCheck, TailCheckState,
 };
 use twinlog_witness::{MemoryStore, Witness};
 
@@ -69,6 +70,26 @@ pub(crate) fn create_healthy_reports(metadata: &ClusterMetadata) -> NodeReports 
         }
     }
     reports
+}
+
+/// Makes `node_id` report a retained tail of generation 1 of group 0.
+pub(crate) fn add_retained_tail(reports: &mut NodeReports, node_id: u32) {
+    let holder = get_node(reports, node_id);
+    holder.held_tail_groups = vec![0];
+    holder.retained_tails = vec![RetainedTail { generation: 1, holder_node_id: node_id, ..RetainedTail::default() }];
+}
+
+/// Returns two racks of four nodes. Node 0, the survivor of group 0, is silent. Node 4 has found the tail on node 1 complete.
+pub(crate) fn create_lost_survivor() -> (ClusterMetadata, NodeReports) {
+    let metadata = create_metadata(4, 1);
+    let mut reports = create_healthy_reports(&metadata);
+    reports.insert(0, Err("timeout".to_owned()));
+    add_retained_tail(&mut reports, 1);
+    let peer = &mut get_node(&mut reports, 4).replicas[0];
+    let description = "the tail on node 1 has every acknowledged write".to_owned();
+    peer.tail_check = Some(TailCheck { holder_node_id: 1, state: TailCheckState::Complete.into(), description });
+    peer.blocked_reason = "fenced by node 0".to_owned();
+    (metadata, reports)
 }
 
 pub(crate) fn get_node(reports: &mut NodeReports, node_id: u32) -> &mut NodeStatus {

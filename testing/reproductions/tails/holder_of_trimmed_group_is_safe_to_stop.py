@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: holder_of_trimmed_entries_is_not_safe_to_stop_and_keeps_its_tail_in_a_drain
 """`--safe-to-stop` accepts a holder whose tail cannot move, and its group's credits then stop.
 
 1. Kill node 1. Group 0 commits on node 0, with a tail on a holder, and its credits arrive.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: holder_must_run_if_its_leader_cannot_move_the_tail_or_cannot_fence
 """`--safe-to-stop` accepts a holder whose leader cannot fence, and the group then stays down.
 
 1. Kill node 1. Group 0 commits on node 0, with a tail on a holder.

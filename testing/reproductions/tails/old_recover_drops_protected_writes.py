@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: survivor_that_was_attested_to_be_gone_stops
 """`cluster recover` of release 0.4.0 runs on a cluster at format version 5, and drops writes that a running holder has.
 
 docs/runbook.md requires the new binary only for the commands that use the store, and `recover` does not.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: recovery_without_a_loss_is_promised_only_while_the_holder_reports_the_tail
 """The status and `recover --dry-run` promise a recovery without a loss from a tail whose disk is gone.
 
 1. Kill node 1. Group 0 acknowledges payments on node 0, with a tail on a holder.

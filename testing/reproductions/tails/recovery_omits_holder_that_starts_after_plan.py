@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: plan_gains_the_tail_of_a_holder_that_has_started_and_never_drops_one
 """A forced recovery omits the tail of a former holder that becomes active between the plan and its execution.
 
 Steps, on 4 nodes with one group and default settings:

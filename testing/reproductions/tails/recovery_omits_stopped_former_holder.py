@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: silent_node_in_the_rack_of_the_lost_survivor_needs_an_attestation
 """A forced recovery drops `tail_protected` payments that a stopped former holder has on its intact disk.
 
 Steps, on 6 nodes with 1 group and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: silent_holder_of_an_unavailable_group_is_not_safe_to_stop_or_remove
 """`remove-node` succeeds for a stopped holder that has the only copy of acknowledged payments.
 
 1. Kill node 1. Group 0 acknowledges 20 payments on node 0, with `tail_protected`.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: forced_recovery_waits_for_a_tail_with_read_errors
 """A read error of a few seconds on a holder makes a forced recovery skip an intact tail, which the holder then deletes.
 
 Steps, on 4 nodes with one group and default settings:

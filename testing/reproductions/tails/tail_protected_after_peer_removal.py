@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: tail_does_not_protect_by_the_log_of_a_failed_peer_that_is_being_replaced
 """While `remove-node` replaces a dead peer, replies say tail_protected, although the tail continues only the dead log.
 
 Steps, on 4 nodes with one group. transfer_mb_per_s = 1 stands for the rebuild of a large group.

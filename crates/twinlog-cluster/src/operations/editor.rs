@@ -17,7 +17,10 @@ use crate::reports::node_condition::{assess_nodes, is_rack_working};
 use crate::reports::{
     find_format_version, find_newest_node, get_node_info, index_replicas, is_latest_member, list_active_nodes,
 };
-use crate::{AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports, plan_moves};
+use crate::{
+    AdminClient, ClusterError, MetadataChange, MoveGoal, MoveLimits, MovePlan, NodeReports, find_needed_holder,
+    plan_moves,
+};
 
 /// All nodes of a cluster use one store, so a few suffice to identify it.
 const STORE_CHECK_NODE_COUNT: usize = 4;
@@ -163,8 +166,9 @@ impl ClusterEditor {
     /// Applies `changes` as one edit, and returns the new metadata.
     pub async fn apply_changes(&self, changes: &[MetadataChange]) -> Result<ClusterMetadata, ClusterError> {
         let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
+            let holder_result = check_removed_holders(metadata, reports, changes);
             changes.iter().try_for_each(|change| change.apply_to(metadata))?;
-            changes.iter().try_for_each(|change| check_removal(metadata, reports, change))
+            changes.iter().try_for_each(|change| check_removal(metadata, reports, change)).and(holder_result)
         };
         Ok(self.edit_metadata(edit).await?.0)
     }
@@ -272,10 +276,36 @@ fn check_removal(
     }
 }
 
+/// Refuses to remove a node on which a group may need a tail. `metadata` must still list the node.
+fn check_removed_holders(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    changes: &[MetadataChange],
+) -> Result<(), ClusterError> {
+    let node_ids = BTreeSet::from_iter(changes.iter().filter_map(|change| match change {
+        MetadataChange::RemoveNode { node_id } => Some(*node_id),
+        _ => None,
+    }));
+    match (!node_ids.is_empty()).then(|| find_needed_holder(metadata, reports, &node_ids)).flatten() {
+        Some((node_id, groups)) => Err(ClusterError::NodeHoldsTails { node_id, group_count: groups.len() }),
+        None => Ok(()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::{create_healthy_reports, create_metadata};
+    use crate::test_support::{create_healthy_reports, create_lost_survivor, create_metadata};
+
+    #[test]
+    fn silent_holder_of_a_leaderless_group_is_not_removed() {
+        let (metadata, mut reports) = create_lost_survivor();
+        reports.insert(1, Err("timeout".to_owned()));
+        let remove_node =
+            |node_id| check_removed_holders(&metadata, &reports, &[MetadataChange::RemoveNode { node_id }]);
+        let results = [2, 1].map(remove_node);
+        assert!(matches!(results, [Ok(()), Err(ClusterError::NodeHoldsTails { node_id: 1, group_count: 1 })]));
+    }
 
     #[test]
     fn unplaced_member_of_a_leaderless_group_is_neither_drained_nor_removed() {

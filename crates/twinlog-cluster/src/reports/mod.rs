@@ -1,5 +1,6 @@
 //! What one round of reports says about the nodes and the groups. It performs no I/O and keeps no state.
 
+pub(crate) mod copies;
 pub(crate) mod disk_space;
 pub(crate) mod node_condition;
 pub(crate) mod node_health;
@@ -119,8 +120,8 @@ pub(crate) fn check_node_release(node_id: u32, reports: &NodeReports) -> Result<
 }
 
 /// Returns why `replica` does not lead, and what it knows of a tail.
-pub(crate) fn describe_wait(replica: &ReplicaStatus) -> String {
-    match &replica.tail_check {
+pub(crate) fn describe_wait(reports: &NodeReports, replica: &ReplicaStatus) -> String {
+    match copies::confirm_tail_check(reports, replica) {
         Some(check) => format!("{}; {}", replica.blocked_reason, check.description),
         None => replica.blocked_reason.clone(),
     }

@@ -1,7 +1,7 @@
 //! Combines the reports of the nodes into the state of the cluster.
 
 pub(crate) mod cursors;
-mod holders;
+pub(crate) mod holders;
 pub(crate) mod restarts;
 pub(crate) mod transfers;
 
@@ -16,9 +16,9 @@ use twinlog_proto::v1::{ClusterMetadata, GroupState, ReplicaRole, ReplicaStatus}
 
 use crate::reports::{
     GroupReplicas, NodeReports, check_node_release,
+    copies::{CopyIndex, GroupCopies, find_complete_tail},
     disk_space::{SpaceLedger, list_space_remarks},
-    find_format_version, find_leader, has_two_intact_copies, index_replicas, is_damaged, is_placed,
-    list_possible_holders, lists_replicas,
+    find_format_version, find_leader, has_two_intact_copies, index_replicas, is_damaged, is_placed, lists_replicas,
     node_condition::assess_nodes,
     node_health::NodeFault,
     slowness::Slowness,
@@ -123,11 +123,15 @@ pub struct NodeSummary {
     /// True if every group keeps or regains a leader with intact data without this node, and no write loses the
     /// protection of a tail. It holds for one node at a time.
     pub is_safe_to_stop: bool,
-    /// The groups that would be unavailable, or lack records, while this node is stopped.
+    /// The groups that would be unavailable, or lack records, while this node is stopped. Of those whose tails a silent
+    /// node only may have, it lists one.
     pub dependent_groups: Vec<u32>,
     /// The nodes that can hold the tails of its groups. Empty unless a tail protects one of them.
     #[serde(skip)]
     pub holder_candidate_ids: Vec<u32>,
+    /// The bytes of further tails that the node would retain.
+    #[serde(skip)]
+    pub spare_tail_bytes: Option<u64>,
 }
 
 /// A group that commits on one replica, or has a damaged one.
@@ -140,6 +144,9 @@ pub struct SingleCopyGroup {
     pub holder_node_id: Option<u32>,
     /// True if that tail has everything that the peer lacks.
     pub is_tail_protected: bool,
+    /// True if no other holder can get that tail.
+    #[serde(skip)]
+    pub is_tail_immovable: bool,
     /// The Unix time, by the leader's wall clock, at which the group lost its second copy.
     pub since_unix_ms: u64,
     /// The time since then, which no wall clock affects.
@@ -198,24 +205,26 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
     };
     let replicas_by_group = index_replicas(metadata, reports);
     let mut cursor_lags = cursors::CursorLags::default();
-    let tail_holders = holders::list_tail_holders(reports);
+    let copy_index = CopyIndex::new(metadata, reports);
     for (group, replicas) in (0..).zip(&replicas_by_group) {
+        let copies = copy_index.locate_copies(group, replicas);
         let required_node_ids: BTreeSet<u32> = match find_leader(replicas) {
             Some((leader_node_id, leader)) => {
                 status.count_available_group(metadata, replicas, leader_node_id);
                 cursor_lags.add_leader(leader);
                 nodes.entry(leader_node_id).and_modify(|node| node.leader_count += 1);
                 let committing_node_ids = find_committing_nodes(&nodes, replicas, leader_node_id, leader);
-                committing_node_ids.into_iter().chain(find_repair_sources(replicas, leader)).collect()
+                committing_node_ids.into_iter().chain(find_repair_sources(replicas, leader, &copies)).collect()
             }
             None => {
                 status.groups.unavailable += 1;
-                status.unavailable_groups.push(explain_unavailable_group(metadata, reports, &nodes, group, replicas));
-                // A node that does not report may lead the group, or have its only current copy.
-                let mut node_ids = list_possible_holders(metadata, group, replicas);
-                // No replica is elected without the tail, which may also have the only copy of some writes.
-                node_ids.extend(tail_holders.range((group, 0)..=(group, u32::MAX)).map(|(_, node_id)| node_id));
-                node_ids
+                let explanation = explain_unavailable_group(metadata, reports, &nodes, group, replicas, &copies);
+                status.unavailable_groups.push(explanation);
+                // A node that does not report may lead the group, or have its only current copy. No replica is elected
+                // without the tail, which may also have the only copy of some writes.
+                let is_unlisted = |node_id: &&u32| nodes.get(node_id).is_some_and(|node| node.is_safe_to_stop);
+                let unknown_node_ids = copies.unknown_node_ids.iter().filter(is_unlisted);
+                copies.replica_node_ids.iter().chain(&copies.holder_node_ids).chain(unknown_node_ids).copied().collect()
             }
         };
         for node_id in required_node_ids {
@@ -277,6 +286,7 @@ impl ClusterStatus {
             is_catching_up,
             holder_node_id: leader.holder_node_id,
             is_tail_protected: leader.tail_protected,
+            is_tail_immovable: leader.tail_immovable,
             since_unix_ms: leader.single_copy_since_ms,
             duration_ms: leader.single_copy_duration_ms(),
             exposed_bytes: leader.exposed_bytes,
@@ -330,6 +340,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             holder_candidate_ids: status
                 .filter(|status| status.replicas.iter().any(|replica| replica.tail_protected))
                 .map_or_else(Vec::new, |_| metadata.list_holder_candidates(node.node_id)),
+            spare_tail_bytes: status.and_then(holders::count_spare_tail_bytes),
         };
         (node.node_id, summary)
     });
@@ -337,11 +348,13 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
 }
 
 /// Returns the nodes that may hold the only intact copy of a block: every replica beside a damaged one of the pair,
-/// also one that is behind or is leaving.
-fn find_repair_sources(replicas: &GroupReplicas, leader: &ReplicaStatus) -> Vec<u32> {
+/// also one that is behind or is leaving, and the holders.
+fn find_repair_sources(replicas: &GroupReplicas, leader: &ReplicaStatus, copies: &GroupCopies) -> Vec<u32> {
     let has_damaged_peer =
         |node_id: &u32| leader.pair_node_ids.iter().any(|other| other != node_id && is_damaged(replicas, *other));
-    replicas.keys().copied().filter(has_damaged_peer).collect()
+    let is_pair_damaged = leader.pair_node_ids.iter().any(|node_id| is_damaged(replicas, *node_id));
+    let holder_node_ids = copies.list_holders().filter(|_| is_pair_damaged);
+    replicas.keys().copied().filter(has_damaged_peer).chain(holder_node_ids).collect()
 }
 
 /// Returns the nodes without which an available group would stop committing.
@@ -361,9 +374,13 @@ fn find_committing_nodes(
             })
     };
     if leader.state() != GroupState::Paired {
-        // A peer that has rejoined without the witness commits, although the group counts as catching up.
-        let needs_peer = leader.state() != GroupState::Solo && !can_commit_alone(&leader_node_id);
-        return if needs_peer { replicas.keys().copied().collect() } else { vec![leader_node_id] };
+        if can_commit_alone(&leader_node_id) {
+            return vec![leader_node_id];
+        }
+        // Only a fence replaces the holder. A peer that has rejoined without the witness commits, although the group
+        // counts as catching up.
+        let is_committing = |node_id: &u32| *node_id == leader_node_id || leader.state() != GroupState::Solo;
+        return replicas.keys().copied().filter(is_committing).chain(leader.holder_node_id).collect();
     }
     let is_disk_full = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_disk_full);
     let can_replace = |other: &u32, node_id: &u32| {
@@ -382,6 +399,7 @@ fn explain_unavailable_group(
     nodes: &BTreeMap<u32, NodeSummary>,
     group: u32,
     replicas: &GroupReplicas,
+    copies: &GroupCopies,
 ) -> UnavailableGroup {
     let node_ids: BTreeSet<u32> = metadata.list_placed_nodes(group).chain(replicas.keys().copied()).collect();
     let is_reachable = |node_id: &u32| nodes.get(node_id).is_some_and(|node| node.is_reachable);
@@ -394,13 +412,11 @@ fn explain_unavailable_group(
         Some(replica) if replica.blocked_reason.is_empty() => {
             format!("node {node_id} waits for an election or a fence")
         }
-        Some(replica) => format!("node {node_id}: {}", crate::reports::describe_wait(replica)),
+        Some(replica) => format!("node {node_id}: {}", crate::reports::describe_wait(reports, replica)),
     };
-    let unreachable_node_ids: Vec<_> = node_ids.iter().filter(|node_id| !is_reachable(node_id)).collect();
+    let unreachable_node_ids: Vec<_> = node_ids.union(&copies.holder_node_ids).filter(|id| !is_reachable(id)).collect();
     let list_nodes = || node_ids.iter().filter_map(|node_id| nodes.get(node_id));
-    let has_complete_tail = |replica: &ReplicaStatus| {
-        replica.tail_check.as_ref().is_some_and(|check| check.state() == twinlog_proto::v1::TailCheckState::Complete)
-    };
+    let has_complete_tail = |replica| find_complete_tail(reports, replica).is_some();
     let recovery_advice = "run `twinlog cluster recover --group GROUP --keep-node NODE --dry-run`";
     let action = if replicas.values().any(|replica| replica.commit_stalled) {
         "check the disks of these nodes; the group continues by itself once they work, and needs no recovery".to_owned()

@@ -1,7 +1,7 @@
 //! Routes messages and link events to the rules that handle them.
 
 use super::{PeerHealth, Replica};
-use crate::{Context, Defect, LogIndex, Message, MessageBody, NodeId, ProcessId, ReplicaId, StopReason};
+use crate::{Context, Defect, Message, MessageBody, NodeId, ProcessId, ReplicaId, StopReason};
 
 impl Replica {
     /// Handles a message. `sender` is the process at the other end of the link.
@@ -131,13 +131,8 @@ impl Replica {
         self.process_input(context, |replica, context| {
             replica.reset_node_progress(context, remote.node_id);
             if replica.get_peer().is_some_and(|peer| peer.node_id == remote.node_id && peer != remote) {
-                // The peer's disk has been replaced. A follower outputs no index, since it may be installing a snapshot.
-                if replica.is_leader() {
-                    replica.update_indexes(context, replica.commit_index, LogIndex(0));
-                } else {
-                    replica.peer_index = LogIndex(0);
-                }
-                replica.record_peer_loss(context, LogIndex(0));
+                // The peer's disk has been replaced.
+                replica.forget_peer_log(context);
             }
             if replica.is_related(remote) {
                 replica.resynchronize(context, remote);

@@ -92,11 +92,9 @@ impl Replica {
 
     /// Reports that the awaited holder has failed. Only a forced recovery goes on without its tail: a candidate may be a
     /// copy of the survivor, which the holder does not answer while it is connected to the original.
-    /// The holder of a listed retained tail is known to run, so that tail is skipped only after an I/O error.
+    /// A listed retained tail has protected writes and is never skipped, so the recovery times out without it.
     pub fn handle_holder_failure(&mut self, context: &mut Context) {
-        let is_unreadable =
-            self.get_tail_check().is_some_and(|check| check.result == Some(TailCheckResult::Unreadable));
-        let may_skip = self.recovery_generation.is_some() && (self.recovery_tails.is_empty() || is_unreadable);
+        let may_skip = self.recovery_generation.is_some() && self.recovery_tails.is_empty();
         if self.get_awaited_holder().is_some() && may_skip {
             self.process_input(context, |replica, context| {
                 replica.enter_recovery_phase(context, RecoveryPhase::Skipped)

@@ -63,6 +63,26 @@ impl Replica {
         }
     }
 
+    /// Reports that the peer has failed and is being replaced, so that its disk may be lost. Until it synchronizes again, no
+    /// entry counts as having two copies, and only a tail of the whole log protects any.
+    pub fn presume_peer_lost(&mut self, context: &mut Context) {
+        let Some(peer) = self.get_peer() else { return };
+        self.process_input(context, |replica, context| {
+            replica.reset_node_progress(context, peer.node_id);
+            replica.forget_peer_log(context);
+        });
+    }
+
+    pub(super) fn forget_peer_log(&mut self, context: &mut Context) {
+        // A follower outputs no index, since it may be installing a snapshot.
+        if self.is_leader() {
+            self.update_indexes(context, self.commit_index, LogIndex(0));
+        } else {
+            self.peer_index = LogIndex(0);
+        }
+        self.record_peer_loss(context, LogIndex(0));
+    }
+
     /// Saves that the peer holds the log only up to `peer_index`, if a restart would assume more.
     pub(super) fn record_peer_loss(&mut self, context: &mut Context, peer_index: LogIndex) {
         if peer_index < self.read_logged_peer_index() {

@@ -75,6 +75,8 @@ pub struct TailInfo<'a> {
     pub stored: &'a StoredTail,
     /// The process that may append. `None` if the tail is sealed.
     pub leader: Option<ProcessId>,
+    /// The scrub of this process has had an I/O error for the entries.
+    pub is_unreadable: bool,
 }
 
 /// All tails of one node, as a state machine without I/O. It keeps positions, and no entries.
@@ -569,6 +571,11 @@ impl Tail {
     }
 
     fn get_info(&self, key: TailKey) -> TailInfo<'_> {
-        TailInfo { key, stored: &self.stored, leader: self.session.as_ref().map(|session| session.leader) }
+        TailInfo {
+            key,
+            stored: &self.stored,
+            leader: self.session.as_ref().map(|session| session.leader),
+            is_unreadable: self.is_unreadable,
+        }
     }
 }

@@ -89,6 +89,7 @@ impl Group {
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             holder_node_id: self.replica.get_holder().map(|holder| holder.replica_id.node_id.0),
             tail_protected: replication.tail_index > LogIndex(0) && replication.first_corrupt_offset.is_none(),
+            tail_immovable: self.replica.get_holder().is_some() && !self.can_move_tail(context),
             tail_check: self.describe_tail_check(context),
             cursors: if status.role == Role::Leader { self.describe_cursors(context) } else { Vec::new() },
             register_invalid: status.register_error.is_some(),

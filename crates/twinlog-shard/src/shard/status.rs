@@ -51,6 +51,7 @@ impl Shard {
             replicas,
             held_tail_groups,
             retained_tails: self.list_retained_tails(),
+            doubtful_tail_groups: self.list_doubtful_tail_groups(),
             peers: peers.collect(),
             inactive_reason: writer.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
             store_loss_reason: writer.get_store_loss().map(|loss| loss.to_string()).unwrap_or_default(),

@@ -1,8 +1,11 @@
 //! Passes the messages of tail replicas to the node's holder and to its replicas.
 
+use std::collections::BTreeMap;
+
 use twinlog_consensus::{
     Epoch, Generation, GroupId, Holder, HolderContext, NodeId, ProcessId, RegisterReply, RegisterRequest, ReplicaId,
-    StorageId, Subterm, TailId, TailKey, TailLocation, TailReply, TailReplyBody, TailRequest, TailRequestBody, Term,
+    StorageId, Subterm, TailId, TailInfo, TailKey, TailLocation, TailReply, TailReplyBody, TailRequest,
+    TailRequestBody, Term, Verification,
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{TailEvent, WriteSequence};
@@ -35,6 +38,15 @@ impl Shard {
         };
         let tails = self.get_holder().iterate_tails().filter(|tail| tail.stored.state.is_retained);
         tails.map(|tail| encode_key(tail.key)).collect()
+    }
+
+    /// Returns the groups whose latest tail can no longer prove a takeover to be without a loss (T5).
+    pub(super) fn list_doubtful_tail_groups(&self) -> Vec<u32> {
+        let latest_tails =
+            BTreeMap::from_iter(self.get_holder().iterate_tails().map(|tail| (tail.key.group_id.0, tail)));
+        let is_doubtful =
+            |tail: &TailInfo| tail.is_unreadable || tail.stored.state.verification != Verification::Verified;
+        latest_tails.into_iter().filter(|(_, tail)| is_doubtful(tail)).map(|(group, _)| group).collect()
     }
 
     /// Returns the tails that the node holds, for checkers.

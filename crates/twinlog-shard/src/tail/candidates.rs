@@ -138,6 +138,14 @@ impl HolderCandidates {
             .any(|link| link.is_leaving && link.process == holder)
     }
 
+    /// Returns whether a candidate other than `holder` is connected, and accepts new tails.
+    pub fn has_successor(&self, holder: ProcessId) -> bool {
+        self.candidates
+            .iter()
+            .filter_map(|candidate| candidate.link)
+            .any(|link| !link.is_leaving && link.process != holder)
+    }
+
     /// Applies the state of the peers. Returns whether the choice or a connection has changed.
     ///
     /// No holder is chosen unless `is_witness_available`, because a pair can leave a plain solo epoch by itself.

@@ -19,6 +19,7 @@ mod relays;
 mod scenarios;
 mod seeds;
 mod support;
+mod tail_copies;
 mod tail_retention;
 mod tail_takeover;
 mod tails;

@@ -166,6 +166,7 @@ fn leader_without_a_holder_falls_back_to_its_record_until_one_returns() {
     run_tail_script(0, |simulation, _| {
         let kill = simulation.start_fault(Fault::Kill { node_id: SECOND_HOLDER });
         simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: HOLDER }), MoveGoal::default());
+        simulation.start_fault(Fault::Stop { node_id: HOLDER });
         wait_for_holder(simulation, None)?;
         simulation.end_fault(kill);
         wait_for_holder(simulation, Some(SECOND_HOLDER))

@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
 use tonic::Code;
 use twinlog_proto::v1::{
-    ClusterMetadata, NodeStatus, OffsetRange, ProcessTime, ReplicaStatus, VerifyReplicaRequest,
+    ClusterMetadata, NodeStatus, OffsetRange, ProcessTime, ReplicaStatus, RetainedTail, VerifyReplicaRequest,
     admin_client::AdminClient as AdminStub,
 };
 
 use super::{RecoveryPlan, RecoveryRequest, ReplicaExtent, plan_group_recovery, plan_recovery};
 use crate::{
     AdminClient, ClusterError, NodeFault, NodeReports,
-    reports::{GroupReplicas, find_leader, index_replicas},
+    reports::{GroupReplicas, copies::CopyIndex, describe_wait, find_leader, index_replicas},
 };
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,6 +71,7 @@ impl Execution<'_> {
         for _ in 0..=MAX_RESTART_COUNT {
             let kept_status = self.wait_for_kept_node().await?;
             let boot_id = kept_status.time.unwrap_or_default().boot_id;
+            self.wait_for_holders(&plans).await?;
             self.repair_kept_replicas(&plans).await?;
             sleep(ELECTION_DELAY).await;
             self.check_attestations(Duration::from_millis(kept_status.record_period_ms)).await?;
@@ -83,6 +84,21 @@ impl Execution<'_> {
             }
         }
         Err(ClusterError::KeptNodeNotReady { node_id, reason: "it restarts repeatedly".to_owned() })
+    }
+
+    /// Waits until each node that may have a tail is active or attested. One that has just started is inactive at first.
+    async fn wait_for_holders(&self, plans: &[RecoveryPlan]) -> Result<(), ClusterError> {
+        let check_holders = |plans: &[RecoveryPlan]| plans.iter().try_for_each(|plan| plan.check_holders(self.request));
+        let (start_time, mut result) = (Instant::now(), check_holders(plans));
+        if let Err(error) = &result {
+            tracing::warn!(timeout = ?self.timeout, "waiting, because {error}");
+        }
+        while result.is_err() && start_time.elapsed() < self.timeout {
+            sleep(POLL_INTERVAL).await;
+            let (metadata, reports) = self.inspect_cluster().await?;
+            result = check_holders(&plan_recovery(&metadata, &reports, self.request)?);
+        }
+        result
     }
 
     /// Has the kept node read its data, and waits for the repair of any damage. A retired or attested replica is no
@@ -209,22 +225,11 @@ impl Execution<'_> {
         }
     }
 
-    /// Plans again, and fails if that would keep another log: the operator has accepted only the loss that `plans`
-    /// describe. Otherwise returns them, updated if a group has another generation or other replicas to retire.
+    /// Plans again, and returns `plans` as [`update_plan`] has updated them.
     async fn confirm_plans(&self, mut plans: Vec<RecoveryPlan>) -> Result<Vec<RecoveryPlan>, ClusterError> {
         let (metadata, reports) = self.inspect_cluster().await?;
         for (plan, current_plan) in plans.iter_mut().zip(plan_recovery(&metadata, &reports, self.request)?) {
-            if get_loss(plan) != get_loss(&current_plan) || has_unaccepted_damage(plan, &current_plan) {
-                return Err(ClusterError::RecoveryPlanChanged { group: plan.group });
-            }
-            plan.previous_generation = current_plan.previous_generation;
-            plan.new_generation = current_plan.new_generation;
-            plan.lost_offsets = current_plan.lost_offsets;
-            plan.has_unrepaired_damage = current_plan.has_unrepaired_damage;
-            if plan.retired_replicas.iter().map(get_identity).ne(current_plan.retired_replicas.iter().map(get_identity))
-            {
-                plan.retired_replicas = current_plan.retired_replicas;
-            }
+            update_plan(plan, current_plan, self.request)?;
         }
         Ok(plans)
     }
@@ -304,11 +309,50 @@ impl Execution<'_> {
             }
             return match (superseded_group, pending_group) {
                 (Some(group), _) => Err(ClusterError::RecoverySuperseded { group, node_id: self.request.keep_node_id }),
-                (None, Some(group)) => Err(ClusterError::RecoveryTimeout { group, timeout: self.timeout }),
+                (None, Some(group)) => {
+                    let kept = replicas_by_group[group as usize].get(&self.request.keep_node_id);
+                    let reason =
+                        kept.map_or("the kept node does not answer".into(), |kept| describe_wait(&reports, kept));
+                    Err(ClusterError::RecoveryTimeout { group, timeout: self.timeout, reason })
+                }
                 (None, None) => Ok(()),
             };
         }
     }
+}
+
+/// Gives `plan` the generation, the tails and the replicas to retire of `current_plan`. Fails if that would keep another
+/// log or omit a holder: the operator has accepted only the loss that `plan` describes.
+fn update_plan(
+    plan: &mut RecoveryPlan,
+    current_plan: RecoveryPlan,
+    request: &RecoveryRequest,
+) -> Result<(), ClusterError> {
+    current_plan.check_holders(request)?;
+    if get_loss(plan) != get_loss(&current_plan)
+        || has_unaccepted_damage(plan, &current_plan)
+        || !keeps_tails(plan, &current_plan)
+    {
+        return Err(ClusterError::RecoveryPlanChanged { group: plan.group });
+    }
+    plan.previous_generation = current_plan.previous_generation;
+    plan.new_generation = current_plan.new_generation;
+    plan.lost_offsets = current_plan.lost_offsets;
+    plan.has_unrepaired_damage = current_plan.has_unrepaired_damage;
+    plan.retained_tails = current_plan.retained_tails;
+    plan.unavailable_holder_node_ids = current_plan.unavailable_holder_node_ids;
+    if plan.retired_replicas.iter().map(get_identity).ne(current_plan.retired_replicas.iter().map(get_identity)) {
+        plan.retired_replicas = current_plan.retired_replicas;
+    }
+    Ok(())
+}
+
+/// Returns whether `current` appends each tail of `accepted`, or a later one that has replaced it.
+fn keeps_tails(accepted: &RecoveryPlan, current: &RecoveryPlan) -> bool {
+    let get_rank = |tail: &RetainedTail| (tail.generation, tail.epoch.map(|epoch| (epoch.term, epoch.subterm)));
+    let last_rank = accepted.retained_tails.iter().map(get_rank).max();
+    current.retained_tails.iter().map(get_rank).max() > last_rank
+        || accepted.retained_tails.iter().all(|tail| current.retained_tails.contains(tail))
 }
 
 /// Fails if a file operation of `node_id` has taken longer than `timeout`.
@@ -413,8 +457,12 @@ fn replan_recovery(
     if !is_generation_taken && !is_request_lost {
         return None;
     }
-    let next_plan = plan_group_recovery(metadata, reports, request, plan.group, replicas).ok()?;
-    (get_loss(&next_plan) == get_loss(plan)).then_some(RecoveryPlan { kept_replica: plan.kept_replica, ..next_plan })
+    let copy_index = CopyIndex::new(metadata, reports);
+    let next_plan = plan_group_recovery(metadata, reports, &copy_index, request, plan.group, replicas).ok()?;
+    let is_accepted = get_loss(&next_plan) == get_loss(plan)
+        && keeps_tails(plan, &next_plan)
+        && next_plan.check_holders(request).is_ok();
+    is_accepted.then_some(RecoveryPlan { kept_replica: plan.kept_replica, ..next_plan })
 }
 
 #[cfg(test)]
@@ -422,6 +470,24 @@ mod tests {
     use super::*;
     use crate::operations::recovery::tests::{create_leaderless_reports, plan_group};
     use crate::test_support::{create_healthy_reports, create_metadata, get_node};
+
+    #[test]
+    fn plan_gains_the_tail_of_a_holder_that_has_started_and_never_drops_one() {
+        let (metadata, mut reports) = crate::test_support::create_lost_survivor();
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 4, stopped_node_ids: [0].into(), unix_ms: 0 };
+        let plan_with_tail = plan_group(&metadata, &reports, 4).unwrap();
+        reports.insert(1, Err("timeout".to_owned()));
+        let silent_plan = plan_group(&metadata, &reports, 4).unwrap();
+        let mut plan = silent_plan.clone();
+        update_plan(&mut plan, plan_with_tail, &request).unwrap();
+        assert_eq!(plan.create_recovery_request(Duration::ZERO).retained_tails.len(), 1);
+
+        let result = update_plan(&mut plan, silent_plan, &request);
+        assert!(matches!(result, Err(ClusterError::HoldersUnavailable { .. })), "{result:?}");
+        reports.insert(1, Ok(NodeStatus::default()));
+        let result = update_plan(&mut plan, plan_group(&metadata, &reports, 4).unwrap(), &request);
+        assert!(matches!(result, Err(ClusterError::RecoveryPlanChanged { .. })), "{result:?}");
+    }
 
     #[test]
     fn only_the_recovery_that_started_the_generation_is_complete() {

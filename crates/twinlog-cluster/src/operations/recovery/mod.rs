@@ -1,7 +1,6 @@
 //! Plans the forced recovery of unavailable groups (R12).
 
 mod execution;
-mod retained_tails;
 mod takeover;
 
 use std::{
@@ -17,13 +16,13 @@ use twinlog_proto::v1::{
 };
 
 pub use self::execution::execute_recovery;
-use self::retained_tails::{list_retained_tails, list_unavailable_holders};
 use self::takeover::get_tail_state;
 pub use self::takeover::{TakeoverPlan, execute_takeovers, index_leaders, plan_takeovers, wait_for_tail_checks};
 use crate::{
     ClusterError, NodeReports,
     metadata::check_supported,
-    reports::{GroupReplicas, find_leader, index_replicas, list_possible_holders, lists_replicas},
+    reports::copies::{CopyIndex, confirm_tail_check, find_active_status},
+    reports::{GroupReplicas, find_leader, index_replicas, lists_replicas},
 };
 
 /// Bounds the step to the next generation if the command's clock is behind the previous one.
@@ -66,7 +65,7 @@ pub struct RecoveryPlan {
     /// The tails on running nodes that the recovery appends, also those of earlier holders.
     #[serde(skip)]
     pub retained_tails: Vec<RetainedTail>,
-    /// The nodes that may have further ones, but are unreachable or inactive.
+    /// The nodes without a replica that may have further ones, but are unreachable or inactive.
     pub unavailable_holder_node_ids: Vec<u32>,
 }
 
@@ -110,7 +109,15 @@ impl RecoveryPlan {
     /// Returns the node and the request of each retirement.
     pub fn list_retirements(&self) -> impl Iterator<Item = (u32, RetireReplicaRequest)> {
         let create_request = |&ReplicaExtent { node_id, generation, is_available, .. }: &ReplicaExtent| {
-            (node_id, RetireReplicaRequest { group: self.group, generation, unless_available: !is_available })
+            (
+                node_id,
+                RetireReplicaRequest {
+                    group: self.group,
+                    generation,
+                    unless_available: !is_available,
+                    has_checked_holders: true,
+                },
+            )
         };
         self.retired_replicas.iter().map(create_request)
     }
@@ -131,7 +138,15 @@ impl RecoveryPlan {
             timeout_ms: Some(u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)),
             start_time: None,
             retained_tails: self.retained_tails.clone(),
+            has_checked_holders: true,
         }
+    }
+
+    /// Fails while the recovery would give up the tails of a node that `request` does not attest to be stopped for good.
+    pub fn check_holders(&self, request: &RecoveryRequest) -> Result<(), ClusterError> {
+        let mut node_ids = self.unavailable_holder_node_ids.clone();
+        node_ids.retain(|node_id| !request.stopped_node_ids.contains(node_id));
+        if node_ids.is_empty() { Ok(()) } else { Err(ClusterError::HoldersUnavailable { group: self.group, node_ids }) }
     }
 }
 
@@ -286,11 +301,13 @@ pub fn plan_recovery(
         }
     }
     let replicas_by_group = index_replicas(metadata, reports);
+    let copy_index = CopyIndex::new(metadata, reports);
     let plan_group = |&group: &u32| {
         let unknown_group = ClusterError::UnknownGroup { group, group_count: metadata.get_group_count() };
         plan_group_recovery(
             metadata,
             reports,
+            &copy_index,
             request,
             group,
             replicas_by_group.get(group as usize).ok_or(unknown_group)?,
@@ -302,6 +319,7 @@ pub fn plan_recovery(
 fn plan_group_recovery(
     metadata: &ClusterMetadata,
     reports: &NodeReports,
+    copy_index: &CopyIndex,
     request: &RecoveryRequest,
     group: u32,
     replicas: &GroupReplicas,
@@ -318,7 +336,8 @@ fn plan_group_recovery(
         _ => {}
     }
     let mut stopped_node_ids = Vec::new();
-    for node_id in list_possible_holders(metadata, group, replicas) {
+    let copies = copy_index.locate_copies(group, replicas);
+    for &node_id in &copies.replica_node_ids {
         match reports.get(&node_id) {
             // A rebuild of the store from an outdated cache can drop a node that still runs.
             None if !request.stopped_node_ids.contains(&node_id) => {
@@ -355,11 +374,17 @@ fn plan_group_recovery(
         .fold(generation.max(metadata.get_generation(group)), u64::max);
     let kept_status = kept_replica.map(|_| replicas[&keep_node_id]);
     let lost_ranges = kept_status.into_iter().flat_map(|replica| &replica.lost_ranges);
+    // A leader has every write of its tails.
+    let is_unavailable = |node_id: &u32| {
+        leader.is_none()
+            && !copies.replica_node_ids.contains(node_id)
+            && find_active_status(reports, *node_id).is_none()
+    };
     Ok(RecoveryPlan {
         group,
-        retained_tails: list_retained_tails(reports, group),
-        unavailable_holder_node_ids: list_unavailable_holders(metadata, reports, group, replicas),
-        tail_problem: kept_status.and_then(|replica| Some(replica.tail_check.as_ref()?.description.clone())),
+        retained_tails: copy_index.list_retained_tails(group),
+        unavailable_holder_node_ids: Vec::from_iter(BTreeSet::from_iter(copies.list_holders().filter(is_unavailable))),
+        tail_problem: kept_status.and_then(|replica| Some(confirm_tail_check(reports, replica)?.description)),
         has_unrepaired_damage: kept_status.is_some_and(|replica| replica.damaged),
         lost_offsets: lost_ranges.map(|range| range.start_offset..range.end_offset).collect(),
         previous_generation: last_generation,
@@ -468,6 +493,19 @@ mod tests {
     }
 
     #[test]
+    fn silent_node_in_the_rack_of_the_lost_survivor_needs_an_attestation() {
+        let (metadata, mut reports) = crate::test_support::create_lost_survivor();
+        reports.insert(3, Err("timeout".to_owned()));
+        let check_holders = |stopped_node_ids: BTreeSet<u32>| {
+            let request = RecoveryRequest { groups: vec![0], keep_node_id: 4, stopped_node_ids, unix_ms: 0 };
+            plan_recovery(&metadata, &reports, &request).unwrap()[0].check_holders(&request)
+        };
+        let result = check_holders([0].into());
+        assert!(matches!(result, Err(ClusterError::HoldersUnavailable { group: 0, node_ids }) if node_ids == [3]));
+        check_holders([0, 3].into()).unwrap();
+    }
+
+    #[test]
     fn attestation_for_a_running_node_is_refused() {
         assert!(matches!(plan(true, 2, &[0, 1]), Err(ClusterError::NodeNotStopped { node_id: 1 })));
     }
@@ -573,6 +611,7 @@ mod tests {
         let metadata = create_metadata(1, 1);
         for state in [Pending, Unavailable, Incomplete, Complete] {
             let mut reports = create_leaderless_reports(&metadata);
+            reports.insert(7, Ok(NodeStatus { held_tail_groups: vec![0], ..NodeStatus::default() }));
             let check = TailCheck { holder_node_id: 7, state: state.into(), description: "the cause".into() };
             for node_id in [0, 1] {
                 let status = get_node(&mut reports, node_id);

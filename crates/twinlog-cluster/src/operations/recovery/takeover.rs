@@ -12,7 +12,7 @@ use twinlog_proto::v1::{ClusterMetadata, ReplicaStatus, TailCheckState, TakeOver
 use super::{ReplicaExtent, execution::POLL_INTERVAL};
 use crate::{
     AdminClient, ClusterError, NodeReports,
-    reports::{describe_wait, find_leader, index_replicas},
+    reports::{copies::find_complete_tail, describe_wait, find_leader, index_replicas},
 };
 
 /// A node that has just started needs up to this long to read its registers and to campaign.
@@ -41,9 +41,8 @@ pub fn plan_takeovers(
     let unavailable_groups = groups.filter(|(group, replicas)| is_selected(*group) && find_leader(replicas).is_none());
     let plans = unavailable_groups.filter_map(|(group, replicas)| {
         let replica = replicas.get(&keep_node_id)?;
-        let check = replica.tail_check.as_ref().filter(|check| check.state() == TailCheckState::Complete)?;
-        let kept_replica = ReplicaExtent::new(keep_node_id, replica);
-        Some(TakeoverPlan { group, kept_replica, holder_node_id: check.holder_node_id })
+        let holder_node_id = find_complete_tail(reports, replica)?;
+        Some(TakeoverPlan { group, kept_replica: ReplicaExtent::new(keep_node_id, replica), holder_node_id })
     });
     plans.collect()
 }
@@ -129,7 +128,8 @@ pub async fn execute_takeovers(
             }
         }
         if let Some(plan) = remaining_plans.first().filter(|_| progress_time.elapsed() >= timeout) {
-            let reason = find_kept(plan).map_or("the kept node does not answer".into(), |kept| describe_wait(kept));
+            let reason =
+                find_kept(plan).map_or("the kept node does not answer".into(), |kept| describe_wait(&reports, kept));
             return Err(ClusterError::TakeoverTimeout { group: plan.group, timeout, reason });
         }
     }

@@ -12,8 +12,8 @@ mod rejoin_check;
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, NodeId, ReplicaId, Role, Status};
-use twinlog_proto::v1::GroupPlacement;
+use twinlog_consensus::{CommitMode, GroupState, LogIndex, MonotonicTime, NodeId, Replica, ReplicaId, Role, Status};
+use twinlog_proto::v1::{GroupPlacement, NodeState};
 
 use self::leadership::TransferTimers;
 use self::pairing::{MoveTimers, find_second_node};
@@ -152,6 +152,22 @@ impl Group {
         true
     }
 
+    /// Returns whether this solo leader still counts on the disk of `peer`, which has failed and leaves the group. In a
+    /// rack cut that is no sign of a lost disk, and no replacement can start.
+    fn is_replacing_failed_peer(&self, context: &ShardContext, peer: ReplicaId, target_node_id: NodeId) -> bool {
+        let is_leaving = || {
+            peer.node_id != target_node_id
+                || context.metadata.find_node(peer.node_id.0).is_none_or(|node| node.state() != NodeState::Active)
+        };
+        let reaches_other_rack =
+            || context.peers.nodes.values().any(|node| node.is_in_other_rack && node.get_healthy_link().is_some());
+        self.replica.get_commit_mode() == Some(CommitMode::Solo)
+            && self.replica.get_replicated_index() > LogIndex(0)
+            && context.peers.is_suspected(peer)
+            && is_leaving()
+            && (self.replica.get_learner().is_some() || reaches_other_rack())
+    }
+
     /// Returns whether the group is paired as its placement says, or can only wait for its peer to catch up.
     fn reconcile_leader(&mut self, context: &mut ShardContext, status: &Status, placement: GroupPlacement) -> bool {
         if status.group_state == GroupState::Paired {
@@ -172,6 +188,9 @@ impl Group {
         if learner != status.learner {
             // A refusal leaves the learner as it is, and the next tick tries again.
             self.step_replica(context, |replica, step_context| replica.set_learner(step_context, learner)).ok();
+        }
+        if peer.is_some_and(|peer| self.is_replacing_failed_peer(context, peer, target_node_id)) {
+            self.step_replica(context, Replica::presume_peer_lost);
         }
         for follower in [learner, peer.filter(|_| is_peer_healthy)].into_iter().flatten() {
             if self.pair_if_caught_up(context, follower) {

@@ -21,10 +21,13 @@ impl Group {
         let peer = self.replica.get_peer().filter(|_| progress.base_index > peer_index)?;
         let is_trimmed =
             self.replica.get_log().get_runs().last().is_some_and(|run| run.first_index <= progress.base_index);
-        // A peer that catches up needs the same entries, and becomes a full copy with them.
-        let is_peer_catching_up = self.replica.get_follower_progress(peer).is_some()
-            && context.peers.get_healthy_replica(peer.node_id) == Some(peer)
-            && !context.peers.is_disk_full(peer);
+        // A peer or learner that catches up needs the same entries, and becomes a full copy with them.
+        let is_peer_catching_up = [peer].into_iter().chain(self.replica.get_learner()).any(|follower| {
+            self.replica.get_follower_progress(follower).is_some()
+                && context.peers.get_healthy_replica(follower.node_id) == Some(follower)
+                && !context.peers.is_disk_full(follower)
+                && (follower == peer || peer_index == LogIndex(0))
+        });
         let is_possible = !is_trimmed
             && !progress.is_rejected
             && !self.is_compacting_for_other_follower(context, progress.holder.replica_id)

@@ -190,27 +190,31 @@ impl Group {
         let candidates = &context.holder_candidates;
         match self.replica.get_holder_progress() {
             Some(progress) => {
-                let leaves_at_once = candidates.is_leaving(progress.holder) && self.find_next_holder(context).is_none();
+                // A holder that drains or is displaced keeps running, so it stays unless leaving it costs nothing.
+                let leaves_at_once = candidates.is_leaving(progress.holder)
+                    && self.find_next_holder(context).is_none()
+                    && (context.peers.is_stopping(progress.holder.replica_id.node_id)
+                        || (!self.relies_on_tail(context) && self.has_register(context)));
                 context.lifecycle.is_serving()
                     && (leaves_at_once
                         || progress.is_rejected
                         || progress.is_delayed
                         || !candidates.is_usable(progress.holder))
             }
-            // A leader that has fenced in a lost store has no register, so it could not fence again (R13).
             None => {
                 self.is_solo()
                     && context.lifecycle == Lifecycle::Running
                     && candidates.get_chosen_holder().is_some()
                     && !self.calls.is_empty()
-                    && self
-                        .replica
-                        .get_log()
-                        .get_last_epoch_start()
-                        .is_some_and(|start| start.store_id.0 == context.metadata.store_id)
-                    && self.replica.get_status().register_error.is_none()
+                    && self.has_register(context)
             }
         }
+    }
+
+    /// A leader that has fenced in a lost store has no register, so it could not fence again (R13).
+    fn has_register(&self, context: &ShardContext) -> bool {
+        self.replica.get_log().get_last_epoch_start().is_some_and(|start| start.store_id.0 == context.metadata.store_id)
+            && self.replica.get_status().register_error.is_none()
     }
 
     /// Returns whether the leader waits for a new connection to the holder, or for the holder's call on the witness. A leader

@@ -24,14 +24,25 @@ pub(super) struct Prefill {
 }
 
 impl Group {
-    /// Returns the successor of a leaving holder whose tail protects entries, if the log still has those.
+    /// Returns the successor of a leaving holder whose tail protects entries, if those can move.
     pub(super) fn find_next_holder(&self, context: &ShardContext) -> Option<ProcessId> {
         self.replica.get_holder().filter(|holder| context.holder_candidates.is_leaving(*holder))?;
-        let peer_index = self.replica.get_replicated_index();
-        context.holder_candidates.get_chosen_holder().filter(|_| {
-            self.get_replication_state(context).tail_index > peer_index
-                && context.get_log(self.id).get_first_sendable_index() <= peer_index.get_next()
-        })
+        context
+            .holder_candidates
+            .get_chosen_holder()
+            .filter(|_| self.relies_on_tail(context) && self.can_move_tail(context))
+    }
+
+    /// Returns whether the current tail protects entries that the peer lacks.
+    pub(super) fn relies_on_tail(&self, context: &ShardContext) -> bool {
+        self.get_replication_state(context).tail_index > self.replica.get_replicated_index()
+    }
+
+    /// Returns whether the leader can fence with another holder, and its log still has the entries that the peer lacks.
+    pub(crate) fn can_move_tail(&self, context: &ShardContext) -> bool {
+        self.replica.get_holder().is_some_and(|holder| context.holder_candidates.has_successor(holder))
+            && context.get_log(self.id).get_first_sendable_index() <= self.replica.get_replicated_index().get_next()
+            && self.has_register(context)
     }
 
     pub(super) fn start_prefill_part(&mut self, context: &mut ShardContext, holder: ProcessId) {

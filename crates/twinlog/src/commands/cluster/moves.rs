@@ -1,5 +1,6 @@
 //! The `twinlog cluster` commands that move replicas: those for nodes, racks and groups, and the rebalance.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::slice;
 use std::time::{Duration, Instant};
@@ -7,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use serde_json::json;
 use twinlog_cluster::{
-    ClusterEditor, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove, summarize_reports,
+    ClusterEditor, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove, find_needed_holder,
+    summarize_reports,
 };
 use twinlog_proto::v1::{GroupPlacement, NodeInfo, NodeState};
 
@@ -180,11 +182,12 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
     wait_for_moves(&editor, &procedure.goal, options, planned_count).await?;
-    for change in &procedure.first_changes {
-        if let MetadataChange::DrainNode { node_id } = change {
-            wait_for_tails(&editor, options, *node_id).await?;
-        }
-    }
+    let leaving_node_ids =
+        procedure.first_changes.iter().chain(&procedure.last_changes).filter_map(|change| match change {
+            MetadataChange::DrainNode { node_id } | MetadataChange::RemoveNode { node_id } => Some(*node_id),
+            _ => None,
+        });
+    wait_for_tails(&editor, options, &leaving_node_ids.collect()).await?;
     let metadata = match &procedure.last_changes[..] {
         [] => editor.load_metadata().await?.metadata,
         changes => editor.apply_changes(changes).await?,
@@ -316,15 +319,12 @@ async fn wait_for_new_nodes(
         .await
 }
 
-/// Waits until no group needs a tail on `node_id`, for as long as some leader copies tails.
-async fn wait_for_tails(editor: &ClusterEditor, options: &MoveOptions, node_id: u32) -> anyhow::Result<()> {
+/// Waits until no group needs a tail on one of `node_ids`, for as long as some leader copies tails.
+async fn wait_for_tails(editor: &ClusterEditor, options: &MoveOptions, node_ids: &BTreeSet<u32>) -> anyhow::Result<()> {
     let (mut activity_time, mut previous_bytes) = (Instant::now(), 0);
-    loop {
+    while !node_ids.is_empty() {
         let (stored, reports) = editor.load_cluster().await?;
-        let groups = summarize_reports(&stored.metadata, &reports).find_groups_using_holder(&reports, node_id);
-        if groups.is_empty() {
-            return Ok(());
-        }
+        let Some((node_id, groups)) = find_needed_holder(&stored.metadata, &reports, node_ids) else { break };
         let leaders = reports
             .values()
             .flatten()
@@ -335,12 +335,19 @@ async fn wait_for_tails(editor: &ClusterEditor, options: &MoveOptions, node_id: 
         }
         ensure!(
             activity_time.elapsed() < options.stall_timeout,
-            "node {node_id} still holds tails of the groups {}, which move only while their group has a leader; see \
-             `twinlog cluster status`, then run this command again",
+            "node {node_id} {} tails of the groups {}. A tail moves only while its group has a leader, another holder and \
+             the untrimmed entries, and otherwise stays until the group is recovered or paired; see `twinlog cluster \
+             status`, then run this command again",
+            if reports.get(&node_id).is_some_and(Result::is_ok) {
+                "still holds"
+            } else {
+                "does not answer, and may hold"
+            },
             format_group_list(&groups)
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+    Ok(())
 }
 
 async fn wait_for_leader(

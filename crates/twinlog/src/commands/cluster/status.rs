@@ -99,7 +99,7 @@ async fn fetch_status(
         (status.find_dependent_groups(&node_ids), "would be unavailable or lack records"),
         (
             status.find_groups_losing_protection(&node_ids),
-            "have one copy, and would lose the protection of their tail; `twinlog cluster drain-node` moves it if the rack has a third node",
+            "have one copy, and would lose the protection of their tail; `twinlog cluster drain-node` moves it if the rack has a third node and its entries are not trimmed",
         ),
     ];
     let obstacles = effects.iter().filter(|(groups, _)| !groups.is_empty());

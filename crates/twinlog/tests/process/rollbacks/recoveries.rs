@@ -22,7 +22,10 @@ async fn survivor_that_was_attested_to_be_gone_stops() {
     // The command refuses to attest for a node that it reaches, so the test sends its request.
     let channel = cluster.get_network().create_channel(kept_address, twinlog_net::ServerIdentity::Node).unwrap();
     let request = RecoverReplicaRequest { group: 0, minimum_generation: 2, ..Default::default() };
-    AdminClient::new(channel).recover_replica(request).await.unwrap();
+    let mut admin = AdminClient::new(channel);
+    let refusal = admin.recover_replica(request.clone()).await.unwrap_err();
+    assert!(refusal.message().contains("lacks has_checked_holders"), "{refusal}");
+    admin.recover_replica(RecoverReplicaRequest { has_checked_holders: true, ..request }).await.unwrap();
     let address = &cluster.get_node(0).address;
     cluster
         .wait_for_node(address, |status| status.replicas[0].outdated || status.replicas[0].superseding_generation == 2)
