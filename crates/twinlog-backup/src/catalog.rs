@@ -5,7 +5,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use prost::Message;
 use serde::{Deserialize, Serialize};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
@@ -191,9 +190,17 @@ impl Catalog {
         }
     }
 
-    /// Returns metadata with the cluster's hash ranges, and its retention policy and access lists at the last file.
-    pub fn get_settings(&self) -> Result<ClusterMetadata> {
-        Ok(ClusterMetadata::decode(&self.partitions[0].log.manifest.settings[..])?)
+    /// Returns those of [`Self::get_restorable_times`] whose snapshots the cluster had at that real time.
+    pub fn get_selectable_times(&self) -> Vec<RangeInclusive<u64>> {
+        let skipped_times =
+            self.partitions.iter().flat_map(|state| state.log.manifest.extension.iterate_skipped_times());
+        skipped_times.fold(self.get_restorable_times(), |ranges, times| subtract_range(ranges, &times))
+    }
+
+    /// Returns metadata with the cluster's hash ranges, and with the longest limits and all access lists that it has had
+    /// since the snapshot at `logical_time`.
+    pub fn get_required_settings(&self, logical_time: u64) -> Result<ClusterMetadata> {
+        self.partitions[0].log.manifest.get_required_settings(logical_time)
     }
 }
 

@@ -126,6 +126,7 @@ impl Chain {
             settings: Vec::new(),
             first_group: self.groups.start,
             groups: vec![GroupManifest::default(); self.groups.len()],
+            extension: Default::default(),
         };
         ChainState { manifest, checksum: String::new() }
     }
@@ -181,7 +182,7 @@ impl Chain {
         Ok((state, is_head_current))
     }
 
-    async fn read_first_needed_file(&self) -> Result<u64> {
+    pub async fn read_first_needed_file(&self) -> Result<u64> {
         Ok(PruneMarker::read_from(&self.store).await?.get_chain(self).first_needed_file)
     }
 

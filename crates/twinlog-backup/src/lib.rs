@@ -10,9 +10,11 @@ mod copier;
 mod data_file;
 mod item;
 mod manifest;
+mod manifest_extension;
 mod plan;
 mod prune;
 mod restore;
+mod settings;
 mod store;
 mod verification;
 
@@ -25,6 +27,8 @@ pub use item::{GroupItems, Item, Payload};
 pub use manifest::{Base, ChainKind, FileId};
 pub use plan::{GroupPlan, PartitionPlan, RestorePlan};
 pub use prune::PruneSummary;
-pub use restore::{RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary};
+pub use restore::{
+    RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, add_items, is_backup_cursor,
+};
 pub use store::{BackupStore, StoreOptions};
 pub use verification::{ProgressCallback, VerificationSummary};

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use twinlog_core::StoredVersion;
 use twinlog_state_machine::Command;
 
+use crate::manifest_extension::ManifestExtension;
+
 /// A partition has one chain of files of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ChainKind {
@@ -23,23 +25,27 @@ pub struct FileId {
     pub number: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub backup_id: String,
     /// The number is 0 for a chain without files.
     pub file_id: FileId,
     pub previous_checksum: String,
-    /// An encoded `ClusterMetadata` with only the hash ranges, the retention policy and the access lists.
+    /// An encoded `ClusterMetadata` with only the version, the hash ranges, the retention policy and the access lists.
+    /// Only that of the log files of partition 0 is current.
     pub settings: Vec<u8>,
     pub first_group: u32,
     pub groups: Vec<GroupManifest>,
+    /// It has a key of its own in the footer.
+    #[serde(skip)]
+    pub extension: ManifestExtension,
 }
 
 /// A log file has only `series` and `lost_times`, and a base file only the other fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupManifest {
     pub series: Vec<Series>,
-    /// The ascending logical times from the last entry that a forced recovery has kept to the next entry. The group may lack
+    /// The logical times from the last entry that a forced recovery has kept to the next entry. The group may lack
     /// entries of those times, while another has them in an earlier series. So no snapshot is offered.
     pub lost_times: Vec<Range<u64>>,
     pub bases: Vec<Base>,
@@ -63,7 +69,7 @@ pub(crate) struct Series {
     /// Until `has_append`, an upper bound: the compacted offset of a restored log includes gaps after the compacted index.
     pub next_offset: u64,
     pub has_append: bool,
-    /// Set from the mark of a forced recovery until `logical_time` rises.
+    /// Set from the first entry after a forced recovery until `logical_time` rises.
     pub is_at_recovery: bool,
     /// The highest trim among the entries.
     pub start_offset: u64,
@@ -113,6 +119,21 @@ impl Manifest {
 }
 
 impl GroupManifest {
+    /// Adds `times` to [`Self::lost_times`], whose ends ascend.
+    pub fn add_lost_times(&mut self, times: Range<u64>) {
+        let is_known = self.lost_times.iter().any(|known| known.start <= times.start && times.end <= known.end);
+        if !is_known && !times.is_empty() {
+            self.lost_times.insert(self.lost_times.partition_point(|known| known.end <= times.end), times);
+        }
+    }
+
+    /// Records that `generation` has used the logical times from `start_time` on. A series that an earlier recovery has
+    /// cut off can be further ahead, and would mix its lost entries with the later ones of other groups.
+    pub fn exclude_reused_times(&mut self, generation: u64, start_time: u64) {
+        let lost_series = self.series.iter().filter(|series| series.generation < generation);
+        self.add_lost_times(start_time..lost_series.map(|series| series.logical_time).fold(0, u64::max));
+    }
+
     /// Returns the series and the generation of the group's rows in the file with this manifest.
     pub fn get_row_labels(&self) -> (u32, u64) {
         let base = self.pending_base.as_ref().or(self.bases.last()).map(|base| (base.series, base.generation));

@@ -43,7 +43,7 @@ impl Backup {
         }
         let summary = self.verify_files(files, progress).await?;
         self.plan_restore(&catalog, None).await?;
-        Ok(VerificationSummary { restorable_times: catalog.get_restorable_times(), ..summary })
+        Ok(VerificationSummary { restorable_times: catalog.get_selectable_times(), ..summary })
     }
 
     /// Checks the files of `plan`.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: entries_that_are_compacted_without_a_cursor_leave_a_gap
 """The first backup of a restored cluster can lack a group's whole state, so a later restore pays a retry twice.
 
 1. 700 producers each send 3 appends of 200 balance changes, and confirm nothing. Trim the group to its end, and back it up with a base.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: snapshot_requires_the_longest_retention_since_its_time
 """A backup does not store a raised retention limit, so a restore accepts the old one and deletes retained records.
 
 1. Create a cluster with a retention age of 20 s, append 10 records, trim the first, and run `twinlog backup run --once`.

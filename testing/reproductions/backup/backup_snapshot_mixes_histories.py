@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: lost_series_that_was_sealed_ahead_ends_at_the_recovery
 """A backup offers a snapshot that has one group's lost history, and another group's records from after the recovery.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

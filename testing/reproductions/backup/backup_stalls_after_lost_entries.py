@@ -1,4 +1,4 @@
-# Expected failure: after the trim, the backup still reads the lost range, and gets DATA_DAMAGED.
+# Covered by: base_is_readable_once_a_lost_range_is_trimmed_and_its_keys_are_rewritten
 """A backup whose next entries are lost on both copies does not continue after a trim past them.
 
 Steps. The group is on nodes 0 and 1:
@@ -46,7 +46,8 @@ with tempfile.TemporaryDirectory() as url, StorageCluster(node_count=4) as clust
         result = cluster.run_command("backup", "run", "--once", "--timeout", "3s", "--to", url)
         assert result.returncode != 0, "the backup has succeeded without the lost entries"
 
-    cluster.append_records(0, create_records(b"rewritten"))
+    # The corrupt block also had the first record.
+    cluster.append_records(0, [{"key": b"first", "value": b"rewritten-first"}, *create_records(b"rewritten")])
     with open(f"{url}/backup.json") as descriptor_file:
         cursor = "backup-" + json.load(descriptor_file)["backup_id"]
     cluster.run_command("cursor", "delete", cursor, "--holding").check_returncode()

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: trim_to_the_cursor_of_the_backup_drops_no_entry_that_it_lacks
 """A restore to a time before a trim lacks the trimmed records if compaction ran before the backup copied the trim.
 
 1. Append 20 records with `expires`, and start `twinlog backup run` with its default interval.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: holding_cursor_keeps_the_entries_after_the_last_trimmed_record
 """Every later snapshot lacks a cursor's commit and a producer's rejection that compaction drops before their copy.
 
 1. Append 20 records, commit the holding cursor `settlement` at offset 5, and start `twinlog backup run` with its default interval.

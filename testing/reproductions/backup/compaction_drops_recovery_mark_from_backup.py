@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: trim_after_a_forced_recovery_offers_no_lost_time
 """A trim after a forced recovery makes the backup offer the snapshots of the lost interval.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

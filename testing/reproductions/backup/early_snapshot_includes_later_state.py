@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: snapshot_excludes_a_later_command_of_a_group_without_a_cursor
 """A snapshot from before a backup's first run has a later cursor commit, so the restored consumer skips records.
 
 Steps, with default settings:

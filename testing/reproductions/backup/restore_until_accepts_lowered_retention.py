@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: snapshot_requires_the_longest_retention_since_its_time
 """A restore to a time before a mistaken retention limit accepts that limit, and so deletes the restored records again.
 
 Steps, with one group and default settings:

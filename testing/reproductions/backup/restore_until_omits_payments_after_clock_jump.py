@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: times_that_a_clock_jump_has_skipped_cannot_be_selected
 """After all clocks were ahead for 4 s, `restore --until` succeeds, but omits every payment since the start of that jump.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: snapshot_excludes_a_later_command_of_a_group_without_a_cursor
 """After `cursor delete --holding` and a trim, the backup offers earlier snapshots that already have that trim.
 
 1. Append 20 records with `expires`, back up, and delete the backup's cursor as the manual describes.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: missing_access_list_is_rejected_with_its_commands
 """A restore with TLS succeeds although the new cluster lacks access lists, so restricted names get all rights of their role.
 
 1. Grant `points` a prefix, and back up. Then grant `reports` a prefix, and back up again without a write in between.

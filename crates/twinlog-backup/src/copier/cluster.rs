@@ -1,7 +1,7 @@
 //! The calls of the copier.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use twinlog_client::Client;
@@ -16,10 +16,11 @@ pub trait Cluster: Send + Sync {
     /// Executes `request` at its group's leader.
     fn execute_call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, CallResult>;
 
-    fn get_metadata(&self) -> Arc<ClusterMetadata>;
+    /// Returns metadata that is at least as new as that of one node now.
+    fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>>;
 
-    /// Makes [`Self::get_metadata`] current soon.
-    fn request_metadata_refresh(&self) {}
+    /// Reads the copier's own clock.
+    fn read_unix_ms(&self) -> u64;
 }
 
 impl Cluster for Client {
@@ -27,12 +28,12 @@ impl Cluster for Client {
         Box::pin(self.execute(request, timeout))
     }
 
-    fn get_metadata(&self) -> Arc<ClusterMetadata> {
-        Client::get_metadata(self)
+    fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>> {
+        Box::pin(self.refresh_metadata())
     }
 
-    fn request_metadata_refresh(&self) {
-        Client::request_metadata_refresh(self);
+    fn read_unix_ms(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
     }
 }
 

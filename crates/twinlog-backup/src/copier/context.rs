@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use prost::Message;
 use tokio::sync::{Semaphore, watch};
-use twinlog_proto::v1::ClusterMetadata;
 
 use super::cluster::{Cluster, GroupClient};
 use super::progress::Progress;
@@ -67,19 +65,10 @@ impl CopierContext {
         &self,
         chain: &Chain,
         previous: &ChainState,
-        mut manifest: Manifest,
+        manifest: Manifest,
         items: GroupItems,
     ) -> Result<bool> {
-        self.cluster.request_metadata_refresh();
-        let ClusterMetadata { hash_ranges, retention, access_lists, .. } = &*self.cluster.get_metadata();
-        let settings = ClusterMetadata {
-            hash_ranges: hash_ranges.clone(),
-            retention: *retention,
-            access_lists: access_lists.clone(),
-            ..Default::default()
-        };
-        manifest.settings = settings.encode_to_vec();
-        if manifest.groups == previous.manifest.groups {
+        if manifest == previous.create_next_manifest() {
             return Ok(true);
         }
         let Some((state, byte_count)) = chain.create_file(manifest, items).await? else { return Ok(false) };

@@ -6,14 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow};
 use futures::{StreamExt, future::join_all, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::context::CopierContext;
 use super::file_budget::FileBudget;
 use super::progress::RoundResult;
 use super::series_reader::{SeriesPart, SeriesReader};
+use super::skipped_times::NextFile;
 use crate::chain::{Chain, ChainState};
 use crate::item::GroupItems;
 use crate::manifest::Manifest;
@@ -77,6 +78,7 @@ impl LogWriter {
         let Self { context, chain, readers, first_reader_index } = self;
         let _permit = context.file_permits.acquire().await?;
         let previous = context.load_chain(chain).await?;
+        let start_time = Instant::now();
         let mut groups = start_groups(readers, &previous.manifest).await;
         let budget = FileBudget::new(context.options.max_file_bytes);
         read_groups(&mut groups, *first_reader_index, &budget).await;
@@ -90,7 +92,16 @@ impl LogWriter {
         };
         let mut indexes = (*first_reader_index + 1..groups.len()).chain(0..*first_reader_index);
         *first_reader_index = indexes.find(is_unread).unwrap_or(0);
-        let (manifest, items) = collect_parts(&previous, &mut groups);
+        let (mut manifest, items) = collect_parts(&previous, &mut groups);
+        let mut file = NextFile { chain, previous: &previous, manifest: &mut manifest, items: &items };
+        for (group, round) in chain.groups.clone().zip(&groups) {
+            for lead in round.part.iter().flat_map(|part| part.leads.clone()) {
+                file.record_lead(group, lead).await?;
+            }
+        }
+        if chain.partition == 0 {
+            update_settings(context, &mut manifest, &groups, start_time).await?;
+        }
         if !context.append_file(chain, &previous, manifest, items).await? {
             return Ok(RoundResult::create_for_conflict());
         }
@@ -136,10 +147,25 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
             );
         }
         stored.series.push(part.series);
-        stored.lost_times.append(&mut part.lost_times);
+        part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
+        part.generation_times.iter().for_each(|(generation, time)| stored.exclude_reused_times(*generation, *time));
         items.insert(group, std::mem::take(&mut part.items));
     }
     (manifest, items)
+}
+
+/// Reads the settings after the entries, so that no snapshot of the file follows a change that it lacks.
+async fn update_settings(
+    context: &CopierContext,
+    manifest: &mut Manifest,
+    groups: &[GroupRound<'_>],
+    start_time: Instant,
+) -> Result<()> {
+    let parts = || groups.iter().filter_map(|group| group.part.as_ref());
+    let Some(start_unix_ms) = parts().map(|part| part.status.unix_ms).max() else { return Ok(()) };
+    let metadata = context.cluster.fetch_metadata().await.context("cannot read the cluster's settings")?;
+    let unix_ms = start_unix_ms + start_time.elapsed().as_millis() as u64;
+    manifest.update_settings(&metadata, parts().map(|part| part.series.logical_time).fold(unix_ms, u64::max))
 }
 
 fn finish_round(context: &CopierContext, chain: &Chain, groups: Vec<GroupRound<'_>>) -> RoundResult {

@@ -8,6 +8,7 @@ mod file_budget;
 mod log_writer;
 mod progress;
 mod series_reader;
+mod skipped_times;
 
 use std::sync::Arc;
 use std::time::Duration;

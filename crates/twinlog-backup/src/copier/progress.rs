@@ -132,13 +132,14 @@ impl Progress {
         groups.filter_map(|group| group.series.last()).map(Series::get_required_time).fold(0, u64::max)
     }
 
-    /// Returns the time of the earliest snapshot that allows the latest bases, and follows all lost times.
+    /// Returns the time of the earliest snapshot that allows the latest bases, and follows all lost times and settings.
     fn get_min_latest_time(&self) -> u64 {
         let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
         let bases = groups.flat_map(|group| group.bases.last().into_iter().chain(&group.pending_base));
         let logs = self.catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
         let recovery_times = logs.filter_map(|group| Some(group.lost_times.last()?.end));
-        bases.map(|base| base.logical_time).chain(recovery_times).fold(0, u64::max)
+        let settings_time = self.catalog.partitions[0].log.manifest.get_settings_time();
+        bases.map(|base| base.logical_time).chain(recovery_times).fold(settings_time, u64::max)
     }
 
     /// Returns the time of a snapshot with everything that was committed at the start, once the log files have that.

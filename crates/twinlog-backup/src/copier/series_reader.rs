@@ -3,14 +3,16 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use twinlog_proto::v1::{CommitCursorReply, CommitCursorRequest, EntryEpoch, ReadEntriesReply, SealReply, SealRequest};
-use twinlog_state_machine::{Command, CommandEncoder};
+use twinlog_state_machine::Command;
 
 use super::cluster::{GroupClient, get_generation};
 use super::file_budget::FileBudget;
 use crate::item::{Item, Payload};
-use crate::manifest::Series;
+use crate::manifest::{Series, get_logical_time};
+
+/// A logical time that is further ahead of the clocks no longer tells when its change was made.
+const MAX_LOGICAL_LEAD_MS: u64 = 1000;
 
 /// What the next file adds to a series.
 pub(super) struct SeriesPart {
@@ -19,6 +21,10 @@ pub(super) struct SeriesPart {
     pub items: Vec<Item>,
     /// Those that `items` end.
     pub lost_times: Vec<Range<u64>>,
+    /// Generations, each with a logical time from which it has logged entries.
+    pub generation_times: Vec<(u64, u64)>,
+    /// Each leads from a real time to the far higher logical time of a change that the group had by then.
+    pub leads: Vec<Range<u64>>,
     /// The page without entries with which the round has started.
     pub status: ReadEntriesReply,
     /// The reads of this round end at this index.
@@ -27,27 +33,52 @@ pub(super) struct SeriesPart {
 
 impl SeriesPart {
     fn new(series: Series, status: ReadEntriesReply) -> Self {
-        Self { series, items: Vec::new(), lost_times: Vec::new(), end_index: status.protected_index, status }
+        Self {
+            series,
+            items: Vec::new(),
+            lost_times: Vec::new(),
+            generation_times: Vec::new(),
+            leads: Vec::new(),
+            end_index: status.protected_index,
+            status,
+        }
     }
 
     /// Adds all entries of `page`, or none.
     fn add_page(&mut self, page: ReadEntriesReply) -> Result<()> {
-        let (mut series, mut lost_times) = (self.series, Vec::new());
-        let dropped_trim = recreate_dropped_trim(&series, &page);
-        let mut entries = Vec::from_iter(page.indexes.into_iter().zip(page.commands).chain(dropped_trim));
-        entries.sort_by_key(|(index, _)| *index);
+        let (mut series, mut lost_times, mut leads, mut generation_time) = (self.series, Vec::new(), Vec::new(), None);
+        // The first leader after a forced recovery can fail before it logs the mark.
+        let [previous_generation, generation] =
+            [page.previous_epoch, page.last_epoch].map(|epoch| epoch.map_or(1, |epoch| epoch.generation));
+        series.is_at_recovery |= generation > previous_generation;
         // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
         series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
-        let mut items = Vec::with_capacity(entries.len());
-        for (index, command) in entries {
-            lost_times.extend(series.add_command(index, &Command::verify(&command)?)?);
+        let mut items = Vec::with_capacity(page.indexes.len());
+        for (index, command) in page.indexes.into_iter().zip(page.commands) {
+            let parsed = Command::verify(&command)?;
+            let was_at_recovery = series.is_at_recovery;
+            lost_times.extend(series.add_command(index, &parsed)?);
+            if was_at_recovery && get_logical_time(&parsed) > 0 {
+                generation_time.get_or_insert((generation, series.logical_time));
+            }
+            if let Command::TimeMark(mark) = parsed {
+                leads.extend(mark.confirmed_unix_ms.and_then(|unix_ms| find_lead(&series, unix_ms)));
+            }
             series.byte_count += command.len() as u64;
             items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
         }
         self.series = Series { last_index: page.last_index, last_epoch: page.last_epoch.map(convert_epoch), ..series };
         self.items.extend(items);
         self.lost_times.extend(lost_times);
+        self.generation_times.extend(generation_time);
+        self.leads.extend(leads);
         Ok(())
+    }
+
+    /// Notes if the series is far ahead of `unix_ms`. That is the later of the leader's clock and the copier's, so one
+    /// slow clock excludes no snapshot.
+    fn record_lead(&mut self, unix_ms: u64) {
+        self.leads.extend(find_lead(&self.series, unix_ms));
     }
 
     /// Returns whether entries with two copies are left for a further file.
@@ -80,8 +111,12 @@ impl SeriesReader {
         if stored.number == 0 || !continues_series(&stored, &status) {
             return self.start_series(&stored, &status).await;
         }
+        // A delayed rewind of any copier can have moved the cursor back.
+        self.cursor_position = None;
         self.commit_cursor(&series, false).await?;
-        Ok(SeriesPart::new(series, status))
+        let mut part = SeriesPart::new(series, status);
+        part.record_lead(part.status.unix_ms.max(self.client.cluster.read_unix_ms()));
+        Ok(part)
     }
 
     async fn start_series(&mut self, previous: &Series, status: &ReadEntriesReply) -> Result<SeriesPart> {
@@ -107,7 +142,10 @@ impl SeriesReader {
             min_snapshot_time: status.min_snapshot_time.max(first_held_time).max(first_new_time),
             ..series
         };
-        Ok(SeriesPart::new(series, status))
+        let mut part = SeriesPart::new(series, status);
+        // Compaction can have dropped the first entries after the recovery, whose generation is its Unix time.
+        part.generation_times.extend((generation > previous.first_unix_ms).then_some((generation, generation)));
+        Ok(part)
     }
 
     /// Extends `part` within `budget`. What precedes a failure is kept.
@@ -117,8 +155,9 @@ impl SeriesReader {
             let is_unchanged = get_generation(&page) == part.series.generation && continues_series(&part.series, &page);
             ensure!(is_unchanged, "a forced recovery or a trim has interrupted the copy");
             part.end_index = part.end_index.min(page.protected_index);
-            let item_count = part.items.len();
+            let (item_count, unix_ms) = (part.items.len(), page.unix_ms);
             part.add_page(page)?;
+            part.record_lead(unix_ms.max(self.client.cluster.read_unix_ms()));
             budget.charge_items(&part.items[item_count..]);
         }
         Ok(())
@@ -149,22 +188,19 @@ impl SeriesReader {
     }
 }
 
+fn find_lead(series: &Series, unix_ms: u64) -> Option<Range<u64>> {
+    (series.changed_logical_time > unix_ms.saturating_add(MAX_LOGICAL_LEAD_MS))
+        .then_some(unix_ms..series.changed_logical_time)
+}
+
 fn convert_epoch(epoch: EntryEpoch) -> [u64; 3] {
     [epoch.generation, epoch.term, epoch.subterm]
 }
 
-/// Returns whether the log that `page` comes from starts with the entries of `series`, and has every record after them.
+/// Returns whether the log that `page` comes from starts with the entries of `series`, and has every entry after them.
 fn continues_series(series: &Series, page: &ReadEntriesReply) -> bool {
     let has_last_entry = series.last_epoch.is_some() && page.previous_epoch.map(convert_epoch) == series.last_epoch;
     (get_generation(page) == series.generation || has_last_entry)
         && series.last_index <= page.commit_index
-        && (page.compacted_index <= series.last_index || page.compacted_offset <= series.next_offset)
-}
-
-/// A cursor holds only records. After a trim up to the cursor, compaction can thus drop the entry of that trim.
-fn recreate_dropped_trim(series: &Series, page: &ReadEntriesReply) -> Option<(u64, Bytes)> {
-    let mut compacted_indexes = series.last_index + 1..=page.compacted_index.min(page.last_index);
-    let index = compacted_indexes.rfind(|index| page.indexes.binary_search(index).is_err())?;
-    (page.compacted_offset > series.start_offset)
-        .then(|| (index, CommandEncoder::default().encode_trim(page.compacted_offset)))
+        && page.compacted_index <= series.last_index
 }

@@ -15,6 +15,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
+use prost::Message;
 
 use self::rows::{RowGroupBuilder, SCHEMA};
 use crate::checksum::{CHECKSUM_PLACEHOLDER, compute_checksum, set_checksum, verify_checksum};
@@ -22,6 +23,7 @@ use crate::item::{GroupItems, Item};
 use crate::manifest::Manifest;
 
 const MANIFEST_KEY: &str = "twinlog.manifest";
+const EXTENSION_KEY: &str = "twinlog.manifest_extension";
 const CHECKSUM_KEY: &str = "twinlog.checksum";
 /// A row group ends after this many bytes of items. A query for one group skips those of other groups.
 const ROW_GROUP_BYTES: usize = 2 << 20;
@@ -40,9 +42,15 @@ impl DataFile {
     pub fn open(contents: Bytes) -> Result<Self> {
         let (checksum, byte_count) = (verify_checksum(&contents)?, contents.len() as u64);
         let reader = SerializedFileReader::new(contents)?;
-        let mut pairs = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-        let text = pairs.find(|pair| pair.key == MANIFEST_KEY).and_then(|pair| pair.value.as_ref());
-        let manifest = postcard::from_bytes(&BASE64_STANDARD.decode(text.context("its footer has no manifest")?)?)?;
+        let read_value = |key| {
+            let mut pairs = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+            let text = pairs.find(|pair| pair.key == key).and_then(|pair| pair.value.as_ref());
+            text.map(|text| BASE64_STANDARD.decode(text)).transpose()
+        };
+        let manifest = Manifest {
+            extension: Message::decode(&read_value(EXTENSION_KEY)?.unwrap_or_default()[..])?,
+            ..postcard::from_bytes(&read_value(MANIFEST_KEY)?.context("its footer has no manifest")?)?
+        };
         Ok(Self { manifest, checksum, byte_count, reader })
     }
 
@@ -96,6 +104,7 @@ pub(crate) fn encode_data_file(manifest: &Manifest, items: GroupItems) -> Result
 fn create_properties(manifest: &Manifest) -> Result<WriterProperties> {
     let pairs = vec![
         KeyValue::new(MANIFEST_KEY.to_owned(), BASE64_STANDARD.encode(postcard::to_stdvec(manifest)?)),
+        KeyValue::new(EXTENSION_KEY.to_owned(), BASE64_STANDARD.encode(manifest.extension.encode_to_vec())),
         KeyValue::new(CHECKSUM_KEY.to_owned(), CHECKSUM_PLACEHOLDER.to_owned()),
     ];
     let mut builder = WriterProperties::builder()

@@ -11,7 +11,7 @@ use twinlog_state_machine::{CommandEncoder, RestoreStream, RestoreStreamError};
 use super::progress::RestoreStage;
 use super::target::{Target, get_phase};
 use crate::catalog::CONCURRENT_FILE_COUNT;
-use crate::{Backup, CURSOR_PREFIX, Item, PartitionPlan, Payload, RestorePlan};
+use crate::{Backup, CURSOR_PREFIX, GroupPlan, Item, PartitionPlan, Payload, RestorePlan};
 
 const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONCURRENT_GROUPS_PER_PARTITION: usize = 32;
@@ -55,13 +55,20 @@ fn create_streams(plan: &PartitionPlan, begin_replies: &[RestoreReply]) -> BTree
     let batch_bytes = (PARTITION_BUFFER_BYTES / plan.groups.len()).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
     let streams = plan.groups.iter().map(|(&group, plan)| {
         let position = begin_replies[group as usize].state.and_then(|state| state.position).unwrap_or_default();
-        let base_start_offset = plan.base.map(|base| base.start_offset);
-        (group, RestoreStream::new(batch_bytes, position.command_count, is_backup_cursor, base_start_offset))
+        (group, plan.create_stream(batch_bytes, position.command_count))
     });
     streams.collect()
 }
 
-fn is_backup_cursor(name: &str) -> bool {
+impl GroupPlan {
+    /// Returns the stream for the group's items, whose requests omit the first `logged_count` commands.
+    pub fn create_stream(&self, batch_bytes: usize, logged_count: u64) -> RestoreStream {
+        RestoreStream::new(batch_bytes, logged_count, is_backup_cursor, self.base.map(|base| base.start_offset))
+    }
+}
+
+/// Returns whether a holding cursor with `name` belongs to a backup. A restore omits those.
+pub fn is_backup_cursor(name: &str) -> bool {
     name.strip_prefix(CURSOR_PREFIX).is_some_and(|id| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
@@ -111,7 +118,8 @@ impl PartitionLoader {
     }
 }
 
-fn add_items(stream: &mut RestoreStream, items: Option<Vec<Item>>) -> Result<(), RestoreStreamError> {
+/// Adds the next `items` of a group to its `stream`, or ends that with `None`.
+pub fn add_items(stream: &mut RestoreStream, items: Option<Vec<Item>>) -> Result<(), RestoreStreamError> {
     let encoder = &mut CommandEncoder::default();
     let Some(items) = items else { return stream.finish_entries(encoder) };
     for Item { index, payload, .. } in items {

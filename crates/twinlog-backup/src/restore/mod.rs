@@ -17,6 +17,7 @@ use twinlog_client::Client;
 use twinlog_proto::v1::{RestoreReply, RestoreRequest, RestoreSource, RestoreStep};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::loader::{add_items, is_backup_cursor};
 pub use self::progress::{RestoreProgress, RestoreStage, RestoreStatus};
 use self::target::{Target, get_source};
 use crate::{Backup, RestorePlan, format_logical_time};
@@ -120,10 +121,14 @@ impl Backup {
             }
         }
         let plan = self.plan_restore(&catalog, until).await?;
-        preconditions::check_settings(&target.client.get_metadata(), &catalog.get_settings()?)?;
+        if let Some(until) = until.filter(|_| replies.iter().all(|reply| get_source(reply).is_none())) {
+            preconditions::check_requested_time(&catalog, until)?;
+        }
+        let settings = catalog.get_required_settings(plan.logical_time)?;
+        preconditions::check_settings(&target.client.get_metadata(), &settings)?;
         // Without TLS no caller has a name.
         if target.client.get_config().network.get_certificate_expiry_s() > 0 {
-            preconditions::check_access_lists(&target.client.get_metadata(), &catalog.get_settings()?)?;
+            preconditions::check_access_lists(&target.client.get_metadata(), &settings)?;
         }
         Ok(plan)
     }

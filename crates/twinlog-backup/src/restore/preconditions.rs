@@ -9,7 +9,8 @@ use twinlog_cluster::AdminClient;
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, RetentionPolicy};
 
-use crate::{Descriptor, RestorePlan};
+use crate::settings::has_access_list;
+use crate::{Catalog, Descriptor, RestorePlan, format_logical_time, format_time_ranges};
 
 /// Segments and the key index add up to this percentage to the commands of payments.
 const STORAGE_OVERHEAD_PERCENT: u64 = 50;
@@ -31,6 +32,18 @@ pub(super) fn check_identity(metadata: &ClusterMetadata, backup: &Descriptor) ->
     Ok(())
 }
 
+/// Fails if the snapshot at the restorable `logical_time` lacks changes that the cluster had at that real time.
+pub(super) fn check_requested_time(catalog: &Catalog, logical_time: u64) -> Result<()> {
+    let times = catalog.get_selectable_times();
+    ensure!(
+        times.iter().any(|range| range.contains(&logical_time)),
+        "the backup has no snapshot at {}: a wrong clock or a seal had moved the logical time ahead. It can restore {}",
+        format_logical_time(logical_time),
+        format_time_ranges(&times)
+    );
+    Ok(())
+}
+
 /// Fails if the cluster would route keys differently, or delete restored records or idempotency keys early.
 pub(super) fn check_settings(metadata: &ClusterMetadata, backed_up: &ClusterMetadata) -> Result<()> {
     ensure!(metadata.hash_ranges == backed_up.hash_ranges, "the cluster maps keys to other groups than the backup");
@@ -48,7 +61,7 @@ pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &Cluster
     let quote_argument = |bytes: &[u8]| format!("$'{}'", bytes.escape_ascii());
     let mut commands = Vec::new();
     for (name, list) in &backed_up.access_lists {
-        if list.removed || metadata.access_lists.contains_key(name) {
+        if list.removed || has_access_list(metadata, name) {
             continue;
         }
         let name = quote_argument(name.as_bytes());
@@ -120,6 +133,9 @@ mod tests {
         let expected_commands = "withdraw-all $'*'\ntwinlog cluster access grant $'points' credit --prefix=$'it\\'s/'";
         assert!(message.ends_with(expected_commands), "{message}");
         check_access_lists(&backed_up, &backed_up).unwrap();
+        let mut reset = backed_up.clone();
+        reset.access_lists.values_mut().for_each(|list| *list = AccessList { removed: true, ..Default::default() });
+        assert_eq!(check_access_lists(&reset, &backed_up).unwrap_err().to_string(), message);
     }
 
     #[test]

@@ -17,7 +17,7 @@ pub use self::consumer::{Consumer, CursorCommitter};
 pub use self::snapshot::{GroupSnapshot, RecordFilter, Snapshot, TrialBalance};
 pub use self::subscription::Subscription;
 use crate::dispatcher::Submission;
-use crate::driver::{Driver, fetch_metadata};
+use crate::driver::{Driver, fetch_metadata, request_from_connected_nodes};
 use crate::{
     AppendReply, AppendRequest, CallResult, ClientConfig, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
     ConsumeRequest, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, GetReply, GetRequest, GroupPosition,
@@ -185,6 +185,12 @@ impl Client {
     /// Starts to fetch the metadata, which a client otherwise does only after a routing error.
     pub fn request_metadata_refresh(&self) {
         self.owner.0.request_metadata_refresh();
+    }
+
+    /// Returns the metadata after asking a node to which the client is connected for a newer version.
+    pub async fn refresh_metadata(&self) -> Result<Arc<ClusterMetadata>, Error> {
+        self.update_metadata(request_from_connected_nodes(&self.owner.0, &self.get_metadata()).await?.into());
+        Ok(self.get_metadata())
     }
 
     /// Returns the offsets that a group holds: from the lowest one that is not trimmed to its next offset.

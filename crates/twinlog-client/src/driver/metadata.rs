@@ -224,7 +224,10 @@ async fn request_from_member(
 }
 
 /// Asks the node that has reported newer metadata first, and then random ones that are not silent.
-async fn request_from_connected_nodes(driver: &Arc<Driver>, known: &ClusterMetadata) -> Result<ClusterMetadata, Error> {
+pub async fn request_from_connected_nodes(
+    driver: &Arc<Driver>,
+    known: &ClusterMetadata,
+) -> Result<ClusterMetadata, Error> {
     let source_node_id = driver.update_dispatcher(|dispatcher| dispatcher.take_metadata_source());
     let silent_node_ids = driver.update_dispatcher(|dispatcher| dispatcher.list_silent_nodes());
     let requests = {

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio_util::sync::CancellationToken;
 
 use connection::Connection;
-pub use metadata::fetch_metadata;
+pub use metadata::{fetch_metadata, request_from_connected_nodes};
 
 use crate::dispatcher::{Dispatcher, Submission};
 use crate::{ClientConfig, ClusterMetadata};

@@ -93,7 +93,7 @@ impl Group {
             log.find_idempotency_expiry_index(leader.state.get_trim_point(), deletion.key_expiry_ms)
         {
             let command = context.encoder.encode_idempotency_key_expiry(before_index);
-            self.append_command(context, command);
+            self.append_untimed_command(context, command);
         }
     }
 

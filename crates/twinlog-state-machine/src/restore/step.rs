@@ -47,6 +47,11 @@ pub fn decide_restore_step(state: &AppliedState, request: &RestoreRequest) -> Re
         }
         (RestoreStep::Complete, RestorePhase::Loading) => {
             check_position(position, request.position.unwrap_or_default())?;
+            if !state.get_pending_base().is_empty() {
+                return Err(Error::invalid_argument(
+                    "the backup has only the first parts of the group's restored state",
+                ));
+            }
             enter_phase(RestorePhase::Loaded)
         }
         (RestoreStep::Open, RestorePhase::Loaded) => enter_phase(RestorePhase::Open),

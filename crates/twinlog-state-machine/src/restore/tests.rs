@@ -175,3 +175,11 @@ fn restored_log_is_restored_again_with_a_base_at_any_index() {
         assert_trimmed_state(&TestGroup::restore_from(&requests).state);
     }
 }
+
+#[test]
+fn group_with_only_the_first_parts_of_a_base_does_not_complete() {
+    let (mut group, part) = (TestGroup::default(), CommandEncoder::default().encode_restore_base(b"part", false));
+    let requests = [vec![create_step(Begin)], list_requests(&[part], None, 0).unwrap()].concat();
+    let error = requests.iter().try_for_each(|request| group.apply_request(request).map(drop)).unwrap_err();
+    assert!(error.contains("only the first parts"), "{error}");
+}

@@ -17,9 +17,11 @@ pub(crate) struct TrimmedPrefix {
 
 impl TrimmedPrefix {
     /// Keeps the latest record or tombstone of each key among `entries`, and the idempotency keys of `trim_point`.
+    /// With `keeps_later_entries`, the prefix ends at the last trimmed record.
     pub fn new<'a>(
         entries: impl Iterator<Item = &'a Entry> + Clone,
         trim_point: TrimPoint,
+        keeps_later_entries: bool,
         key_hasher: &KeyHasher,
     ) -> Self {
         let mut rows = RowBatch::default();
@@ -35,7 +37,10 @@ impl TrimmedPrefix {
         let is_trimmed = |entry: &&Entry| get_entry_offsets(entry).is_none_or(|offsets| offsets.end <= trim_offset);
         let mut prefix = Self { trim_offset, last_index: LogIndex(0), retained_entries: Vec::new(), omitted_bytes: 0 };
         let mut encoder = CommandEncoder::default();
-        for entry in entries.take_while(is_trimmed) {
+        let trimmed = entries.take_while(is_trimmed);
+        let last_entry =
+            trimmed.clone().filter(|entry| !keeps_later_entries || get_entry_offsets(entry).is_some()).last();
+        for entry in trimmed.take_while(|entry| last_entry.is_some_and(|last| entry.index <= last.index)) {
             let retained_entry = compact_entry(entry, trim_point, is_latest, &mut encoder);
             let retained_bytes = retained_entry.as_ref().map_or(0, get_payload_bytes);
             prefix.omitted_bytes += get_payload_bytes(entry).saturating_sub(retained_bytes) as u64;

@@ -202,6 +202,12 @@ impl GroupLog {
         self.stored.layout.compacted_index
     }
 
+    /// Returns whether compaction must keep the entries after the last trimmed record. No trim passes a holding cursor,
+    /// so it then holds every entry after the record before its offset, also those without records.
+    pub(crate) fn has_holding_cursor(&self) -> bool {
+        self.state.get_cursors().find_lowest_holding_cursor().is_some()
+    }
+
     /// Returns the encoded state at the checkpoint index.
     pub fn get_checkpoint_state(&self) -> &Bytes {
         &self.stored.checkpoint.state

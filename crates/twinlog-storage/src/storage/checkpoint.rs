@@ -336,11 +336,15 @@ fn omit_trimmed_records(
     mut captures: Vec<Capture>,
     trim_points: Vec<Option<TrimPoint>>,
 ) -> Phase {
+    let has_holding_cursor =
+        |capture: &Capture| context.get_log(capture.group_id).is_some_and(|log| log.has_holding_cursor());
+    let cursor_flags = Vec::from_iter(captures.iter().map(has_holding_cursor));
     let compact = move |disk: &Disk| {
-        for (capture, trim_point) in captures.iter_mut().zip(trim_points) {
+        for ((capture, trim_point), keeps_later_entries) in captures.iter_mut().zip(trim_points).zip(cursor_flags) {
             if let Some(trim_point) = trim_point {
                 let entries = capture.slots.iter().map(|slot| &slot.entry);
-                capture.trimmed_prefix = Some(TrimmedPrefix::new(entries, trim_point, &disk.key_hasher));
+                capture.trimmed_prefix =
+                    Some(TrimmedPrefix::new(entries, trim_point, keeps_later_entries, &disk.key_hasher));
             }
         }
         CheckpointCompletion::Compacted(captures)

@@ -23,6 +23,7 @@ mod scans;
 mod space;
 mod space_for_downloads;
 mod space_for_manifests;
+mod stored_entries;
 mod tail_faults;
 mod tails;
 mod trim;

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_backup::{Backup, Catalog, GroupItems};
 
-use super::replay::ReplayedGroup;
+use super::replay::{GroupBackup, ReplayedGroup};
 use crate::{Statistics, checker::Checker};
 
 pub(super) struct BackupCheck<'a> {
@@ -68,7 +68,7 @@ impl BackupCheck<'_> {
     }
 
     /// Returns the groups of the snapshot, each of which must equal that of one generation, or of the newest.
-    async fn check_snapshot(
+    pub async fn check_snapshot(
         &mut self,
         catalog: &Catalog,
         logical_time: u64,
@@ -83,12 +83,13 @@ impl BackupCheck<'_> {
                 }
             }
             for (group, group_plan) in &partition.groups {
-                let restored = ReplayedGroup::from_backup(group_plan, items.entry(*group).or_default());
+                let backup = GroupBackup { plan: *group_plan, items: items.remove(group).unwrap_or_default() };
+                let restored = ReplayedGroup::from_backup(&backup)?;
                 let logs = self.checker.list_committed_logs(*group as usize);
                 let differences =
                     Vec::from_iter(logs.iter().rev().take(if is_newest { 1 } else { usize::MAX }).map(|log| {
                         let Some(expected) = ReplayedGroup::from_log(log, logical_time) else { return Some("seal") };
-                        restored.find_difference(&expected, &ReplayedGroup::from_entries(log))
+                        restored.find_difference(&expected)
                     }));
                 if !differences.contains(&None) {
                     bail!(

@@ -2,24 +2,26 @@
 
 mod check;
 mod replay;
+mod script;
 mod store;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle};
-use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CreationOptions};
+use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CopierStatus, CreationOptions};
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
 };
 
 use self::{check::BackupCheck, store::FaultyStore};
+use crate::clock::convert_to_unix_ms;
 use crate::{Simulation, Target, Violation, checker::OperationId, config::choose, event::Event, violation::violation};
 
 const STEP_DURATION: Duration = Duration::from_millis(4);
@@ -38,13 +40,14 @@ struct QueuedCall {
 }
 
 struct SimulatedCluster {
-    metadata: Arc<ClusterMetadata>,
+    metadata: Mutex<Arc<ClusterMetadata>>,
+    unix_ms: AtomicU64,
     calls: mpsc::Sender<QueuedCall>,
 }
 
 impl Cluster for SimulatedCluster {
     fn execute_call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, CallResult> {
-        let group = request.validate_and_resolve_group(&self.metadata).expect("the copier's requests are valid");
+        let group = request.validate_and_resolve_group(&self.lock_metadata()).expect("the copier's requests are valid");
         let deadline = tokio::time::Instant::now() + timeout;
         Box::pin(async move {
             let mut last_error = Error::outcome_unknown(ErrorCode::DeadlineExceeded, "no node has answered");
@@ -68,8 +71,18 @@ impl Cluster for SimulatedCluster {
         })
     }
 
-    fn get_metadata(&self) -> Arc<ClusterMetadata> {
-        self.metadata.clone()
+    fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>> {
+        Box::pin(std::future::ready(Ok(self.lock_metadata().clone())))
+    }
+
+    fn read_unix_ms(&self) -> u64 {
+        self.unix_ms.load(Relaxed)
+    }
+}
+
+impl SimulatedCluster {
+    fn lock_metadata(&self) -> MutexGuard<'_, Arc<ClusterMetadata>> {
+        self.metadata.lock().expect("a panic ends the simulation")
     }
 }
 
@@ -111,7 +124,7 @@ impl SimulatedBackup {
         };
         let (calls, queued_calls) = mpsc::channel();
         let (cluster, (copiers, running_calls, restorable_times)) =
-            (Arc::new(SimulatedCluster { metadata, calls }), Default::default());
+            (Arc::new(SimulatedCluster { metadata: metadata.into(), unix_ms: 0.into(), calls }), Default::default());
         Ok(Self {
             runtime,
             random,
@@ -173,6 +186,8 @@ impl Simulation {
         self.schedule(STEP_DURATION, Event::StepBackup);
         self.create_backup()?;
         let Some(mut state) = self.backup.take() else { return Ok(()) };
+        *state.cluster.lock_metadata() = self.get_metadata().clone();
+        state.cluster.unix_ms.store(convert_to_unix_ms(self.now), Relaxed);
         self.send_backup_calls(&mut state);
         state.runtime.block_on(async { tokio::time::sleep(STEP_DURATION).await });
         if state.store.has_faults.load(Relaxed) {
@@ -223,7 +238,7 @@ impl Simulation {
     }
 
     /// Stops the backup and deletes its cursors, as an operator must before a trim of records that it lacks.
-    pub(crate) fn release_backup_cursors(&mut self) -> Result<(), Violation> {
+    pub fn release_backup_cursors(&mut self) -> Result<(), Violation> {
         let Some(state) = &mut self.backup else { return Ok(()) };
         state.kill_copiers();
         let name = state.backup.get_cursor_name();
@@ -245,25 +260,33 @@ impl Simulation {
         if is_stopped { self.release_backup_cursors() } else { Ok(()) }
     }
 
-    /// Like [`Self::finish`], and requires that a single run then succeeds, and that its snapshot has everything.
-    pub fn finish_with_backup(&mut self) -> Result<(), Violation> {
-        self.end_backup_faults()?;
-        self.finish()?;
-        let Some(state) = &mut self.backup else { return Ok(()) };
-        let histories = (0..self.config.group_count).map(|group| self.checker.get_history(group as usize).1);
-        let offsets = Vec::from_iter(histories.map(|history| history.start_offset..history.get_end_offset()));
+    /// Stops all copiers, and returns the result of `twinlog backup run --once`.
+    fn run_single_copier(&mut self) -> Result<anyhow::Result<CopierStatus>, Violation> {
+        let state = self.backup.as_mut().expect("the backup has started");
         state.kill_copiers();
         let copier = state.create_copier();
         let task = state.runtime.spawn(async move { copier.run_once(FINAL_RUN_TIMEOUT / 4).await });
         self.run_until("a single run of the backup ends", FINAL_RUN_TIMEOUT, |_| Ok(task.is_finished()))?;
-        let state = self.backup.as_ref().expect("a backup is never removed");
-        match state.runtime.block_on(task).map_err(convert_error)? {
+        self.backup.as_ref().expect("a backup is never removed").runtime.block_on(task).map_err(convert_error)
+    }
+
+    /// Like [`Self::finish`], and requires that a single run then succeeds, and that its snapshot has everything.
+    pub fn finish_with_backup(&mut self) -> Result<(), Violation> {
+        self.end_backup_faults()?;
+        self.finish()?;
+        if self.backup.is_none() {
+            return Ok(());
+        }
+        let histories = (0..self.config.group_count).map(|group| self.checker.get_history(group as usize).1);
+        let offsets = Vec::from_iter(histories.map(|history| history.start_offset..history.get_end_offset()));
+        match self.run_single_copier()? {
             Err(error) if self.config.allows_lost_records && format!("{error:#}").contains(LOST_ENTRIES_TEXT) => {
                 self.statistics.add_count("backups_stopped_by_lost_records", 1);
                 return Ok(());
             }
             result => result.map_err(convert_error)?,
         };
+        let state = self.backup.as_ref().expect("a backup is never removed");
         let mut check = BackupCheck { backup: &state.backup, checker: &self.checker, statistics: &mut self.statistics };
         state.runtime.block_on(check.check_completeness(&offsets)).map_err(convert_error)
     }

@@ -1,15 +1,39 @@
-//! Compares what a restore would build from a backup with what the committed log gives.
+//! Compares what a restore builds from a backup with what the committed log gives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use twinlog_backup::{GroupPlan, Item, Payload};
+use twinlog_backup::{GroupPlan, Item, add_items, is_backup_cursor};
 use twinlog_consensus::{Entry, EntryPayload, Epoch, LogIndex};
-use twinlog_state_machine::{AppliedState, Command, KeyBinding, LedgerState, Record, get_command, iterate_records};
+use twinlog_proto::v1::{RestorePhase, RestoreRequest, RestoreState, RestoreStep};
+use twinlog_state_machine::{
+    AppliedState, Command, CommandEncoder, Cursor, KeyBinding, Record, RestoreAction, check_restored_command,
+    decide_restore_step, get_command, iterate_records,
+};
+
+const BATCH_BYTES: usize = 2000;
+
+/// What a restore reads of one group.
+pub(crate) struct GroupBackup {
+    pub plan: GroupPlan,
+    pub items: Vec<Item>,
+}
+
+impl GroupBackup {
+    /// Returns the steps `Load` and `Complete` for a group that has `logged_count` commands.
+    pub fn list_requests(&self, batch_bytes: usize, logged_count: u64) -> Result<VecDeque<RestoreRequest>> {
+        let mut stream = self.plan.create_stream(batch_bytes, logged_count);
+        add_items(&mut stream, Some(self.items.clone()))?;
+        add_items(&mut stream, None)?;
+        Ok(std::iter::from_fn(|| stream.pop_request()).collect())
+    }
+}
 
 /// A group that keeps every record that it is given.
 #[derive(Default)]
-pub(super) struct ReplayedGroup {
+pub(crate) struct ReplayedGroup {
+    last_index: LogIndex,
     state: AppliedState,
     records: BTreeMap<u64, Record>,
     bindings: BTreeMap<Vec<u8>, KeyBinding>,
@@ -30,40 +54,39 @@ impl ReplayedGroup {
 
     pub fn from_entries(entries: &[&Entry]) -> Self {
         let mut group = Self::default();
-        for entry in entries {
-            group.state.apply_entry(entry);
-            group.add_contents(entry);
-        }
+        entries.iter().for_each(|entry| group.apply_entry(entry));
         group
     }
 
-    pub fn from_backup(plan: &GroupPlan, items: &[Item]) -> Self {
-        let (mut group, mut entries) = (Self::default(), Vec::new());
-        for Item { index, payload, .. } in items.iter().cloned() {
-            match payload {
-                Payload::State(state) => group.state = AppliedState::decode(&state).expect("the state is verified"),
-                Payload::Command(command) => {
-                    entries.push(Entry {
-                        index: LogIndex(index),
-                        epoch: Epoch::default(),
-                        payload: EntryPayload::Command(command),
-                    });
+    /// Takes an empty group through the steps of a restore, up to `Complete`.
+    pub fn from_backup(backup: &GroupBackup) -> Result<Self> {
+        let (mut group, mut requests) = (Self::default(), backup.list_requests(BATCH_BYTES, 0)?);
+        requests.push_front(RestoreRequest { step: RestoreStep::Begin.into(), ..Default::default() });
+        for request in requests {
+            match decide_restore_step(&group.state, &request).map_err(|error| anyhow!(error.message))? {
+                RestoreAction::Nothing => {}
+                RestoreAction::SetPhase(state) => {
+                    group.log_command(CommandEncoder::default().encode_restore_phase(state))
+                }
+                RestoreAction::LogCommands(commands) => {
+                    for command in commands {
+                        check_restored_command(&group.state, &command).map_err(|error| anyhow!(error.message))?;
+                        group.log_command(command);
+                    }
                 }
             }
         }
-        assert!(entries.is_sorted_by(|left, right| left.index < right.index), "the indexes of a plan do not ascend");
-        let base = plan.base.unwrap_or_default();
-        for entry in &entries {
-            if entry.index.0 > base.state_index {
-                group.state.apply_entry(entry);
-            }
-            group.add_contents(entry);
-        }
-        group.state.apply(LogIndex(0), &Command::Trim { before_offset: base.start_offset });
-        group
+        Ok(group)
     }
 
-    fn add_contents(&mut self, entry: &Entry) {
+    fn log_command(&mut self, command: Bytes) {
+        let (index, payload) = (self.last_index.get_next(), EntryPayload::Command(command));
+        self.apply_entry(&Entry { index, epoch: Epoch::default(), payload });
+    }
+
+    fn apply_entry(&mut self, entry: &Entry) {
+        self.last_index = entry.index;
+        self.state.apply_entry(entry);
         self.records.extend(iterate_records(entry, 0).map(|record| (record.offset, record)));
         if let Some(command) = get_command(entry)
             && let Some(key) = command.get_header().and_then(|header| header.get_idempotency_key())
@@ -77,33 +100,57 @@ impl ReplayedGroup {
         &self.state
     }
 
-    /// Returns the ledger with a constant as the time of its last trim.
-    fn normalize_ledger(&self) -> LedgerState {
-        let mut state = self.state.clone();
-        state.apply(LogIndex(0), &Command::Seal { logical_time: u64::MAX });
-        state.apply(LogIndex(0), &Command::Trim { before_offset: 0 });
-        state.get_ledger().clone()
+    /// Returns the state with constants as its indexes and as the time of its last trim, which a restore does not keep.
+    fn normalize_state(&self) -> AppliedState {
+        let (mut state, part) = (AppliedState::default(), &self.state.encode());
+        for command in [
+            Command::RestorePhase(RestoreState { phase: RestorePhase::Loading.into(), ..Default::default() }),
+            Command::RestoreBase { part, is_last: true },
+            Command::Seal { logical_time: u64::MAX },
+            Command::Trim { before_offset: 0 },
+        ] {
+            state.apply(LogIndex(1), &command);
+        }
+        state
     }
 
-    fn list_live_keys(&self, start_offset: u64) -> BTreeMap<(bool, &Bytes), &Record> {
+    fn list_cursors(&self) -> Vec<(&str, Cursor)> {
+        self.state.get_cursors().iterate_cursors().filter(|(name, _)| !is_backup_cursor(name)).collect()
+    }
+
+    fn list_live_keys(&self) -> BTreeMap<(bool, &Bytes), &Record> {
         let records = self.records.values().filter(|record| !record.key.is_empty());
         let mut keys = BTreeMap::from_iter(records.map(|record| ((record.attributes.is_system, &record.key), record)));
-        keys.retain(|_, record| !record.deletes_key(start_offset));
+        keys.retain(|_, record| !record.deletes_key(self.state.get_start_offset()));
         keys
     }
 
-    /// Names the first difference from `expected`. `whole_log` has its later entries too: a trim or an expiry has no
-    /// logical time, so one that compaction has dropped can be on either side of the snapshot.
-    pub fn find_difference(&self, expected: &Self, whole_log: &Self) -> Option<&'static str> {
-        let (start_offset, trim_point) = (self.state.get_start_offset(), whole_log.state.get_trim_point());
-        let is_live = |(_, binding): &(_, &KeyBinding)| binding.index >= trim_point.idempotency_start_index;
+    /// Returns whether `other` binds each of the unexpired idempotency keys to the same outcome at the same time.
+    fn has_bindings_in(&self, other: &Self) -> bool {
+        let describe_binding = |KeyBinding { timestamp_ms, result, .. }: &KeyBinding| {
+            (*timestamp_ms, result.first_offset, result.fingerprint, result.outcome.clone())
+        };
+        let start_index = self.state.get_trim_point().idempotency_start_index;
+        let mut bindings = self.bindings.iter().filter(|(_, binding)| binding.index >= start_index);
+        bindings.all(|(key, binding)| other.bindings.get(key).map(describe_binding) == Some(describe_binding(binding)))
+    }
+
+    /// Names the first difference of this restored group from `expected`. It may remember expired idempotency keys.
+    pub fn find_difference(&self, expected: &Self) -> Option<&'static str> {
+        let (state, expected_state) = (self.normalize_state(), expected.normalize_state());
+        let start_offset = self.state.get_start_offset();
         let checks = [
             ("next offset", self.state.get_next_offset() == expected.state.get_next_offset()),
-            ("start offset", start_offset <= trim_point.start_offset),
-            ("outbox, timers or holds", self.normalize_ledger() == expected.normalize_ledger()),
+            ("start offset", start_offset == expected.state.get_start_offset()),
+            ("outbox, timers or holds", state.get_ledger() == expected_state.get_ledger()),
+            ("cursors", self.list_cursors() == expected.list_cursors()),
+            ("producers", state.get_producers().eq(expected_state.get_producers())),
+            ("forgotten producers", state.get_forgotten_attempt_ms() == expected_state.get_forgotten_attempt_ms()),
+            ("expired producers", state.get_expired_producer_count() == expected_state.get_expired_producer_count()),
             ("records", self.records.range(start_offset..).eq(expected.records.range(start_offset..))),
-            ("live keys", self.list_live_keys(start_offset) == expected.list_live_keys(start_offset)),
-            ("idempotency keys", self.bindings.iter().filter(is_live).eq(expected.bindings.iter().filter(is_live))),
+            ("live keys", self.list_live_keys() == expected.list_live_keys()),
+            ("missing idempotency keys", expected.has_bindings_in(self)),
+            ("later idempotency keys", self.bindings.keys().all(|key| expected.bindings.contains_key(key))),
         ];
         checks.into_iter().find(|(_, is_equal)| !is_equal).map(|(name, _)| name)
     }

@@ -1,5 +1,7 @@
 //! Random fault schedules with copiers that are killed, and a store that fails.
 
+mod snapshots;
+
 use std::ops::Range;
 
 use twinlog_sim::{Fault, SimulationConfig, Statistics, run_backup_seed};

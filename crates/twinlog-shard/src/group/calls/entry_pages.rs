@@ -84,12 +84,13 @@ impl Group {
             }
         };
         // Without an entry, compaction has dropped the rest of the segments.
-        reply.last_index =
-            entries.last().map_or(before.checkpoint_index, |entry| entry.index.0).min(before.protected_index);
-        reply.last_epoch = find_epoch(context.get_log(self.id).get_summary(), LogIndex(reply.last_index));
+        let summary = context.get_log(self.id).get_summary();
+        let max_index = find_generation_end(summary, LogIndex(before.last_index + 1)).0.min(before.protected_index);
+        reply.last_index = entries.last().map_or(before.checkpoint_index, |entry| entry.index.0).min(max_index);
+        reply.last_epoch = find_epoch(summary, LogIndex(reply.last_index));
         reply.indexes.reserve_exact(entries.len());
         reply.commands.reserve_exact(entries.len());
-        for entry in entries.iter().take_while(|entry| entry.index.0 <= before.protected_index) {
+        for entry in entries.iter().take_while(|entry| entry.index.0 <= max_index) {
             if let Some(command) = get_command_bytes(entry) {
                 reply.indexes.push(entry.index.0);
                 reply.commands.push(command.clone());
@@ -97,6 +98,14 @@ impl Group {
         }
         context.send_reply(caller, Reply::ReadEntries(reply));
     }
+}
+
+/// Returns the last index from `index` on that precedes a forced recovery, or else the end of the log. A page ends there,
+/// so its epochs tell a backup where entries may be lost.
+fn find_generation_end(summary: &LogSummary, index: LogIndex) -> LogIndex {
+    let mut pairs = summary.get_runs().windows(2);
+    let pair = pairs.find(|pair| pair[1].first_index > index && pair[0].start.generation != pair[1].start.generation);
+    pair.map_or(summary.get_last_index(), |pair| pair[1].first_index.get_previous())
 }
 
 /// Identifies the leadership that logged the entry at `index`, unless the log has no record of that.

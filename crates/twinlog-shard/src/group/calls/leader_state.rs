@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
+use twinlog_core::ClusterVersion;
 
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -20,11 +21,12 @@ impl Group {
     }
 
     /// Like [`Self::append_command`], for a command without a logical time. It would take that of the previous entry, and
-    /// so be part of earlier snapshots of a backup. A group with a cursor, such as a backup's, is therefore sealed first.
+    /// so be part of earlier snapshots of a backup, which may start later. A seal therefore precedes it, also if a time
+    /// mark has the same time, since backups do not count those.
     pub fn append_untimed_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
         let (state, unix_ms) = (&self.leader_state.as_ref()?.state, context.clock.estimate_unix_ms(context.now));
-        if state.get_cursors().iterate_cursors().next().is_some() && state.get_logical_time() < unix_ms {
-            let seal = context.encoder.encode_seal(unix_ms);
+        if context.get_format_version() >= ClusterVersion::V5 {
+            let seal = context.encoder.encode_seal(unix_ms.max(state.get_logical_time()));
             self.append_command(context, seal)?;
         }
         self.append_command(context, command)

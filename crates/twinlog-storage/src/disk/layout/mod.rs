@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io, ops::ControlFlow, ops::Range};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, LogIndex, NodeId};
-use twinlog_state_machine::{RowTarget, get_entry_offsets};
+use twinlog_state_machine::{CommandEncoder, RowTarget, get_entry_offsets};
 
 use self::losses::{Losses, LostOffsets};
 use super::data_file::{DataWriter, Extent};
@@ -91,6 +91,15 @@ impl Layout {
     /// Returns the position of the first segment with an entry after `index`.
     pub fn find_segment_after(&self, index: LogIndex) -> usize {
         self.segments.partition_point(|segment| segment.last_index <= index)
+    }
+
+    /// Returns the end of the last lost range before `end_index` that is not compacted, and has records, all of which
+    /// are below `trim_offset`. Returns 0 if there is none.
+    pub fn get_last_trimmed_loss_index(&self, trim_offset: u64, end_index: LogIndex) -> LogIndex {
+        let ranges = self.losses.get_ranges().iter();
+        let trimmed = ranges.take_while(|range| range.offsets.end <= trim_offset && range.last_index < end_index);
+        let uncompacted = trimmed.filter(|range| !range.offsets.is_empty() && range.last_index > self.compacted_index);
+        uncompacted.last().map_or(LogIndex(0), |range| range.last_index)
     }
 
     /// Returns the number of records that have outlived a trim, in the segments that end after `offset`.
@@ -180,23 +189,27 @@ impl Layout {
         }
     }
 
+    /// Fails before a lost range, unless compaction has passed it, and would have kept none of its records.
     pub fn read_entries(
         &self,
         disk: &Disk,
         first_index: LogIndex,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, ReadFailure> {
-        if let Some(range) = self.losses.find_range_from_index(first_index) {
-            return Err(LostOffsets(range.offsets.clone()).into());
-        }
-        if self.losses.affects(first_index..=first_index, first_index <= self.compacted_index) {
-            let offsets = self.losses.get_ranges().first().map(|range| range.offsets.clone());
+        let has_losses = first_index <= self.compacted_index && !self.losses.is_empty();
+        let range = self.losses.find_range_from_index(first_index);
+        if (has_losses || range.is_some()) && !self.losses.has_only_obsolete_records(self.compacted_index) {
+            let offsets = range.or(self.losses.get_ranges().first()).map(|range| range.offsets.clone());
             return Err(LostOffsets(offsets.unwrap_or_default()).into());
         }
-        let mut entries = Vec::new();
+        let (mut entries, mut encoder) = (Vec::new(), CommandEncoder::default());
         let mut collector = EntryCollector::new(&mut entries, max_bytes);
         let scan = Scan { expected_bytes: max_bytes as u64, ..Scan::new_from_index(first_index) };
-        scan.visit_entries::<ReadError>(disk, &self.segments, |entry| Ok(collector.push_entry(&entry)))?;
+        scan.visit_entries::<ReadError>(disk, &self.segments, |entry| {
+            let is_affected = has_losses && entry.index <= self.compacted_index;
+            let entry = if is_affected { self.losses.omit_deleted_records(entry, &mut encoder) } else { Some(entry) };
+            Ok(entry.map_or(ControlFlow::Continue(()), |entry| collector.push_entry(&entry)))
+        })?;
         Ok(entries)
     }
 

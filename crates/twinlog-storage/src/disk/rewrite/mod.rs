@@ -12,7 +12,7 @@ use super::key_run::{KeyHash, KeyRow, KeyRun, RowBatch, Tombstones, Version, fin
 use super::layout::losses::fill::{Filled, FoundEntries, fill_lost_range};
 use super::layout::losses::row_recovery::{RecoveredRows, recover_rows};
 use super::layout::losses::salvage::{Salvaged, salvage_segments};
-use super::layout::losses::{Losses, LostRange, update_rows};
+use super::layout::losses::{Losses, update_rows};
 use super::layout::{Layout, LayoutWriter};
 use super::read_retry::LossPolicy;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
@@ -30,6 +30,8 @@ pub(crate) enum Task {
         positions: Range<usize>,
         trim_offset: u64,
         tombstones: Tombstones,
+        /// Keeps the entries after the last trimmed record, as [`crate::GroupLog::has_holding_cursor`] requires.
+        keeps_later_entries: bool,
     },
     /// Adds the segments to the key index.
     IndexSegments(Range<usize>),
@@ -148,11 +150,14 @@ impl Task {
                 .await?;
                 Ok(TaskOutput::Segments { positions, segments: builder.finish()?, compaction: None })
             }
-            Self::Compact { positions, trim_offset, tombstones } => {
+            Self::Compact { positions, trim_offset, tombstones, keeps_later_entries } => {
                 let entries = read_segments(disk, &layout.segments[positions.clone()]).await?;
                 let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
                 let tombstones = if needs_tombstones { Tombstones::Keep } else { tombstones };
-                let (segments, range) = compact_entries(layout, &entries, trim_point, tombstones, writer).await?;
+                let last_index =
+                    find_last_trimmed_index(layout, &positions, &entries, trim_offset, keeps_later_entries);
+                let (segments, range) =
+                    compact_entries(layout, &entries, last_index, trim_point, tombstones, writer).await?;
                 Ok(TaskOutput::Segments { positions, segments, compaction: Some(range) })
             }
             Self::IndexSegments(positions) => {
@@ -246,25 +251,52 @@ fn read_first_hashes(disk: &PacedDisk, layout: &Layout) -> Option<Vec<KeyHash>> 
     (result.is_ok() && layout.losses.is_empty()).then_some(hashes)
 }
 
-/// Writes the retained records of the trimmed `entries`, followed by the other entries.
+/// Returns the index up to which a trim to `trim_offset` compacts `entries`, which are those of the segments at
+/// `positions`, or 0. It can be the end of a lost range.
+fn find_last_trimmed_index(
+    layout: &Layout,
+    positions: &Range<usize>,
+    entries: &[Entry],
+    trim_offset: u64,
+    keeps_later_entries: bool,
+) -> LogIndex {
+    let later_segments = &layout.segments[positions.end..];
+    let has_untrimmed_records = |entry: &&Entry| {
+        entry.index > layout.compacted_index
+            && get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_offset)
+    };
+    // The records of a lost range may come back, so the compacted prefix ends before one that is not trimmed.
+    let untrimmed_range = layout.losses.get_ranges().iter().find(|range| range.offsets.end > trim_offset);
+    let kept_indexes = [
+        entries.iter().find(has_untrimmed_records).map(|entry| entry.index),
+        untrimmed_range.map(|range| range.first_index.max(layout.compacted_index.get_next())),
+        later_segments.first().map(|segment| segment.first_index),
+    ];
+    let end_index = kept_indexes.into_iter().flatten().fold(LogIndex(u64::MAX), LogIndex::min);
+    let next_records = later_segments.iter().find(|segment| segment.record_count > 0);
+    let has_later_trimmed_record = layout.get_last_trimmed_loss_index(trim_offset, LogIndex(u64::MAX)) >= end_index
+        || next_records.is_some_and(|segment| segment.end_offset < trim_offset + segment.record_count);
+    let can_end_prefix = |entry: &&Entry| {
+        !keeps_later_entries
+            || has_later_trimmed_record
+            || entry.index <= layout.compacted_index
+            || get_entry_offsets(entry).is_some()
+    };
+    let last_entry = entries.iter().filter(|entry| entry.index < end_index).rfind(can_end_prefix);
+    last_entry.map_or(LogIndex(0), |entry| entry.index).max(layout.get_last_trimmed_loss_index(trim_offset, end_index))
+}
+
+/// Writes the retained records of the `entries` up to `last_index`, followed by the other entries.
 async fn compact_entries(
     layout: &Layout,
     entries: &[Entry],
+    last_index: LogIndex,
     trim_point: TrimPoint,
     tombstones: Tombstones,
     writer: &mut LayoutWriter<'_>,
 ) -> Result<(Vec<Segment>, CompactedRange), JobError> {
     let disk = writer.segments.disk;
-    // The records of a lost range may come back, so the compacted prefix ends before one that is not trimmed.
-    let is_untrimmed = |range: &&LostRange| range.offsets.end > trim_point.start_offset;
-    let last_trimmed_index =
-        layout.losses.get_ranges().iter().find(is_untrimmed).map_or(LogIndex(u64::MAX), |range| range.first_index);
-    let is_kept_whole = |entry: &Entry| {
-        let has_untrimmed_records =
-            get_entry_offsets(entry).is_some_and(|offsets| offsets.end > trim_point.start_offset);
-        entry.index > layout.compacted_index && (has_untrimmed_records || entry.index > last_trimmed_index)
-    };
-    let (trimmed, kept) = entries.split_at(entries.iter().position(is_kept_whole).unwrap_or(entries.len()));
+    let (trimmed, kept) = entries.split_at(entries.partition_point(|entry| entry.index <= last_index));
     let latest_offsets = find_latest_records(disk, layout, trimmed, tombstones).await?;
 
     let mut encoder = CommandEncoder::default();
@@ -274,8 +306,7 @@ async fn compact_entries(
     let has_tombstone = |entry: &&Entry| iterate_records(entry, 0).any(|record| record.deletes_key(u64::MAX));
     // A tombstone that a later record replaces needs no mention: that record takes its role.
     let last_dropped = trimmed.iter().rfind(has_tombstone).filter(|_| tombstones == Tombstones::Drop);
-    let [last_index, dropped_tombstone_index] =
-        [trimmed.last(), last_dropped].map(|entry| entry.map_or(LogIndex(0), |entry| entry.index));
+    let dropped_tombstone_index = last_dropped.map_or(LogIndex(0), |entry| entry.index);
     let segments = write_segments(&mut writer.segments, &new_entries, last_index).await?;
     Ok((segments, CompactedRange { last_index, dropped_tombstone_index }))
 }

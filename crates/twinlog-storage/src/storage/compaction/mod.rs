@@ -254,13 +254,14 @@ impl Compactor {
                     speculative_pass => plan_pass(layout, trim_offset, incarnation).or(speculative_pass),
                 };
                 let mut pass = pass.or_else(|| {
-                    plan_refusal_pass(layout, TrimPoint { start_offset: trim_offset, ..trim_point }, incarnation)
+                    let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
+                    plan_refusal_pass(layout, trim_point, incarnation, log.has_holding_cursor())
                 });
                 // Only a trim is worth the last of the space, and the reserve file.
                 if pass.is_none() && is_disk_full && (!is_critical || context.space.follows_trim()) {
                     pass = plan_speculative_pass(layout, trim_offset, incarnation);
                 }
-                task = pass.map(|pass| plan_compaction_step(layout, pass, config));
+                task = pass.map(|pass| plan_compaction_step(layout, pass, log.has_holding_cursor(), config));
                 self.passes.extend(pass.map(|pass| (group_id, pass)));
             }
             if task.is_none() && !is_held {

@@ -99,10 +99,12 @@ pub(super) fn plan_refusal_pass(
     layout: &Layout,
     trim_point: TrimPoint,
     incarnation: WriteSequence,
+    keeps_later_entries: bool,
 ) -> Option<CompactionPass> {
     let uncompacted = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
-    let mut trimmed = uncompacted.take_while(|segment| segment.end_offset <= trim_point.start_offset);
-    let is_due = trimmed.any(|segment| segment.has_only_forgotten_keys(trim_point));
+    let trimmed = Vec::from_iter(uncompacted.take_while(|segment| segment.end_offset <= trim_point.start_offset));
+    let mut compactable = trimmed.iter().rev().skip_while(|segment| keeps_later_entries && segment.record_count == 0);
+    let is_due = compactable.any(|segment| segment.has_only_forgotten_keys(trim_point));
     is_due.then(|| CompactionPass::new(layout, trim_point.start_offset, incarnation, Tombstones::Keep))
 }
 
@@ -132,10 +134,13 @@ pub(super) fn select_step(
     start..start + selected.count()
 }
 
-/// Returns whether the segment at `position` holds only retained records, or is at least half trimmed.
+/// Returns whether the segment at `position` holds only retained records, is at least half trimmed, or starts before
+/// the end of a trimmed lost range.
 pub(super) fn is_worth_compacting(layout: &Layout, position: usize, trim_offset: u64) -> bool {
     layout.segments.get(position).is_some_and(|segment| {
-        segment.last_index <= layout.compacted_index || segment.end_offset <= trim_offset + segment.record_count / 2
+        segment.last_index <= layout.compacted_index
+            || segment.end_offset <= trim_offset + segment.record_count / 2
+            || segment.first_index <= layout.get_last_trimmed_loss_index(trim_offset, LogIndex(u64::MAX))
     })
 }
 
@@ -144,7 +149,8 @@ pub(super) fn plan_pass(layout: &Layout, trim_offset: u64, incarnation: WriteSeq
     // Segments without records are compacted only on the way to trimmed records.
     let first_with_records = (position..layout.segments.len()).find(|next| layout.segments[*next].record_count > 0);
     let has_trimmed_records = trim_offset > layout.compaction_offset
-        && first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset));
+        && (first_with_records.is_some_and(|position| is_worth_compacting(layout, position, trim_offset))
+            || layout.get_last_trimmed_loss_index(trim_offset, LogIndex(u64::MAX)) > LogIndex(0));
     let create_pass = |tombstones| CompactionPass::new(layout, trim_offset, incarnation, tombstones);
     if needs_full_pass(layout, trim_offset) && (has_trimmed_records || layout.count_retained_items(0) > 0) {
         return Some(create_pass(Tombstones::Drop));
@@ -167,14 +173,19 @@ fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
     trimmed_count > 0 && (has_grown || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
 }
 
-pub(super) fn plan_compaction_step(layout: &Layout, pass: CompactionPass, config: &StorageConfig) -> Task {
+pub(super) fn plan_compaction_step(
+    layout: &Layout,
+    pass: CompactionPass,
+    keeps_later_entries: bool,
+    config: &StorageConfig,
+) -> Task {
     let start = layout.find_segment_after(pass.done_index);
     let is_known = |position| position < layout.find_segment_after(pass.last_known_index);
     let positions = select_step(layout, start, config, |position| {
         is_known(position) == is_known(start) && is_worth_compacting(layout, position, pass.trim_offset)
     });
     let tombstones = if is_known(start) { pass.tombstones } else { Tombstones::Keep };
-    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones }
+    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones, keeps_later_entries }
 }
 
 fn can_merge(layout: &Layout, first_position: usize, last_position: usize) -> bool {

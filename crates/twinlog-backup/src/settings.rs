@@ -1,0 +1,95 @@
+//! The settings of the backed-up cluster, and which of them the restore of a snapshot needs.
+
+use anyhow::Result;
+use prost::Message;
+use twinlog_proto::v1::{ClusterMetadata, RetentionPolicy};
+
+use crate::manifest::Manifest;
+use crate::manifest_extension::FormerSettings;
+
+impl Manifest {
+    /// Stores the settings of `metadata`, unless they are stored or older. Any change precedes `logical_time`.
+    pub(crate) fn update_settings(&mut self, metadata: &ClusterMetadata, logical_time: u64) -> Result<()> {
+        let stored = ClusterMetadata::decode(&self.settings[..])?;
+        let settings = ClusterMetadata {
+            version: stored.version,
+            hash_ranges: metadata.hash_ranges.clone(),
+            retention: metadata.retention,
+            access_lists: metadata.access_lists.clone(),
+            ..Default::default()
+        };
+        // A node can answer from an outdated cache.
+        if settings == stored || metadata.version < stored.version {
+            return Ok(());
+        }
+        if !self.settings.is_empty() {
+            let ClusterMetadata { retention, mut access_lists, .. } = stored;
+            access_lists.retain(|name, list| !list.removed && !has_access_list(metadata, name));
+            let settings = ClusterMetadata { retention, access_lists, ..Default::default() };
+            let end_time = logical_time.max(self.get_settings_time());
+            self.extension.former_settings.push(FormerSettings { end_time, settings });
+        }
+        self.settings = ClusterMetadata { version: metadata.version, ..settings }.encode_to_vec();
+        Ok(())
+    }
+
+    /// Returns the time of the earliest snapshot that needs only the latest settings.
+    pub(crate) fn get_settings_time(&self) -> u64 {
+        self.extension.former_settings.last().map_or(0, |former| former.end_time)
+    }
+
+    /// Returns the hash ranges, and the longest limits and all access lists that have applied since `logical_time`.
+    pub(crate) fn get_required_settings(&self, logical_time: u64) -> Result<ClusterMetadata> {
+        let mut required = ClusterMetadata::decode(&self.settings[..])?;
+        // Of several lists of a name, that of the snapshot comes last.
+        for former in self.extension.former_settings.iter().rev().take_while(|former| former.end_time > logical_time) {
+            required.retention = Some(select_longer_limits(required.get_retention(), former.settings.get_retention()));
+            required.access_lists.extend(former.settings.access_lists.clone());
+        }
+        Ok(required)
+    }
+}
+
+/// Returns whether a list of its own restricts `name`.
+pub(crate) fn has_access_list(metadata: &ClusterMetadata, name: &str) -> bool {
+    metadata.access_lists.get(name).is_some_and(|list| !list.removed)
+}
+
+fn select_longer_limits(left: RetentionPolicy, right: RetentionPolicy) -> RetentionPolicy {
+    // 0 is no limit.
+    let select_limit = |left: u64, right: u64| if left.min(right) == 0 { 0 } else { left.max(right) };
+    RetentionPolicy {
+        max_age_ms: select_limit(left.max_age_ms, right.max_age_ms),
+        max_bytes: select_limit(left.max_bytes, right.max_bytes),
+        idempotency_window_ms: left.get_idempotency_window().max(right.get_idempotency_window()).as_millis() as u64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_proto::v1::AccessList;
+
+    use super::*;
+    use crate::manifest::{ChainKind, FileId};
+
+    #[test]
+    fn access_list_is_required_until_its_removal() {
+        let mut manifest = Manifest {
+            backup_id: String::new(),
+            file_id: FileId { kind: ChainKind::Log, partition: 0, number: 1 },
+            previous_checksum: String::new(),
+            settings: Vec::new(),
+            first_group: 0,
+            groups: Vec::new(),
+            extension: Default::default(),
+        };
+        // The last metadata comes from an outdated node.
+        for (version, removed, logical_time) in [(1, false, 100), (2, true, 200), (1, false, 300)] {
+            let access_lists = [("points".into(), AccessList { removed, ..Default::default() })].into();
+            let metadata = ClusterMetadata { version, access_lists, ..Default::default() };
+            manifest.update_settings(&metadata, logical_time).unwrap();
+        }
+        let is_required = |time| has_access_list(&manifest.get_required_settings(time).unwrap(), "points");
+        assert_eq!([199, 200, 300].map(is_required), [true, false, false]);
+    }
+}

@@ -1,0 +1,52 @@
+//! The steps with which a scripted test runs a backup without faults, and reads its snapshots.
+
+use twinlog_backup::Catalog;
+use twinlog_state_machine::AppliedState;
+
+use super::{BackupCheck, SimulatedBackup, convert_error};
+use crate::{Simulation, Violation, clock::convert_to_unix_ms};
+
+impl Simulation {
+    /// Returns the true time.
+    pub fn get_unix_ms(&self) -> u64 {
+        convert_to_unix_ms(self.now)
+    }
+
+    /// Creates the backup, and starts one copier that runs until the next [`Self::run_backup_once`].
+    pub fn start_continuous_backup(&mut self) -> Result<(), Violation> {
+        self.start_backup(Default::default());
+        self.end_backup_faults()
+    }
+
+    /// Runs `twinlog backup run --once`. The first call creates the backup.
+    pub fn run_backup_once(&mut self) -> Result<(), Violation> {
+        if self.backup.is_none() {
+            self.start_continuous_backup()?;
+        }
+        self.run_single_copier()?.map(drop).map_err(convert_error)
+    }
+
+    pub fn get_backup_cursor_name(&self) -> String {
+        self.get_backup().backup.get_cursor_name()
+    }
+
+    pub fn load_backup_catalog(&self) -> Result<Catalog, Violation> {
+        let SimulatedBackup { runtime, backup, .. } = self.get_backup();
+        runtime.block_on(backup.load_catalog()).map_err(convert_error)
+    }
+
+    /// Returns the state of each group after a restore of `logical_time`, or of the latest snapshot. That must equal
+    /// the committed log.
+    pub fn restore_states(&mut self, logical_time: Option<u64>) -> Result<Vec<AppliedState>, Violation> {
+        let catalog = self.load_backup_catalog()?;
+        let latest_time = catalog.get_restorable_times().last().map_or(0, |range| *range.end());
+        let SimulatedBackup { runtime, backup, .. } = self.backup.as_deref().expect("the backup has started");
+        let mut check = BackupCheck { backup, checker: &self.checker, statistics: &mut self.statistics };
+        let snapshot = check.check_snapshot(&catalog, logical_time.unwrap_or(latest_time), logical_time.is_none());
+        Ok(runtime.block_on(snapshot).map_err(convert_error)?.iter().map(|group| group.get_state().clone()).collect())
+    }
+
+    fn get_backup(&self) -> &SimulatedBackup {
+        self.backup.as_ref().expect("the backup has started")
+    }
+}

@@ -1,0 +1,202 @@
+//! Each offered snapshot equals the cluster at that real time.
+
+use std::ops::RangeInclusive;
+
+use twinlog_proto::v1::{
+    AppendRequest, CommitCursorRequest, NewRecord, RetentionPolicy, SealRequest, call::Request,
+    call_reply::Result as CallResult,
+};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Violation};
+use twinlog_state_machine::AppliedState;
+
+use crate::support::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Returns a cluster whose only group has records, and no further load.
+fn start_idle_cluster() -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(SimulationConfig { has_client_trims: false, ..SimulationConfig::new(1, 2, 1) })?;
+    simulation.set_request_rate(0.0);
+    simulation.run_for(SECOND * 7)?;
+    Ok(simulation)
+}
+
+fn execute_request(simulation: &mut Simulation, request: impl Into<Request>) -> TestResult {
+    let result = simulation.execute_request(0, request.into())?.expect("the call has timed out");
+    assert!(!matches!(result, CallResult::Error(_)), "{result:?}");
+    Ok(())
+}
+
+fn get_generation(simulation: &Simulation) -> u64 {
+    simulation.get_replica(NODE_B, 0).expect("node B runs").get_generation().0
+}
+
+fn append_record(simulation: &mut Simulation) -> TestResult {
+    let (generation, records) = (get_generation(simulation), [NewRecord::put("key-0", "")]);
+    execute_request(simulation, AppendRequest { group: Some(0), generation, ..AppendRequest::new(records) })
+}
+
+/// Returns a time that is a second from the previous step, and from the next.
+fn take_quiet_time(simulation: &mut Simulation) -> Result<u64, Violation> {
+    simulation.run_for(SECOND * 2)?;
+    Ok(simulation.get_unix_ms() - 1000)
+}
+
+/// Commits the cursor `billing`, trims all records, and waits for the compaction.
+fn commit_cursor_and_trim(simulation: &mut Simulation) -> TestResult {
+    let (name, generation) = ("billing".into(), get_generation(simulation));
+    execute_request(simulation, CommitCursorRequest { name, offset: 1, generation, ..Default::default() })?;
+    simulation.trim_all_groups()?;
+    simulation.run_for(SECOND * 10)
+}
+
+/// Returns whether the only group is trimmed, and whether it has a cursor.
+fn describe_group(states: Vec<AppliedState>) -> (bool, bool) {
+    (states[0].get_start_offset() > 0, states[0].get_cursors().iterate_cursors().next().is_some())
+}
+
+fn contains_time(ranges: Vec<RangeInclusive<u64>>, time: u64) -> bool {
+    ranges.iter().any(|range| range.contains(&time))
+}
+
+fn is_restorable(simulation: &Simulation, time: u64) -> Result<bool, Violation> {
+    Ok(contains_time(simulation.load_backup_catalog()?.get_restorable_times(), time))
+}
+
+/// Loses the disk of node A, and recovers the group from node B.
+fn recover_from_node_b(simulation: &mut Simulation) -> TestResult {
+    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+    simulation.start_fault(Fault::Rollback { node_id: NODE_B, reboots: true });
+    simulation.end_all_faults();
+    simulation.run_for(SECOND)?;
+    assert!(simulation.recover_group(0, NODE_B, None)?);
+    wait_until_paired(simulation)
+}
+
+#[test]
+fn trim_to_the_cursor_of_the_backup_drops_no_entry_that_it_lacks() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.run_backup_once()?;
+    let time = take_quiet_time(&mut simulation)?;
+    commit_cursor_and_trim(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert_eq!(describe_group(simulation.restore_states(Some(time))?), (false, false));
+    assert_eq!(describe_group(simulation.restore_states(None)?), (true, true));
+    Ok(())
+}
+
+#[test]
+fn entries_that_are_compacted_without_a_cursor_leave_a_gap() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.run_backup_once()?;
+    simulation.release_backup_cursors()?;
+    let time = take_quiet_time(&mut simulation)?;
+    commit_cursor_and_trim(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert!(!is_restorable(&simulation, time)?);
+    assert_eq!(describe_group(simulation.restore_states(None)?), (true, true));
+    Ok(())
+}
+
+#[test]
+fn snapshot_excludes_a_later_command_of_a_group_without_a_cursor() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    let time = take_quiet_time(&mut simulation)?;
+    execute_request(&mut simulation, CommitCursorRequest { name: "billing".into(), ..Default::default() })?;
+    simulation.run_backup_once()?;
+    assert_eq!(describe_group(simulation.restore_states(Some(time))?), (false, false));
+    Ok(())
+}
+
+#[test]
+fn trim_after_a_forced_recovery_offers_no_lost_time() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.run_backup_once()?;
+    simulation.run_for(SECOND)?;
+    simulation.back_up_disk(NODE_B);
+    append_record(&mut simulation)?;
+    let time = take_quiet_time(&mut simulation)?;
+    recover_from_node_b(&mut simulation)?;
+    commit_cursor_and_trim(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert!(!is_restorable(&simulation, time)?);
+    assert_eq!(describe_group(simulation.restore_states(None)?), (true, true));
+    Ok(())
+}
+
+#[test]
+fn lost_series_that_was_sealed_ahead_ends_at_the_recovery() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.back_up_disk(NODE_B);
+    append_record(&mut simulation)?;
+    simulation.run_backup_once()?;
+    let earlier_time = take_quiet_time(&mut simulation)?;
+    let logical_time = simulation.get_unix_ms() + HOUR_MS;
+    execute_request(&mut simulation, SealRequest { logical_time, ..Default::default() })?;
+    simulation.run_backup_once()?;
+    recover_from_node_b(&mut simulation)?;
+    append_record(&mut simulation)?;
+    let later_time = take_quiet_time(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert_eq!([is_restorable(&simulation, earlier_time)?, is_restorable(&simulation, later_time)?], [true, false]);
+    simulation.restore_states(None).map(drop)
+}
+
+#[test]
+fn times_that_a_clock_jump_has_skipped_cannot_be_selected() -> TestResult {
+    for runs_during_jump in [false, true] {
+        let mut simulation = start_idle_cluster()?;
+        simulation.run_backup_once()?;
+        let earlier_time = take_quiet_time(&mut simulation)?;
+        append_record(&mut simulation)?;
+        for node_id in [NODE_A, NODE_B] {
+            simulation.start_fault(Fault::WrongClock { node_id, error_ms: 8 * HOUR_MS as i64 });
+        }
+        simulation.run_for(SECOND * 4)?;
+        append_record(&mut simulation)?;
+        let jump_time = take_quiet_time(&mut simulation)?;
+        if runs_during_jump {
+            simulation.run_backup_once()?;
+        }
+        simulation.end_all_faults();
+        simulation.run_for(SECOND * 4)?;
+        append_record(&mut simulation)?;
+        let later_time = take_quiet_time(&mut simulation)?;
+        simulation.run_backup_once()?;
+        let ranges = simulation.load_backup_catalog()?.get_selectable_times();
+        let are_selectable = [earlier_time, jump_time, later_time].map(|time| contains_time(ranges.clone(), time));
+        assert_eq!(are_selectable, [true, false, false], "runs_during_jump is {runs_during_jump}");
+        simulation.restore_states(None)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn snapshot_requires_the_longest_retention_since_its_time() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    let mut times = Vec::new();
+    for hour_count in [2, 9, 1] {
+        simulation.set_retention(RetentionPolicy { max_age_ms: hour_count * HOUR_MS, ..Default::default() });
+        // The last run finds no entry but the seals of the others.
+        (0..3).try_for_each(|_| simulation.run_backup_once())?;
+        times.push(*simulation.load_backup_catalog()?.get_restorable_times().last().unwrap().end());
+        simulation.run_for(SECOND)?;
+    }
+    let catalog = simulation.load_backup_catalog()?;
+    let get_hour_count = |time| catalog.get_required_settings(time).unwrap().get_retention().max_age_ms / HOUR_MS;
+    assert_eq!(Vec::from_iter(times.into_iter().map(get_hour_count)), [9, 9, 1]);
+    Ok(())
+}
+
+#[test]
+fn running_backup_undoes_a_late_rewind_of_its_cursor() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.start_continuous_backup()?;
+    simulation.run_for(SECOND * 10)?;
+    let name = simulation.get_backup_cursor_name();
+    execute_request(&mut simulation, CommitCursorRequest { name, holding: true, rewind: true, ..Default::default() })?;
+    simulation.run_for(SECOND * 5)?;
+    simulation.trim_all_groups()?;
+    assert!(simulation.get_start_offset(0) > 0, "the cursor still holds every record");
+    Ok(())
+}
