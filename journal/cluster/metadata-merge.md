@@ -19,6 +19,7 @@ metadata. Two wrong answers remained, because a copy did not say which edit had 
 | Node | The metadata version of its last change. A removed node keeps its entry. | The higher version wins. |
 | Group | The same, in a packed array | The higher generation wins, and then the higher version. |
 | Generation | None | The maximum |
+| Access list | Its version, and from format 6 that of each grant | The later list wins, without each grant that the earlier list lacks although it is newer than that grant. |
 | Retention limit | Its version, and a random ID for each of its last 64 edits | The store wins if it has the cache's last ID. Otherwise the rule of format 4 applies. |
 
 The metadata version is a Lamport clock, so an edit wins against every edit that it has seen, without a wall clock. A rebuild starts at
@@ -28,8 +29,13 @@ received a group since.
 
 The history takes up to 3 bytes per group until the second rebuild, and then 4: 120 KB beside 890 KB for 40,000 groups that have all moved.
 
+An access list needs no record of each withdrawal, because its version stands for the withdrawal of every earlier grant that it lacks. A lost grant is thus dropped by
+any later edit of that name, and must be repeated. Only the last 256 removed lists keep an entry. `pruned_access_version` keeps an old cache from restoring the others,
+and also makes the merge skip a lost list that is older than those.
+
 ## Options that were rejected
 
+- **Intersecting two access lists that did not see each other** drops the grants made after the rebuild, and needs a history to recognize that case.
 - **A three-way merge against the stored source of the rebuild** doubles the metadata, and has no base after an undetected restore.
 - **Wall clock times as versions.** A wrong clock would decide whether a limit is lowered, which deletes records.
 - **Versions alone for limits.** A restored store repeats a version, and an operator who repeats the lost edit also repeats its value. Only a random ID tells the two apart.

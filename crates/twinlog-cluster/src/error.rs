@@ -101,8 +101,8 @@ pub enum ClusterError {
     #[error("nothing was changed: {reason}")]
     InvalidAccessChange { reason: String },
     #[error(
-        "the access list is stored, but the nodes {node_ids:?} have not confirmed it, and apply the previous one until they \
-         reach the witness store; start, reconnect or remove these nodes, then run this command again"
+        "the access list is stored, but the nodes {node_ids:?} have not confirmed that they have saved it, and may apply the \
+         previous one; start or reconnect these nodes, free space on their disks, or remove them, then run this command again"
     )]
     AccessNotConfirmed { node_ids: Vec<u32> },
     #[error(

@@ -28,6 +28,7 @@ pub struct Network {
     pub(crate) faults: FaultInjector,
     pub(crate) is_insecure: bool,
     resolver: Arc<Resolver>,
+    user_agent: Option<Arc<str>>,
 }
 
 impl Network {
@@ -44,6 +45,16 @@ impl Network {
     /// Sets whether a listener without TLS may use an address that is not a loopback address.
     pub fn with_insecure(self, is_insecure: bool) -> Self {
         Self { is_insecure, ..self }
+    }
+
+    /// Sets the user agent of the client library's calls.
+    pub fn with_user_agent(self, user_agent: String) -> Self {
+        Self { user_agent: Some(user_agent.into()), ..self }
+    }
+
+    /// Returns the user agent of the client library's calls, unless that is the default.
+    pub fn get_user_agent(&self) -> Option<&str> {
+        self.user_agent.as_deref()
     }
 
     /// Returns the fault injector of this process.

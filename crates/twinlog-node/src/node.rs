@@ -17,7 +17,7 @@ use crate::{
     error::convert_task_result,
     grpc::{AdminService, LogBackend, serve_clients},
     launcher::ShardLauncher,
-    metadata::{MetadataCache, MetadataSync, revoke_former_identities},
+    metadata::{MetadataCache, MetadataSync, fetch_peer_access_lists, revoke_former_identities},
     metrics::NodeMetrics,
     monitoring::{MonitoringSources, serve_monitoring},
     shard_handle::ShardHandle,
@@ -158,6 +158,7 @@ impl Node {
         let schedule = config.witness.get_record_schedule();
         auxiliary_tasks.spawn(revoke_former_identities(sync.clone(), witness.clone(), replica_id, schedule));
         auxiliary_tasks.spawn(sync.clone().poll_store(config.metadata_poll_interval));
+        auxiliary_tasks.spawn(fetch_peer_access_lists(sync.clone(), network.clone()));
         let launcher = ShardLauncher {
             config,
             process_id: ProcessId { replica_id, boot_id },

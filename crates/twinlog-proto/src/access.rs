@@ -1,7 +1,6 @@
-//! The grants of certificate names: their evaluation and their edits.
+//! The grants of certificate names: their evaluation and their merge.
 
 use bytes::Bytes;
-use prost::Message;
 
 use crate::v1::{AccessList, AccessOperation, ClusterMetadata, Grant};
 
@@ -27,7 +26,8 @@ impl AccessOperation {
         }
     }
 
-    fn includes_operation(self, other: Self) -> bool {
+    /// Returns whether a grant of this operation allows `other`.
+    pub fn includes_operation(self, other: Self) -> bool {
         self == other
             || matches!(
                 (self, other),
@@ -55,12 +55,44 @@ impl AccessList {
     pub fn allows_operation(&self, operation: AccessOperation, key: &[u8]) -> bool {
         self.iterate_prefixes(operation).any(|prefix| key.starts_with(prefix))
     }
+
+    /// Iterates over the grants, each with a version at or after the edit that has last granted it.
+    pub fn iterate_versioned_grants(&self) -> impl Iterator<Item = (&Grant, u64)> {
+        self.grants.iter().zip(self.grant_versions.iter().copied().chain(std::iter::repeat(self.version)))
+    }
+
+    /// Returns the later of the two lists, without the grants that the earlier one has withdrawn. A list counts as the
+    /// withdrawal of each earlier grant that it lacks (journal/cluster/metadata-merge.md).
+    fn merge_with(&self, other: &Self) -> Self {
+        let get_order = |list: &Self| (list.version, !list.removed);
+        let [earlier, later] = if get_order(other) > get_order(self) { [self, other] } else { [other, self] };
+        let (grants, mut grant_versions): (_, Vec<_>) = (later.iterate_versioned_grants())
+            .filter(|(grant, version)| *version > earlier.version || earlier.grants.contains(grant))
+            .map(|(grant, version)| (grant.clone(), version))
+            .unzip();
+        grant_versions.truncate(later.grant_versions.len());
+        Self { grants, grant_versions, ..*later }
+    }
 }
 
 impl ClusterMetadata {
     /// Returns the size that counts toward [`crate::limits::MAX_ACCESS_LIST_BYTES`].
     pub fn count_access_list_bytes(&self) -> usize {
-        self.access_lists.iter().map(|(name, list)| name.len() + list.encoded_len()).sum()
+        let lists = self.access_lists.iter().filter(|(_, list)| !list.removed);
+        lists.map(|(name, list)| name.len() + prost::encoding::message::encoded_len_repeated(1, &list.grants)).sum()
+    }
+
+    /// Applies the edits of access lists that only `older` has, so that a loss in the store undoes no withdrawal.
+    pub fn merge_access_lists(&mut self, older: &Self) {
+        for (name, older_list) in &older.access_lists {
+            match self.access_lists.get_mut(name) {
+                Some(list) if list != older_list => *list = list.merge_with(older_list),
+                None if self.pruned_access_version == 0 || older_list.version > self.pruned_access_version => {
+                    self.access_lists.insert(name.clone(), older_list.clone());
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Returns the list of `name`, unless only the role limits that name.

@@ -53,7 +53,7 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 pub const DEFAULT_IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// The most grants in the access list of one name.
 pub const MAX_GRANTS_PER_NAME: usize = 128;
-/// The largest encoded size of all access lists. Every edit of the metadata carries them.
+/// The largest encoded size of the names and grants of all access lists. Every edit of the metadata carries them.
 pub const MAX_ACCESS_LIST_BYTES: usize = 64 << 10;
 /// The longest `writer`.
 pub const MAX_WRITER_BYTES: usize = 255;

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: node_with_a_full_disk_applies_a_withdrawal
 """A node with a full disk never applies a withdrawal, although it reaches the witness, and forwards the name's payments.
 
 1. The disk of node 2 is full. `access withdraw-all shop` fails, and says that the node applies the previous list until

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: lost_withdrawal_outlasts_an_unrelated_grant_after_the_rebuild
 """After `rebuild-store`, an unrelated grant to the same name makes a withdrawn grant permanent again.
 
 Steps, on 2 nodes with TLS and default settings:

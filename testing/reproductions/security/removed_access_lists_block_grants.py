@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: removed_lists_neither_block_grants_nor_accumulate_nor_return
 """Lists that `access reset` has removed count toward the limit of 64 KiB for ever, so that no grant succeeds any more.
 
 1. Restrict and reset names one after another, so that at most one has a list. Names of 255 bytes shorten the run.

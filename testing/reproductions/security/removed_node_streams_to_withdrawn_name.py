@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: node_that_has_missed_its_removal_serves_no_consumer
 """A removed node that still runs serves Consume by its old access lists, after a withdrawal has succeeded.
 
 1. The disk of node 3 is full, so it cannot save metadata. `access withdraw-all shop` fails, and advises to "start,

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: node_that_returns_without_the_witness_never_applies_a_withdrawn_grant
 """A node that is cut off from the witness applies a withdrawn grant without a time limit, although its peers know better.
 
 Steps, on 4 nodes with TLS and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: withdrawal_covers_narrower_prefixes
 """`cluster access withdraw` succeeds without any effect if its prefix is wider than that of the grant.
 
 Steps:

@@ -28,6 +28,7 @@ const PREFIX_BYTES: usize = 5;
 pub struct Channel {
     sender: SendRequest<Bytes>,
     address: String,
+    user_agent: String,
 }
 
 /// The response of a call.
@@ -75,7 +76,8 @@ impl Channel {
             create_http2_client().handshake(stream).await.map_err(create_transport_error)
         };
         let (sender, connection) = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
-        Ok((Self { sender, address: address.to_owned() }, connection))
+        let user_agent = network.get_user_agent().unwrap_or(twinlog_net::USER_AGENT).to_owned();
+        Ok((Self { sender, address: address.to_owned(), user_agent }, connection))
     }
 
     /// Calls `method` of the service `Log`, and waits for the response headers. Without `only_message`, the request
@@ -87,7 +89,7 @@ impl Channel {
     ) -> Result<(SendStream<Bytes>, MessageReader), Error> {
         let request = http::Request::post(format!("http://{}/twinlog.v1.Log/{method}", self.address))
             .header("content-type", "application/grpc")
-            .header("user-agent", twinlog_net::USER_AGENT)
+            .header("user-agent", &self.user_agent)
             .header(twinlog_net::PROGRESS_HEADER, "1")
             .header("te", "trailers");
         let request = request.body(()).map_err(create_transport_error)?;

@@ -1,4 +1,6 @@
-//! The edits of access lists, and their merge. Each list is a last-writer-wins register.
+//! The edits of access lists.
+
+use std::cmp::Reverse;
 
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::limits::{MAX_ACCESS_LIST_BYTES, MAX_GRANTS_PER_NAME, MAX_KEY_BYTES, MAX_WRITER_BYTES};
@@ -6,12 +8,15 @@ use twinlog_proto::v1::{AccessList, ClusterMetadata, Grant};
 
 use crate::ClusterError;
 
+/// Bounds the entries that removed lists leave. A node that has missed more removals merges no list from before them.
+const MAX_REMOVED_LIST_COUNT: usize = 256;
+
 /// An edit of the access list of one name.
 #[derive(Clone, Debug)]
 pub enum AccessChange {
     /// The first grant restricts the name to its list.
     Grant(Vec<Grant>),
-    /// The name stays restricted after its last grant.
+    /// Also withdraws the operations from narrower prefixes. The name stays restricted after its last grant.
     Withdraw(Vec<Grant>),
     WithdrawAll,
     /// Treats the name like one that never had a list.
@@ -19,6 +24,8 @@ pub enum AccessChange {
 }
 
 impl AccessChange {
+    /// A change that repeats an earlier one is an edit too, so that it wins against the edits that the store has lost, and
+    /// its confirmation shows that each node knows which nodes have been removed since.
     pub(crate) fn apply_to(&self, metadata: &mut ClusterMetadata, name: &str) -> Result<(), ClusterError> {
         let require = |condition: bool, reason: String| {
             condition.then_some(()).ok_or(ClusterError::InvalidAccessChange { reason })
@@ -28,62 +35,78 @@ impl AccessChange {
             "access lists need format version 5; run `twinlog cluster finalize-upgrade`".into(),
         )?;
         require((1..=MAX_WRITER_BYTES).contains(&name.len()), format!("a name has 1 to {MAX_WRITER_BYTES} bytes"))?;
-        let previous_list = metadata.find_access_list(name);
-        let mut grants = previous_list.map(|list| list.grants.clone()).unwrap_or_default();
+        let (previous_list, version) = (metadata.find_access_list(name), metadata.version + 1);
+        let previous_grants = previous_list.into_iter().flat_map(AccessList::iterate_versioned_grants);
+        let mut grants = Vec::from_iter(previous_grants.map(|(grant, version)| (grant.clone(), version)));
         match self {
-            Self::Grant(added_grants) => grants.extend_from_slice(added_grants),
+            Self::Grant(added_grants) => grants.extend(added_grants.iter().map(|grant| (grant.clone(), version))),
             Self::Withdraw(withdrawn_grants) => {
                 require(previous_list.is_some(), format!("{name:?} has no access list; grant what it may do instead"))?;
-                grants.retain(|grant| !withdrawn_grants.contains(grant));
+                let is_withdrawn = |grant: &Grant, withdrawn: &Grant| {
+                    grant.operation == withdrawn.operation && grant.prefix.starts_with(&withdrawn.prefix)
+                };
+                grants.retain(|(grant, _)| !withdrawn_grants.iter().any(|withdrawn| is_withdrawn(grant, withdrawn)));
+                for (withdrawn, (grant, _)) in
+                    withdrawn_grants.iter().flat_map(|first| std::iter::repeat(first).zip(&grants))
+                {
+                    let [operation, wider_operation] =
+                        [withdrawn, grant].map(|grant| grant.operation().get_short_name());
+                    let reason = format!(
+                        "a wider grant of {name:?}, {wider_operation} on \"{}\", allows {operation} within \"{}\"; \
+                         withdraw that first",
+                        grant.prefix.escape_ascii(),
+                        withdrawn.prefix.escape_ascii()
+                    );
+                    require(!allows_any_part(grant, withdrawn), reason)?;
+                }
             }
-            Self::Remove if previous_list.is_none() => return Ok(()),
+            Self::Remove if !metadata.access_lists.contains_key(name) => return Ok(()),
             Self::WithdrawAll | Self::Remove => grants.clear(),
         }
-        grants.sort_by_key(|grant| (grant.prefix.clone(), grant.operation));
-        grants.dedup();
+        grants.sort_by_key(|(grant, version)| (grant.prefix.clone(), grant.operation, Reverse(*version)));
+        grants.dedup_by_key(|(grant, _)| grant.clone());
+        let (grants, mut grant_versions): (Vec<_>, Vec<_>) = grants.into_iter().unzip();
         require(grants.len() <= MAX_GRANTS_PER_NAME, format!("a name has at most {MAX_GRANTS_PER_NAME} grants"))?;
         let are_prefixes_valid = grants.iter().all(|grant| grant.prefix.len() <= MAX_KEY_BYTES);
         require(are_prefixes_valid, format!("a prefix has at most {MAX_KEY_BYTES} bytes"))?;
-        let list = metadata.access_lists.entry(name.to_owned()).or_default();
-        *list = AccessList { grants, removed: matches!(self, Self::Remove), version: list.version };
-        match self {
-            Self::Withdraw(withdrawn_grants) => withdrawn_grants.iter().try_for_each(|grant| {
-                let (operation, prefix) = (grant.operation().get_short_name(), grant.prefix.escape_ascii());
-                let reason =
-                    format!("a wider grant of {name:?} allows {operation} on \"{prefix}\"; withdraw that first");
-                require(!list.allows_operation(grant.operation(), &grant.prefix), reason)
-            }),
-            Self::Grant(_) => {
-                let byte_count = metadata.count_access_list_bytes();
-                let reason = format!("the access lists would take {byte_count} bytes, above {MAX_ACCESS_LIST_BYTES}");
-                require(byte_count <= MAX_ACCESS_LIST_BYTES, reason)
-            }
-            Self::WithdrawAll | Self::Remove => Ok(()),
+        let (has_version_6, previous_byte_count) =
+            (metadata.allows_format_version(ClusterVersion::V6), metadata.count_access_list_bytes());
+        if !has_version_6 {
+            grant_versions.clear();
         }
+        let list = AccessList { grants, grant_versions, version, removed: matches!(self, Self::Remove) };
+        metadata.access_lists.insert(name.to_owned(), list);
+        if has_version_6 {
+            prune_removed_lists(metadata);
+        }
+        let byte_count = metadata.count_access_list_bytes();
+        let reason = format!(
+            "the access lists would take {byte_count} bytes, above {MAX_ACCESS_LIST_BYTES}; reset the names that are no \
+             longer in use"
+        );
+        require(byte_count <= MAX_ACCESS_LIST_BYTES.max(previous_byte_count), reason)
     }
 }
 
-/// Gives the version of `metadata` to each list that differs from `predecessor`.
-pub(super) fn record_access_edits(metadata: &mut ClusterMetadata, predecessor: &ClusterMetadata) {
-    for (name, list) in &mut metadata.access_lists {
-        if predecessor.access_lists.get(name) != Some(list) {
-            list.version = metadata.version;
-        }
-    }
+/// Returns whether `grant` allows the operation of `other` on any of its keys.
+fn allows_any_part(grant: &Grant, other: &Grant) -> bool {
+    grant.operation().includes_operation(other.operation())
+        && (grant.prefix.starts_with(&other.prefix) || other.prefix.starts_with(&grant.prefix))
 }
 
-/// Gives `merged` each list of `cached` whose edit it lacks, so that a loss in the store undoes no withdrawal.
-pub(super) fn merge_access_lists(merged: &mut ClusterMetadata, cached: &ClusterMetadata) {
-    for (name, cached_list) in &cached.access_lists {
-        if merged.access_lists.get(name).is_none_or(|list| list.version < cached_list.version) {
-            merged.access_lists.insert(name.clone(), cached_list.clone());
-        }
+fn prune_removed_lists(metadata: &mut ClusterMetadata) {
+    let removed_lists = metadata.access_lists.values().filter(|list| list.removed);
+    let mut versions = Vec::from_iter(removed_lists.map(|list| list.version));
+    versions.sort_by_key(|version| Reverse(*version));
+    if let Some(&version) = versions.get(MAX_REMOVED_LIST_COUNT) {
+        metadata.access_lists.retain(|_, list| !list.removed || list.version > version);
+        metadata.pruned_access_version = metadata.pruned_access_version.max(version);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use twinlog_proto::v1::AccessOperation::{Credit, Read, Write};
+    use twinlog_proto::v1::AccessOperation::{Credit, Debit, Read, Write};
 
     use super::*;
     use crate::metadata::{rebuild::build_rebuilt_metadata, write::complete_edit};
@@ -91,7 +114,7 @@ mod tests {
     use crate::{CachedMetadata, merge_metadata};
 
     fn edit_access(previous: &ClusterMetadata, name: &str, change: AccessChange) -> Result<ClusterMetadata, String> {
-        let mut metadata = ClusterMetadata { format_version: 5, ..previous.clone() };
+        let mut metadata = ClusterMetadata { format_version: previous.format_version.max(5), ..previous.clone() };
         change.apply_to(&mut metadata, name).map_err(|error| error.to_string())?;
         complete_edit(&mut metadata, previous);
         Ok(metadata)
@@ -120,5 +143,84 @@ mod tests {
                 edit_access(&metadata, name, AccessChange::Withdraw(vec![Grant::new(Credit, "a/b")])).unwrap_err();
             assert!(error.contains(expected_error), "{error}");
         }
+    }
+
+    fn create_current_metadata() -> ClusterMetadata {
+        ClusterMetadata { format_version: ClusterVersion::NEWEST.get_number(), ..create_metadata(1, 1) }
+    }
+
+    fn add_grants(previous: &ClusterMetadata, grants: &[Grant]) -> ClusterMetadata {
+        edit_access(previous, "team", AccessChange::Grant(grants.into())).unwrap()
+    }
+
+    /// Returns `stored` after node 0 has merged `cached` into it.
+    fn merge_cache(stored: &ClusterMetadata, cached: &ClusterMetadata) -> ClusterMetadata {
+        let cache = CachedMetadata { metadata: cached, node_id: 0, peer_address: &cached.nodes[0].peer_address };
+        merge_metadata(cache, stored).unwrap_or_else(|| stored.clone())
+    }
+
+    #[test]
+    fn lost_withdrawal_outlasts_an_unrelated_grant_after_the_rebuild() {
+        let [kept, withdrawn, added] = [Grant::new(Read, "a/"), Grant::new(Read, "b/"), Grant::new(Credit, "c/")];
+        for format_version in [5, 6] {
+            let initial = ClusterMetadata { format_version, ..create_metadata(1, 1) };
+            let granted = add_grants(&initial, &[kept.clone(), withdrawn.clone()]);
+            assert_eq!(granted.access_lists["team"].grant_versions.is_empty(), format_version == 5);
+            let granted = ClusterMetadata { format_version: 6, ..granted };
+            let lost = edit_access(&granted, "team", AccessChange::Withdraw(vec![withdrawn.clone()])).unwrap();
+            let stored = add_grants(&build_rebuilt_metadata(&granted, 7), std::slice::from_ref(&added));
+            let mut merged = merge_cache(&stored, &lost);
+            assert_eq!(merged.access_lists["team"].grants, [kept.clone(), added.clone()]);
+            merged.version += 1;
+            for cached in [&granted, &lost, &stored] {
+                assert_eq!(merge_cache(&merged, cached).access_lists, merged.access_lists);
+            }
+            let granted_again = add_grants(&stored, std::slice::from_ref(&withdrawn));
+            assert_eq!(merge_cache(&granted_again, &lost).access_lists, granted_again.access_lists);
+        }
+    }
+
+    #[test]
+    fn withdrawal_after_a_rebuild_wins_against_a_lost_grant() {
+        let restricted = edit_access(&create_current_metadata(), "team", AccessChange::WithdrawAll).unwrap();
+        let lost = add_grants(&restricted, &[Grant::new(Read, "a/")]);
+        let stored = edit_access(&build_rebuilt_metadata(&restricted, 7), "team", AccessChange::WithdrawAll).unwrap();
+        assert_eq!(merge_cache(&stored, &lost).access_lists["team"].grants, []);
+    }
+
+    #[test]
+    fn withdrawal_covers_narrower_prefixes() {
+        let grants =
+            [Grant::new(Read, "a/1"), Grant::new(Debit, "a/1"), Grant::new(Debit, "b/"), Grant::new(Write, "c/")];
+        let metadata = add_grants(&create_current_metadata(), &grants);
+        let withdraw = |prefix| edit_access(&metadata, "team", AccessChange::Withdraw(vec![Grant::new(Debit, prefix)]));
+        assert_eq!(withdraw("a/").unwrap().access_lists["team"].grants, [&grants[..1], &grants[2..]].concat());
+        assert!(withdraw("").unwrap_err().contains("write on \"c/\""));
+    }
+
+    #[test]
+    fn removed_lists_neither_block_grants_nor_accumulate_nor_return() {
+        let first = add_grants(&create_current_metadata(), &[Grant::new(Write, "")]);
+        let mut metadata = edit_access(&first, "team", AccessChange::Remove).unwrap();
+        for index in 0..2 * MAX_REMOVED_LIST_COUNT {
+            let (name, previous) = (format!("{index:0MAX_WRITER_BYTES$}"), metadata.clone());
+            metadata = edit_access(&metadata, &name, AccessChange::Grant(vec![Grant::new(Read, "")])).unwrap();
+            metadata = edit_access(&metadata, &name, AccessChange::Remove).unwrap();
+            for cached in [&first, &previous] {
+                assert_eq!(merge_cache(&metadata, cached).access_lists, metadata.access_lists);
+            }
+        }
+        assert_eq!(metadata.access_lists.len(), MAX_REMOVED_LIST_COUNT);
+    }
+
+    #[test]
+    fn names_without_grants_count_toward_the_size_limit() {
+        let restrict_name = |metadata: ClusterMetadata, index| {
+            edit_access(&metadata, &format!("{index:0MAX_WRITER_BYTES$}"), AccessChange::WithdrawAll)
+        };
+        let name_count = MAX_ACCESS_LIST_BYTES / MAX_WRITER_BYTES;
+        let metadata = (0..name_count).try_fold(create_current_metadata(), restrict_name).unwrap();
+        assert!(restrict_name(metadata.clone(), name_count).unwrap_err().contains("would take"));
+        restrict_name(metadata, 0).unwrap();
     }
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, NodeDescriptor};
 
-use super::access::record_access_edits;
 use super::limits::record_limit_edits;
 
 /// Gives the version of `metadata` to each item that differs from `predecessor`.
@@ -15,7 +14,6 @@ pub(super) fn record_edit(metadata: &mut ClusterMetadata, predecessor: &ClusterM
         record_placement_edits(&mut history, metadata, predecessor);
         metadata.edit_history = Some(history);
     }
-    record_access_edits(metadata, predecessor);
     record_limit_edits(metadata, predecessor);
 }
 

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, GroupPlacement, NodeDescriptor, NodeState};
 
-use super::access::merge_access_lists;
 use super::history::{get_group_version, get_node_version, index_nodes};
 use super::limits::merge_limits;
 use super::rebuild::{copy_placement, is_later_rebuild_source};
@@ -51,7 +50,7 @@ pub fn merge_metadata(cache: CachedMetadata, stored: &ClusterMetadata) -> Option
 fn merge_settings(merged: &mut ClusterMetadata, cache: CachedMetadata) {
     let cached = cache.metadata;
     merged.format_version = merged.format_version.max(cached.format_version);
-    merge_access_lists(merged, cached);
+    merged.merge_access_lists(cached);
     merge_limits(merged, cached, cache.node_id);
     merged.raise_generations(&cached.generations);
 }

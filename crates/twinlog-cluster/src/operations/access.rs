@@ -1,11 +1,9 @@
 //! Changes the access lists.
 
-use std::collections::BTreeMap;
-
 use futures::{StreamExt, stream};
-use twinlog_proto::v1::{AccessList, ClusterMetadata, NodeDescriptor};
+use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor};
 
-use crate::{AccessChange, ClusterEditor, ClusterError};
+use crate::{AccessChange, AdminClient, ClusterEditor, ClusterError};
 
 const MAX_CONCURRENT_CHECKS: usize = 64;
 
@@ -24,17 +22,25 @@ impl ClusterEditor {
 
     /// Returns the selected nodes that do not show the lists of `metadata`, or later ones.
     async fn list_outdated_nodes(&self, metadata: &ClusterMetadata, is_selected: impl Fn(u32) -> bool) -> Vec<u32> {
-        let is_current = |lists: BTreeMap<String, AccessList>| {
-            metadata.access_lists.iter().all(|(name, expected)| {
-                lists.get(name).is_some_and(|list| list == expected || list.version > expected.version)
+        let is_current = |settings: &ClusterMetadata| {
+            metadata.access_lists.iter().all(|(name, expected)| match settings.access_lists.get(name) {
+                Some(list) => list == expected || list.version > expected.version,
+                None => settings.version > metadata.version && settings.pruned_access_version >= expected.version,
             })
         };
-        let check_node = async |node: &NodeDescriptor| {
-            let settings = self.admin.fetch_settings(&node.client_address).await;
-            let settings = settings.ok().filter(|settings| settings.cluster_id == metadata.cluster_id);
-            (!settings.is_some_and(|settings| is_current(settings.access_lists))).then_some(node.node_id)
-        };
-        let checks = metadata.nodes.iter().filter(|node| is_selected(node.node_id)).map(check_node);
-        stream::iter(checks).buffered(MAX_CONCURRENT_CHECKS).flat_map(stream::iter).collect().await
+        let nodes = Vec::from_iter(metadata.nodes.iter().filter(|node| is_selected(node.node_id)));
+        let replies = self.admin.collect_settings(metadata.cluster_id, &nodes).await;
+        let outdated_nodes =
+            nodes.iter().zip(replies).filter(|(_, settings)| !settings.as_ref().is_some_and(is_current));
+        outdated_nodes.map(|(node, _)| node.node_id).collect()
+    }
+}
+
+impl AdminClient {
+    /// Returns the saved metadata of each of `nodes` without the nodes and groups, if it answers for `cluster_id`.
+    pub async fn collect_settings(&self, cluster_id: u64, nodes: &[&NodeDescriptor]) -> Vec<Option<ClusterMetadata>> {
+        let requests = Vec::from_iter(nodes.iter().map(|node| self.fetch_settings(&node.client_address)));
+        let replies = stream::iter(requests).buffered(MAX_CONCURRENT_CHECKS);
+        replies.map(|settings| settings.ok().filter(|settings| settings.cluster_id == cluster_id)).collect().await
     }
 }

@@ -68,7 +68,7 @@ impl Admin for AdminService {
             self.metrics.record_remote_poll();
         }
         let mut status = self.status.get_node_status(request.into_inner()).await?;
-        filter_status(&connection, &self.metadata.get_cache().get_current().unwrap_or_default(), &mut status);
+        filter_status(&connection, &self.metadata.get_cache().get_access_metadata(), &mut status);
         Ok(status.into())
     }
 
@@ -127,7 +127,8 @@ impl Admin for AdminService {
 impl AdminService {
     async fn execute_admin_request(&self, request: Request<AdminRequest>) -> Result<AdminReply, Status> {
         let connection = get_connection_info(&request)?;
-        authorize_admin_request(connection, &*self.metadata.get_cache().get_usable()?, request.get_ref())?;
+        self.metadata.get_cache().get_usable()?;
+        authorize_admin_request(connection, &self.metadata.get_cache().get_access_metadata(), request.get_ref())?;
         describe_admin_request(request.get_ref()).inspect(|action| connection.log_admin_action(action));
         Ok(self.shard.execute_admin_request(request.into_inner()).await?)
     }

@@ -56,7 +56,7 @@ pub(super) fn submit_call(
     let mut request = call.request.ok_or_else(|| Error::invalid_argument("the call has no request"))?;
     let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
     let mut admit_request = || {
-        let reply_filter = authorize_call(caller.get_connection_info(), metadata, &mut request)?;
+        let reply_filter = authorize_request(caller, metadata, &mut request)?;
         caller.check_budget(Priority::Call, memory_bytes)?;
         origin.check_request(&request, metadata)?;
         set_writer(caller, origin, &mut request);
@@ -70,8 +70,20 @@ pub(super) fn submit_call(
     Ok(ClientCall { request, times: CallTimes { arrival_time, deadline }, route, reply_filter, memory_bytes })
 }
 
+/// Checks `request` against the role of `caller` and the newest access lists, which may be later than `metadata`.
+#[inline]
+pub(super) fn authorize_request(
+    caller: &Caller,
+    metadata: &ClusterMetadata,
+    request: &mut Request,
+) -> Result<ReplyFilter, Error> {
+    let (connection, lists) = (caller.get_connection_info(), caller.get_backend().metadata.get_access_lists());
+    lists.require_confirmation(connection)?;
+    authorize_call(connection, lists.find_newer(metadata).as_deref().unwrap_or(metadata), request)
+}
+
 fn is_forwarded(caller: &Caller, origin: Origin) -> bool {
-    caller.get_connection_info().role == Some(Role::Node) && !matches!(origin, Origin::Client)
+    caller.get_connection_info().role == Some(Role::Node) && !matches!(origin, Origin::Client | Origin::Consumer { .. })
 }
 
 /// A node forwards an append with the name that it has seen itself. Any other caller is the writer.
@@ -139,7 +151,7 @@ pub(super) fn finish_call(
     duration: Duration,
     mut result: CallResult,
 ) -> CallResult {
-    let get_metadata = || caller.get_backend().metadata.get_current().unwrap_or_default();
+    let get_metadata = || caller.get_backend().metadata.get_access_metadata();
     filter.filter_result(caller.get_connection_info(), get_metadata, &mut result);
     if let CallResult::Get(_)
     | CallResult::Fetch(_)

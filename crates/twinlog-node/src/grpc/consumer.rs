@@ -15,16 +15,14 @@ use twinlog_proto::v1::{
 
 use super::{
     Caller,
+    call::authorize_request,
     caller::CallStream,
     decoding::decode_request,
     framing::encode_message,
+    origin::check_membership,
     writer::{MessageWriter, StreamClosed, StreamEnd, refuse_request},
 };
-use crate::{
-    access::{ReplyFilter, authorize_call},
-    budget::Priority,
-    shard_handle::create_stopping_error,
-};
+use crate::{access::ReplyFilter, budget::Priority, shard_handle::create_stopping_error};
 
 /// One reply in this interval lists the stalled groups, also on an idle stream.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,13 +46,14 @@ async fn serve_consumer(stream: CallStream, client: Client) -> Result<(), Stream
         }
         let permit = caller.admit_long_call()?;
         let request: ConsumeRequest = decode_request(reader.read_only_message().await?)?;
-        let (connection, metadata) = (caller.get_connection_info(), caller.get_backend().metadata.get_usable()?);
+        let metadata = caller.get_backend().metadata.get_usable()?;
+        check_membership(caller.get_backend().metadata.get_node_id(), &metadata)?;
         // The node makes these calls for the caller.
         for mut call in [
             FetchRequest::default().into(),
             ListCursorsRequest { name: request.cursor.clone(), ..Default::default() }.into(),
         ] {
-            let _filter_for_appends = authorize_call(connection, &metadata, &mut call)?;
+            let _filter_for_appends = authorize_request(&caller, &metadata, &mut call)?;
         }
         let consumer = client.consume(request)?;
         caller.check_budget(Priority::NewSubscription, consumer.estimate_memory_bytes())?;
@@ -91,7 +90,7 @@ async fn send_replies(
 /// Every record of the stream passes through here. It was read with the node's certificate.
 async fn send_reply(caller: &Caller, writer: &mut MessageWriter, mut reply: ConsumeReply) -> Result<(), StreamEnd> {
     let mut result = call_reply::Result::Fetch(FetchReply { pages: reply.pages, ..Default::default() });
-    let get_metadata = || caller.get_backend().metadata.get_current().unwrap_or_default();
+    let get_metadata = || caller.get_backend().metadata.get_access_metadata();
     ReplyFilter::default().filter_result(caller.get_connection_info(), get_metadata, &mut result);
     reply.pages = FetchReply::try_from(result)?.pages;
     writer.queue_bytes(encode_message(&reply, caller.get_budget()));
@@ -107,6 +106,8 @@ fn create_status_reply(caller: &Caller, client: &Client, consumer: &Consumer) ->
     let (backend, stalled_groups) = (caller.get_backend(), consumer.get_stalled_groups());
     let metadata = backend.metadata.get_usable()?;
     client.update_metadata(metadata.clone());
+    // The client fetches newer metadata from the leaders, so it learns of a removal that this node has missed.
+    check_membership(backend.metadata.get_node_id(), &client.get_metadata())?;
     let describe_stall = |group: &u32| describe_stall(&metadata, backend.metadata.get_node_id(), *group);
     let stalled_groups: Vec<_> = stalled_groups.keys().take(MAX_STALLED_GROUPS).map(describe_stall).collect();
     if let (Some(stall), Some(reason)) = (stalled_groups.first(), *backend.shard.subscribe_to_unready_reason().borrow())

@@ -8,6 +8,7 @@ use twinlog_client::{Client, ClientConfig};
 use twinlog_net::{BackgroundRuntime, Network};
 use twinlog_proto::v1::{Error, ErrorCode};
 
+use super::origin::create_consumer_user_agent;
 use crate::metadata::MetadataCache;
 
 /// Starts with the first stream. One stream can carry the records of the whole cluster, so it must not share a thread
@@ -23,8 +24,8 @@ impl ConsumerHost {
     }
 
     /// Returns the client, which has the node's certificate, and its runtime.
-    pub fn get_client(&self, metadata: &MetadataCache) -> Result<(Client, Handle), Error> {
-        let metadata = metadata.get_usable()?;
+    pub fn get_client(&self, cache: &MetadataCache) -> Result<(Client, Handle), Error> {
+        let metadata = cache.get_usable()?;
         let mut started = self.started.lock().unwrap_or_else(PoisonError::into_inner);
         let (client, runtime) = match &mut *started {
             Some(started) => started,
@@ -33,7 +34,8 @@ impl ConsumerHost {
                     Error::not_applied(ErrorCode::Overloaded, format!("cannot start the thread for consumers: {error}"))
                 })?;
                 let guard = runtime.get_handle().enter();
-                let config = ClientConfig { network: self.network.clone(), ..ClientConfig::default() };
+                let network = self.network.clone().with_user_agent(create_consumer_user_agent(cache.get_node_id()));
+                let config = ClientConfig { network, ..ClientConfig::default() };
                 let client = Client::for_node(metadata.clone(), config);
                 drop(guard);
                 started.insert((client, runtime))

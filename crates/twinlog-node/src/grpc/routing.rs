@@ -98,7 +98,10 @@ pub(super) fn route_call(
         group,
         times,
         attempt_deadline: times.deadline - ((times.deadline - times.arrival_time) / 10).min(MAX_REPLY_MARGIN),
-        is_from_client: matches!(origin, Origin::Client | Origin::EarlyRelease { is_node: false }),
+        is_from_client: matches!(
+            origin,
+            Origin::Client | Origin::Consumer { .. } | Origin::EarlyRelease { is_node: false }
+        ),
         has_unknown_outcome: false,
         is_wait_reduced: false,
         failure_time: None,

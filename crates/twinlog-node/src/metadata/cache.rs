@@ -11,6 +11,7 @@ use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, NodeInfo};
 use twinlog_storage::NodeFile;
 
+use super::access_lists::NewestAccessLists;
 use super::files::{MetadataFiles, is_unrelated_edit};
 use super::validation::{check_successor, validate_metadata};
 use crate::NodeError;
@@ -27,6 +28,7 @@ pub(crate) struct MetadataCache {
     /// The version of the latest metadata whose checksum was needed, and that checksum.
     checksum: Mutex<(u64, u64)>,
     is_last_edit_unrelated: AtomicBool,
+    access_lists: NewestAccessLists,
     current: watch::Sender<Option<Arc<ClusterMetadata>>>,
 }
 
@@ -56,6 +58,7 @@ impl MetadataCache {
             files: Mutex::new(files),
             checksum: Mutex::default(),
             is_last_edit_unrelated: AtomicBool::new(false),
+            access_lists: NewestAccessLists::new(metadata.as_deref()),
             current: watch::Sender::new(metadata),
         })
     }
@@ -78,6 +81,16 @@ impl MetadataCache {
         })?;
         self.check_address(&metadata).map_err(|cause| Error::not_applied(ErrorCode::Unavailable, cause))?;
         Ok(metadata)
+    }
+
+    pub fn get_access_lists(&self) -> &NewestAccessLists {
+        &self.access_lists
+    }
+
+    /// Returns metadata with the access lists that apply now. Its other fields may be unset.
+    pub fn get_access_metadata(&self) -> Arc<ClusterMetadata> {
+        let cached = self.get_current().unwrap_or_default();
+        self.access_lists.find_newer(&cached).unwrap_or(cached)
     }
 
     /// Returns the checksum of `metadata`, which this cache has published.
@@ -155,6 +168,7 @@ impl MetadataCache {
             }
             Some(current) => check_successor(&current, &metadata).map_err(Error::invalid_argument)?,
         }
+        self.access_lists.record_metadata(&metadata);
         let predecessor = self.get_current().unwrap_or_default();
         self.node_file.raise_format_version(format_version);
         let checksum = checksum.unwrap_or_else(|| metadata.compute_checksum());

@@ -43,6 +43,8 @@ const MAX_WRITE_AGE: Duration = Duration::from_secs(20);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The same after an edit that does not concern this node. Peers report every edit, and a drain makes several a second.
 const UNRELATED_EDIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Other nodes are asked for the access lists once a poll has taken this long.
+const SLOW_POLL_DURATION: Duration = Duration::from_millis(500);
 
 /// The driver's form of [`MetadataPollStatus`].
 #[derive(Default)]
@@ -75,6 +77,8 @@ pub(crate) struct MetadataSync {
     join_failure: Mutex<Option<(u64, String)>>,
     /// Why the latest poll or check of the store failed.
     store_error: Mutex<Option<String>>,
+    /// Set while a poll is in progress.
+    poll_start_time: Mutex<Option<Instant>>,
 }
 
 impl MetadataSync {
@@ -89,6 +93,7 @@ impl MetadataSync {
             confirmed_checksum: AtomicU64::new(0),
             join_failure: Mutex::new(None),
             store_error: Mutex::new(None),
+            poll_start_time: Mutex::new(None),
         })
     }
 
@@ -109,6 +114,16 @@ impl MetadataSync {
     /// Returns whether the store has agreed with this node's metadata at any time since the start of the process.
     pub fn has_confirmed_store(&self) -> bool {
         self.confirmed_checksum.load(SeqCst) != 0
+    }
+
+    /// Returns whether the latest poll has failed, or the current one is slow.
+    pub(super) fn is_poll_failing(&self) -> bool {
+        let start_time = *self.poll_start_time.lock().unwrap_or_else(PoisonError::into_inner);
+        self.get_store_error().is_some() || start_time.is_some_and(|time| time.elapsed() >= SLOW_POLL_DURATION)
+    }
+
+    fn set_poll_start_time(&self, time: Option<Instant>) {
+        *self.poll_start_time.lock().unwrap_or_else(PoisonError::into_inner) = time;
     }
 
     fn set_store_error(&self, error: Option<String>) {
@@ -270,6 +285,7 @@ impl MetadataSync {
     pub async fn poll_store(self: Arc<Self>, poll_interval: Duration) {
         let (mut last_error, mut last_version) = (None, self.cache.get_current().map(|metadata| metadata.version));
         loop {
+            self.set_poll_start_time(Some(Instant::now()));
             let error = tokio::select! {
                 result = self.use_store(MAX_WRITE_AGE) => result.err(),
                 never = self.report_overdue_poll() => match never {},
@@ -286,6 +302,7 @@ impl MetadataSync {
             {
                 self.request_refresh();
             }
+            self.set_poll_start_time(None);
             last_error = error;
             let interval = match self.cache.get_current() {
                 None if last_error.is_some() => poll_interval.min(UNINITIALIZED_POLL_INTERVAL),
@@ -361,11 +378,17 @@ impl MetadataSync {
                 && self.confirm_stored_metadata(current, summary.version, checksum).await?
             {
                 self.publish_stored_policy(start_time, current);
+                self.cache.get_access_lists().set_confirmed();
             }
         }
         let Some(stored) = newer else { return Ok(()) };
         // Before the adoption, which fails on a full disk until retention has freed space.
         self.publish_stored_policy(start_time, &stored.metadata);
+        // A node without metadata may be given the store of another cluster.
+        if current.is_some() {
+            self.cache.get_access_lists().record_metadata(&stored.metadata);
+            self.cache.get_access_lists().set_confirmed();
+        }
         let stored_checksum = stored.get_checksum();
         self.adopt_metadata(stored.metadata, stored_checksum).await.map_err(|error| {
             if current.is_none() && error.code() == ErrorCode::InvalidArgument {

@@ -19,7 +19,7 @@ use crate::output::{add_bytes_field, escape_text, print_json, print_line};
 pub enum Command {
     /// Allow operations on a prefix. From its first grant on, a name may do only what it is granted
     Grant(GrantArguments),
-    /// Withdraw grants. A name without any grant may do nothing
+    /// Withdraw operations from every key with a prefix. A name without any grant may do nothing
     Withdraw(GrantArguments),
     /// Withdraw every grant, also from a name that has no access list yet
     WithdrawAll(NameArguments),

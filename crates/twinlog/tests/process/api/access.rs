@@ -27,9 +27,13 @@ struct Team {
 
 impl SecureCluster {
     async fn start() -> Self {
+        Self::start_with_nodes(2).await
+    }
+
+    async fn start_with_nodes(node_count: u32) -> Self {
         let node_settings = ["fence", "campaign", "disk_stall", "link"].map(|name| format!("shard.{name}_timeout=30s"));
         let setup = ClusterSetup { tls: true, node_settings: node_settings.into(), ..ClusterSetup::default() };
-        let cluster = TestCluster::start_with_options(&create_options(2, 2, setup)).await;
+        let cluster = TestCluster::start_with_options(&create_options(node_count, 2, setup)).await;
         Self {
             authority: CertificateAuthority::from_directory(&cluster.get_directory().join("tls")),
             shell: Shell::new(cluster),
@@ -44,6 +48,18 @@ impl SecureCluster {
         let [ca, cert, key] = [options.ca, options.cert, options.key].map(|path| path.unwrap().display().to_string());
         let tls_flags = format!("--tls-ca {ca} --tls-cert {cert} --tls-key {key}");
         Team { client: Client::connect(endpoints, config).await.unwrap(), stub, tls_flags }
+    }
+
+    fn create_stub(&self, team: &Team, node_id: usize) -> LogClient<Channel> {
+        let address = &self.shell.cluster.get_layout().endpoints[node_id];
+        LogClient::new(team.client.get_config().network.create_channel(address, ServerIdentity::Node).unwrap())
+    }
+
+    /// Returns the error code of a payment of `team` through node 1, or `None` if it is applied.
+    async fn try_payment(&self, team: &Team) -> Option<ErrorCode> {
+        let result =
+            self.create_stub(team, 1).append(AppendRequest { group: Some(0), ..create_add("", "key", 1) }).await;
+        result.err().map(|status| Error::from(status).code())
     }
 
     fn format_access_command(&self, arguments: &str) -> String {
@@ -253,4 +269,51 @@ async fn read_only_certificate_sees_the_status_until_it_is_revoked() {
     let is_rejected =
         async || witness.get_metadata_summary().await.is_err_and(|error| error.to_string().contains("Revoked"));
     wait_until("the rejection by the CAS service", CONDITION_TIMEOUT, is_rejected).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_full_disk_applies_a_withdrawal() {
+    let cluster = SecureCluster::start().await;
+    let team = cluster.create_team("shop", Role::Client).await;
+    assert_eq!(cluster.try_payment(&team).await, None);
+    cluster.shell.cluster.inject("disk_full --target node:1").await;
+    cluster.shell.assert_fails(&cluster.format_access_command("withdraw-all shop"), "1] have not confirmed");
+    let is_denied = async || cluster.try_payment(&team).await == Some(ErrorCode::PermissionDenied);
+    wait_until("the denial by node 1", CONDITION_TIMEOUT, is_denied).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_returns_without_the_witness_never_applies_a_withdrawn_grant() {
+    let cluster = SecureCluster::start().await;
+    let team = cluster.create_team("shop", Role::Client).await;
+    cluster.shell.cluster.inject("cut --from node:1 --to witness").await;
+    let fault_id = cluster.shell.cluster.inject("kill --target node:1").await;
+    cluster.shell.assert_fails(&cluster.format_access_command("withdraw-all shop"), "1] have not confirmed");
+    let directory = cluster.shell.cluster.get_directory().display();
+    cluster.shell.get_text(&format!("local heal --id {fault_id} --dir {directory}"));
+    let is_denied = async || {
+        cluster.try_payment(&team).await.expect("node 1 has forwarded the payment") == ErrorCode::PermissionDenied
+    };
+    wait_until("the denial by node 1", CONDITION_TIMEOUT, is_denied).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_has_missed_its_removal_serves_no_consumer() {
+    let cluster = SecureCluster::start_with_nodes(4).await;
+    let team = cluster.create_team("shop", Role::Client).await;
+    team.client.append(create_put("key", "secret")).await.unwrap();
+    cluster.shell.cluster.inject("disk_full --target node:3").await;
+    cluster.shell.get_text(&format!("cluster remove-node 3 --dir {}", cluster.shell.cluster.get_directory().display()));
+    // This returns once every member knows of the removal.
+    cluster.change_access("withdraw-all other");
+    let mut replies = cluster.create_stub(&team, 3).consume(ConsumeRequest::default()).await.unwrap().into_inner();
+    let receive_error = async {
+        loop {
+            match replies.message().await {
+                Ok(reply) => assert_eq!(reply.unwrap().pages, []),
+                error => break error,
+            }
+        }
+    };
+    assert_refused(tokio::time::timeout(CONDITION_TIMEOUT, receive_error).await.unwrap(), ErrorCode::ForwardingRefused);
 }
