@@ -27,7 +27,7 @@ impl From<Snapshot> for Completion {
 
 impl From<api::GroupSnapshot> for GroupSnapshot {
     fn from(group: api::GroupSnapshot) -> Self {
-        let api::GroupSnapshot { generation, end_offset, records, holds, credits_in_transit } = group;
+        let api::GroupSnapshot { generation, end_offset, records, holds, credits_in_transit, .. } = group;
         Self { generation, end_offset, records, holds, credits_in_transit }
     }
 }

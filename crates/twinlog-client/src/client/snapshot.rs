@@ -9,8 +9,8 @@ use twinlog_proto::limits::{MAX_GET_KEYS, MAX_READ_RECORDS};
 
 use super::transfers::HoldTable;
 use crate::{
-    Client, Error, ErrorCode, GetRequest, Hold, OutboxCredit, ReadRequest, Record, ScanReply, ScanScope, SealReply,
-    SealRequest, SystemRow,
+    Client, Error, ErrorCode, GetRequest, Hold, OutboxCredit, ReadReply, ReadRequest, Record, ScanReply, ScanScope,
+    SealReply, SealRequest, SystemRow,
 };
 
 /// The groups whose pages are read at a time. This bounds the memory of replies.
@@ -34,6 +34,8 @@ pub struct GroupSnapshot<R = Vec<Record>> {
     pub generation: u64,
     /// The `from_offset` of the subscription that continues this state.
     pub end_offset: u64,
+    /// Every record below this offset is on both replicas. The others of the snapshot may be on one replica and its tail.
+    pub two_copy_offset: u64,
     /// The latest record of each key, in offset order.
     pub records: R,
     /// The open holds, including rejected credits, in ID order.
@@ -160,10 +162,11 @@ impl Client {
         };
         let Snapshot { logical_time, groups } = self.visit_snapshot(key_prefix, collect_records).await?;
         let groups = groups.into_iter().zip(group_records).map(|(group, mut records)| {
-            let GroupSnapshot { generation, end_offset, records: filter, holds, credits_in_transit } = group;
+            let GroupSnapshot { generation, end_offset, two_copy_offset, records: filter, holds, credits_in_transit } =
+                group;
             records.retain(|record| filter.is_live(record));
             records.shrink_to_fit();
-            GroupSnapshot { generation, end_offset, records, holds, credits_in_transit }
+            GroupSnapshot { generation, end_offset, two_copy_offset, records, holds, credits_in_transit }
         });
         Ok(Snapshot { logical_time, groups: groups.collect() })
     }
@@ -273,6 +276,7 @@ impl GroupReader {
             self.snapshot.records.observe_page(&page);
             self.snapshot.generation = page.header.unwrap_or_default().generation;
             (self.snapshot.end_offset, self.logical_time) = (page.end_offset, page.logical_time);
+            self.record_two_copy_offset(page.two_copy_offset);
             visit_records(group, self.apply_records(page.records))
         };
         client.scan_group(group, ScanScope::Snapshot, key_prefix, visit_page).await?;
@@ -316,13 +320,14 @@ impl GroupReader {
             let from_offset = self.snapshot.end_offset;
             let max_records = (self.sealed_end_offset - from_offset).min(MAX_READ_RECORDS as u64) as u32;
             let request = ReadRequest { group, from_offset, max_records, generation, ..ReadRequest::default() };
-            let mut records = self.client.read(request).await?.records;
+            let ReadReply { mut records, two_copy_offset, .. } = self.client.read(request).await?;
             if records.is_empty() {
                 let message = format!("group {group} has no record at offset {from_offset}, which is below its seal");
                 return Err(Error::not_applied(ErrorCode::OffsetOutOfRange, message).into());
             }
             let record_count = records.partition_point(|record| record.logical_time <= self.logical_time);
             self.snapshot.end_offset += record_count as u64;
+            self.record_two_copy_offset(two_copy_offset);
             if record_count < records.len() {
                 self.sealed_end_offset = self.snapshot.end_offset;
                 records.truncate(record_count);
@@ -332,6 +337,10 @@ impl GroupReader {
             visit_records(group, records)?;
         }
         Ok(self)
+    }
+
+    fn record_two_copy_offset(&mut self, two_copy_offset: u64) {
+        self.snapshot.two_copy_offset = two_copy_offset.min(self.snapshot.end_offset);
     }
 
     /// Applies the system records among `records`, and returns those of the selected keys.

@@ -133,8 +133,8 @@ impl<W: Write> Printer<'_, W> {
         let (snapshot, mut pages) = scan_with_retries(read_snapshot).await.context("cannot read the snapshot")?;
         let mut trial_balance = TrialBalance::default();
         for (group, state) in (0..).zip(snapshot.groups) {
-            let (generation, end_offset) = (state.generation, state.end_offset);
-            let mut summary = ScanSummary { group, generation, end_offset, two_copy_offset: end_offset, key_count: 0 };
+            let (generation, end_offset, two_copy_offset) = (state.generation, state.end_offset, state.two_copy_offset);
+            let mut summary = ScanSummary { group, generation, end_offset, two_copy_offset, key_count: 0 };
             trial_balance.add_holds_and_credits(&state);
             for page in pages.take_pages(group) {
                 for record in page?.iter().filter(|record| state.records.is_live(record)) {

@@ -253,3 +253,27 @@ async fn channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired
     assert_eq!(Vec::from_iter(client.append(request).await.unwrap().credit_states()), [CreditState::Applied]);
     assert_eq!(get_balance(&client, group, "shop").await, Some(10));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_does_not_count_a_tail_as_the_second_replica() {
+    let shell = Shell::new(TestCluster::start(4, 1).await);
+    let client = shell.cluster.connect_client().await;
+    let append_record = async |min_copies| {
+        client
+            .append(AppendRequest { min_copies, ..AppendRequest::new([NewRecord::put("order", "paid")]) })
+            .await
+            .unwrap()
+    };
+    let get_offsets = || {
+        let output = shell.get_text("scan --all --json --timeout 60s");
+        let mut lines = output.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        let summary = lines.find(|line| line.get("key_count").is_some()).unwrap();
+        ["two_copy_offset", "end_offset"].map(|name| summary[name].as_u64().unwrap())
+    };
+    append_record(2).await;
+    wait_until("two copies", CONDITION_TIMEOUT, async || get_offsets() == [1, 1]).await.unwrap();
+    shell.cluster.inject("kill --target rack-b").await;
+    assert_eq!(append_record(1).await.copies, 1);
+    let [two_copy_offset, end_offset] = get_offsets();
+    assert!(two_copy_offset <= 1 && end_offset == 2, "{two_copy_offset}, {end_offset}");
+}
