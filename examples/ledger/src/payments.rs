@@ -87,6 +87,10 @@ impl Ledger {
             self.client.get(GetRequest { group, ..GetRequest::new([order.format_key("payment/")?]) }).await?;
         let record = reply.results.remove(0).record.with_context(|| format!("order {:?} is not captured", order.id))?;
         let capture: Capture = serde_json::from_slice(&record.value)?;
+        // An idempotency key belongs to one group, and the merchants of two orders can be in different ones.
+        let order_key = join_names("refund-order/", &[&order.payer, refund_id])?;
+        let binding = AppendRequest::new([NewRecord::put(order_key.clone(), order.id.clone())]);
+        self.execute_step(order_key, AppendRequest { group, ..binding }).await?;
         // The counter is in the merchant's group, so it commits with the debit.
         let counter = NewRecord::add_to_balance(order.format_key("refunds/")?, -amount, Some(-capture.amount));
         let request = AppendRequest {

@@ -242,3 +242,26 @@ async fn payment_goes_from_authorization_to_refund_and_settlement() {
     client.append(AppendRequest::new([NewRecord::add_to_balance("account/bob", 1, None)])).await.unwrap();
     assert!(run_ledger(&cluster, "audit").await.ends_with("= 1, expected 0"));
 }
+
+#[tokio::test]
+async fn refund_id_belongs_to_one_order_whatever_the_group_of_its_merchant() {
+    let cluster = start_without_failover(2, GROUP_COUNT, &[]).await;
+    let client = cluster.connect_client().await;
+    let ledger = Ledger::new(client.clone());
+    let find_group = |name: &str| client.get_metadata().find_group(format!("account/{name}").as_bytes());
+    let other_merchant = (0..).map(|index| format!("cafe-{index}")).find(|name| find_group(name) != find_group("shop"));
+    for (arguments, expected_text) in [
+        ("transfer --id 1 --from external --to alice --amount 400", "completed"),
+        ("authorize --order a --payer alice --amount 200", "completed"),
+        ("capture --order a --payer alice --merchant shop --amount 200", "completed"),
+        ("authorize --order b --payer alice --amount 200", "completed"),
+        (&format!("capture --order b --payer alice --merchant {} --amount 200", other_merchant.unwrap()), "completed"),
+        ("refund --order a --payer alice --id 1 --amount 100", "completed"),
+        ("refund --order b --payer alice --id 1 --amount 100", "was used for another transfer"),
+        ("balance alice", "100"),
+    ] {
+        let output = run_ledger(&cluster, arguments).await;
+        assert!(output.contains(expected_text), "{arguments}: {output}");
+        wait_for_final_balances(&ledger).await;
+    }
+}
