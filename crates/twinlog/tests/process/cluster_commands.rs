@@ -90,6 +90,10 @@ async fn nodes_change_under_load_without_a_failed_or_single_copy_write() {
     run_cluster_command(&cluster, "drain-node 3").unwrap();
     assert_refused(&cluster, "remove-node 5", "last active node");
     run_cluster_command(&cluster, "remove-node 0").unwrap();
+    // An interruption can follow the last edit.
+    run_cluster_command(&cluster, "remove-node 0").unwrap();
+    run_cluster_command(&cluster, &format!("replace-node 1 {replacement_address}")).unwrap();
+    assert_refused(&cluster, "remove-node 9", "no node with node_id 9");
     assert_eq!(run_cluster_command(&cluster, "rebalance").unwrap()["move_count"], 0);
     cluster
         .wait_for_status("the replicas and the leaders are on their nodes", |status| {

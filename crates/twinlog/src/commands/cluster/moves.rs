@@ -11,7 +11,7 @@ use twinlog_cluster::{
     ClusterEditor, ClusterStatus, MetadataChange, MoveGoal, MoveLimits, MovePlan, RequestedMove, find_needed_holder,
     summarize_reports,
 };
-use twinlog_proto::v1::{GroupPlacement, NodeInfo, NodeState};
+use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, NodeInfo, NodeState};
 
 use super::StoreArguments;
 use super::status::format_group_list;
@@ -134,7 +134,11 @@ struct Procedure {
 }
 
 impl Procedure {
-    fn new_removal(node_id: u32) -> Self {
+    fn new_removal(metadata: &ClusterMetadata, node_id: u32) -> Self {
+        let was_listed = metadata.edit_history.iter().any(|history| history.node_versions.contains_key(&node_id));
+        if was_listed && metadata.find_node(node_id).is_none() {
+            return Self::default();
+        }
         Self {
             first_changes: vec![MetadataChange::DrainNode { node_id }],
             last_changes: vec![MetadataChange::RemoveNode { node_id }],
@@ -226,18 +230,21 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
         Command::DrainNode { node_id, .. } => {
             procedure.first_changes.push(MetadataChange::DrainNode { node_id: *node_id });
         }
-        Command::RemoveNode { node_id, .. } => procedure = Procedure::new_removal(*node_id),
+        Command::RemoveNode { node_id, .. } => {
+            procedure = Procedure::new_removal(&editor.load_metadata().await?.metadata, *node_id)
+        }
         Command::ReplaceNode { node_id, address, .. } => {
             let info = editor.get_joining_nodes(slice::from_ref(address)).await?.remove(0);
             ensure!(
                 info.node_id != *node_id,
                 "the node at {address} has node_id {node_id} too; use add-node to record its new address"
             );
-            if let Some(old_node) = editor.load_metadata().await?.metadata.find_node(*node_id) {
+            let metadata = editor.load_metadata().await?.metadata;
+            if let Some(old_node) = metadata.find_node(*node_id) {
                 let (old_rack, new_rack) = (&old_node.rack, &info.rack);
                 ensure!(old_rack == new_rack, "the node at {address} is in rack {new_rack:?}, expected {old_rack:?}");
             }
-            procedure = Procedure::new_removal(*node_id);
+            procedure = Procedure::new_removal(&metadata, *node_id);
             procedure.goal.replacement_node_id = Some(info.node_id);
             procedure.first_changes.insert(0, MetadataChange::AddNode(info));
         }
