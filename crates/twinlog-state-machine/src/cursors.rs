@@ -21,6 +21,9 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// The holding cursor with which a leader keeps the records that a repair of its channels may need (X20).
+    pub const REPAIR_NAME: &str = "credits-repair";
+
     pub(crate) fn encode(self, output: &mut Vec<u8>) {
         put_varint(output, self.offset);
         put_varint(output, self.generation);
@@ -54,6 +57,11 @@ impl Cursors {
     pub fn find_lowest_holding_cursor(&self) -> Option<(&str, u64)> {
         let holding_cursors = self.iterate_cursors().filter(|(_, cursor)| cursor.is_holding);
         holding_cursors.map(|(name, cursor)| (name, cursor.offset)).min_by_key(|(_, offset)| *offset)
+    }
+
+    /// Returns the offset of the holding cursor [`Cursor::REPAIR_NAME`].
+    pub fn find_repair_offset(&self) -> Option<u64> {
+        self.0.get(Cursor::REPAIR_NAME).filter(|cursor| cursor.is_holding).map(|cursor| cursor.offset)
     }
 
     /// Returns the cursor `name`, if it exists. Fails if it is a holding one, unless `allows_holding`.
@@ -96,7 +104,10 @@ impl Cursors {
 
     fn check_capacity(&self, is_holding: bool) -> Result<(), Error> {
         let (kind, limit) = if is_holding { ("holding", MAX_HOLDING_CURSORS) } else { ("plain", MAX_PLAIN_CURSORS) };
-        if self.0.values().filter(|cursor| cursor.is_holding == is_holding).count() < limit {
+        let is_counted = |(name, cursor): &(&str, Cursor)| {
+            cursor.is_holding == is_holding && !(is_holding && *name == Cursor::REPAIR_NAME)
+        };
+        if self.iterate_cursors().filter(is_counted).count() < limit {
             return Ok(());
         }
         let message = format!("the group has reached the limit of {limit} {kind} cursors: delete an unused one");

@@ -4,8 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_cluster::{MetadataChange, MoveGoal};
+use twinlog_consensus::GroupId;
 use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
-use twinlog_proto::v1::{AppendRequest, NewRecord, RetentionPolicy, TrimRequest, call::Request};
+use twinlog_proto::v1::{AppendRequest, DeleteCursorRequest, NewRecord, RetentionPolicy, TrimRequest, call::Request};
+use twinlog_state_machine::Cursor;
 use twinlog_storage::{FileSystem, PAGE_BYTES};
 
 use crate::{Fault, Simulation, SimulationConfig, Violation, config::choose};
@@ -83,6 +85,7 @@ impl Simulation {
         }
         self.release_backup_cursors()?;
         self.delete_holding_cursor()?;
+        self.delete_repair_cursors()?;
         if self.config.seed.is_multiple_of(2) {
             self.statistics.add_count("full_disk_trims", 1);
             self.trim_all_groups()?;
@@ -92,6 +95,26 @@ impl Simulation {
             self.set_retention(retention);
         }
         Ok(true)
+    }
+
+    /// Gives up the records that leaders keep for a repair, as the runbook says for a full disk.
+    fn delete_repair_cursors(&mut self) -> Result<(), Violation> {
+        for group in self.list_groups_with_repair_cursor() {
+            let request =
+                DeleteCursorRequest { group, name: Cursor::REPAIR_NAME.into(), holding: true, no_forward: true };
+            self.execute_request(group, request.into())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the groups in which a running replica has applied the cursor [`Cursor::REPAIR_NAME`].
+    pub fn list_groups_with_repair_cursor(&self) -> Vec<u32> {
+        let has_cursor = |group: &u32| {
+            let processes = (0..self.config.node_count).filter_map(|node_id| self.get_process(node_id));
+            let mut logs = processes.filter_map(|process| process.shard.get_storage().get_log(GroupId(*group)));
+            logs.any(|log| log.get_state().get_cursors().find_repair_offset().is_some())
+        };
+        (0..self.config.group_count).filter(has_cursor).collect()
     }
 
     /// Returns the use of each limited disk, for the message of a violation.

@@ -8,6 +8,9 @@ use twinlog_state_machine::{Acknowledgement, Delivery};
 const KIND_DELIVERY: u8 = 0;
 const KIND_ACKNOWLEDGEMENT: u8 = 1;
 const KIND_REJECTION: u8 = 2;
+/// These need format version 6.
+const KIND_PROBE: u8 = 3;
+const KIND_PROBE_PASSED: u8 = 4;
 
 /// Names one attempt of a delivery. Its reply repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,13 +32,18 @@ impl AttemptTag {
     pub fn start_delivery(self, output: &mut Vec<u8>) {
         self.start_item(KIND_DELIVERY, output);
     }
+
+    pub fn encode_probe(self, output: &mut Vec<u8>) {
+        self.start_item(KIND_PROBE, output);
+    }
 }
 
-/// The answer to a delivery.
+/// The answer to a delivery or a probe.
 #[derive(Debug)]
 pub(crate) enum DeliveryReply {
     Acknowledgement(Acknowledgement),
-    /// The node cannot log entries of the destination now.
+    ProbePassed,
+    /// The node cannot log entries of the destination now, or the destination has failed a probe.
     Rejection {
         leader_hint: Option<NodeId>,
     },
@@ -48,6 +56,7 @@ impl DeliveryReply {
                 tag.start_item(KIND_ACKNOWLEDGEMENT, output);
                 acknowledgement.encode(output);
             }
+            Self::ProbePassed => tag.start_item(KIND_PROBE_PASSED, output),
             Self::Rejection { leader_hint } => {
                 tag.start_item(KIND_REJECTION, output);
                 put_varint(output, leader_hint.map_or(0, |node_id| u64::from(node_id.0) + 1));
@@ -62,6 +71,7 @@ pub(crate) struct ChannelMessage {
     pub cluster_id: u64,
     pub sender: NodeId,
     pub deliveries: Vec<(AttemptTag, Delivery)>,
+    pub probes: Vec<AttemptTag>,
     pub replies: Vec<(AttemptTag, DeliveryReply)>,
 }
 
@@ -87,7 +97,7 @@ impl ChannelMessage {
             return Err(DecodeError("the format version of a channel message is not supported"));
         }
         let (cluster_id, sender) = (decoder.read_u64()?, NodeId(decoder.read_u32()?));
-        let mut message = Self { cluster_id, sender, deliveries: Vec::new(), replies: Vec::new() };
+        let mut message = Self { cluster_id, sender, deliveries: Vec::new(), probes: Vec::new(), replies: Vec::new() };
         while !decoder.remaining.is_empty() {
             let (kind, number) = (decoder.read_u8()?, decoder.read_varint()?);
             let (source_group, destination_group) = (GroupId(read_id(&mut decoder)?), GroupId(read_id(&mut decoder)?));
@@ -97,6 +107,8 @@ impl ChannelMessage {
                 KIND_ACKNOWLEDGEMENT => {
                     message.replies.push((tag, DeliveryReply::Acknowledgement(Acknowledgement::decode(&mut decoder)?)));
                 }
+                KIND_PROBE => message.probes.push(tag),
+                KIND_PROBE_PASSED => message.replies.push((tag, DeliveryReply::ProbePassed)),
                 KIND_REJECTION => {
                     let leader_hint = read_id(&mut decoder)?.checked_sub(1).map(NodeId);
                     message.replies.push((tag, DeliveryReply::Rejection { leader_hint }));

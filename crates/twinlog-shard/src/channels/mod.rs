@@ -2,15 +2,19 @@
 
 pub(crate) mod message;
 mod router;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, LogIndex, MonotonicTime};
-use twinlog_proto::v1::{ReconcileReply, RecoveryMark};
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId, ReadRound, Term};
+use twinlog_proto::v1::{ClusterMetadata, ReconcileReply, RecoveryMark};
+use twinlog_state_machine::DeliveryKind;
 use twinlog_storage::ReadId;
 
+use self::message::AttemptTag;
 pub(crate) use self::router::{ChannelRouter, DeliveryTask};
+use self::sweep::Sweep;
 
 /// An idle node runs the timers of its groups together, at most this late.
 const TIMER_SLACK: Duration = Duration::from_millis(50);
@@ -37,11 +41,26 @@ pub(crate) struct NodeChannels {
     pub next_outbox_count_at: MonotonicTime,
     /// The marks that the leaders of new generations have yet to log.
     pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
+    pub sweep: Sweep,
+    /// For each leader with a repair cursor, its term and the last time at which a record may have relied on the cursor.
+    pub trim_holds: BTreeMap<GroupId, (Term, MonotonicTime)>,
+    /// The probes of other sweeps that wait for a proof of leadership.
+    pub pending_probes: Vec<((NodeId, AttemptTag), ReadRound)>,
     /// By leadership and fingerprint, so that a resent correction does not conflict with its uncommitted first attempt.
     correction_replies: VecDeque<((LedgerHandle, u128), LogIndex, ReconcileReply)>,
 }
 
 impl NodeChannels {
+    /// Queues the probes that the sweep is due.
+    pub fn schedule_probes(&mut self, metadata: &ClusterMetadata) {
+        while let Some(group_id) = self.sweep.take_due_probe() {
+            // No leadership owns a probe.
+            let source = LedgerHandle { group_id, number: 0 };
+            self.router
+                .add_task(metadata, DeliveryTask { source, destination_group: group_id, kind: DeliveryKind::Probe });
+        }
+    }
+
     pub fn create_handle(&mut self, group_id: GroupId) -> LedgerHandle {
         self.handle_count = self.handle_count.wrapping_add(1);
         LedgerHandle { group_id, number: self.handle_count }

@@ -200,6 +200,10 @@ impl ChannelRouter {
                 }
                 task
             }
+            DeliveryReply::ProbePassed => {
+                self.release_tasks(metadata, task?.get_destination_key());
+                task
+            }
             DeliveryReply::Rejection { leader_hint } => {
                 self.fail_attempt(metadata, task?, sender, *leader_hint);
                 None
@@ -250,9 +254,16 @@ impl ChannelRouter {
                 continue;
             }
             let (start, number) = (items.len(), self.first_attempt_number + self.attempts.len() as u64);
-            AttemptTag { number, source_group: task.source.group_id, destination_group: task.destination_group }
-                .start_delivery(&mut items);
-            if let Some(credit_count) = encode_delivery(self, task, &mut items) {
+            let tag =
+                AttemptTag { number, source_group: task.source.group_id, destination_group: task.destination_group };
+            let credit_count = if task.kind == DeliveryKind::Probe {
+                tag.encode_probe(&mut items);
+                Some(0)
+            } else {
+                tag.start_delivery(&mut items);
+                encode_delivery(self, task, &mut items)
+            };
+            if let Some(credit_count) = credit_count {
                 self.get_link(node_id).credits_in_flight += credit_count;
                 self.attempts.push_back(Some(Attempt {
                     task,

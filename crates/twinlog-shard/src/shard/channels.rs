@@ -1,19 +1,29 @@
 //! Carries credits and their acknowledgements between the groups of this node and those of all others.
 
+use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::MonotonicTime;
+use twinlog_consensus::{MonotonicTime, NodeId};
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use super::Shard;
 use super::prefetch::PREFETCH_BATCH_SIZE;
-use crate::channels::message::{ChannelMessage, DeliveryReply};
+use crate::channels::message::{AttemptTag, ChannelMessage, DeliveryReply};
+use crate::context::ShardContext;
+use crate::group::table::GroupTable;
 use crate::interface::Output;
 
-/// The period in which a node sums the outboxes of its followers.
+/// The period in which a node sums the outboxes of its followers, and its leaders check their repair cursors.
 const OUTBOX_COUNT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The hint keeps the credits of the sender on their way to the leader.
+fn reject_probe(groups: &GroupTable, context: &mut ShardContext, (node_id, tag): (NodeId, AttemptTag)) {
+    let leader = groups.get(tag.destination_group).and_then(|group| group.replica.get_leader());
+    let leader_hint = leader.map(|leader| leader.node_id);
+    context.channels.router.send_reply(node_id, tag, &DeliveryReply::Rejection { leader_hint });
+}
 
 impl Shard {
     /// Updates the share that this node reports to its peers, whose leaders then reject transfers (X9).
@@ -30,7 +40,7 @@ impl Shard {
 
     pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {
         let context = &self.context;
-        let ChannelMessage { cluster_id, sender, deliveries, mut replies } =
+        let ChannelMessage { cluster_id, sender, deliveries, probes, mut replies } =
             ChannelMessage::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
         if cluster_id != context.metadata.cluster_id {
             let message =
@@ -43,18 +53,32 @@ impl Shard {
             DeliveryReply::Acknowledgement(acknowledgement) => {
                 acknowledgement.generation >= context.metadata.get_generation(tag.destination_group.0)
             }
-            DeliveryReply::Rejection { .. } => true,
+            DeliveryReply::ProbePassed | DeliveryReply::Rejection { .. } => true,
         });
         replies.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_delivery_replies(batch));
         let context = &mut self.context;
         context.channels.router.record_message(context.now.monotonic, sender);
-        for (tag, reply) in &replies {
+        for (tag, reply) in &mut replies {
+            if let DeliveryReply::Acknowledgement(acknowledgement) = reply
+                && acknowledgement.relies_on_tail
+                && let Some(group) = self.groups.get_mut(tag.source_group)
+            {
+                group.hold_acknowledged_debits(context, acknowledgement);
+            }
             let task =
                 context.channels.router.handle_reply(context.now.monotonic, &context.metadata, (sender, *tag), reply);
             if let DeliveryReply::Acknowledgement(acknowledgement) = reply
                 && let Some(group) = self.groups.get_mut(tag.source_group)
             {
                 group.handle_acknowledgement(context, tag.destination_group, task, acknowledgement);
+            } else if task.is_some() && matches!(reply, DeliveryReply::ProbePassed) {
+                context.channels.sweep.record_passed_probe();
+            }
+        }
+        for tag in probes {
+            match self.groups.get_mut(tag.destination_group).and_then(|group| group.start_probe(context)) {
+                Some(round) => context.channels.pending_probes.push(((sender, tag), round)),
+                None => reject_probe(&self.groups, context, (sender, tag)),
             }
         }
         deliveries.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_deliveries(batch));
@@ -67,11 +91,26 @@ impl Shard {
         Ok(())
     }
 
+    /// Answers the probes whose proof of leadership has ended (X20).
+    fn answer_probes(&mut self) {
+        let context = &mut self.context;
+        for (address @ (node_id, tag), round) in mem::take(&mut context.channels.pending_probes) {
+            match self.groups.get(tag.destination_group).map_or(Some(false), |group| group.poll_probe(context, round)) {
+                None => context.channels.pending_probes.push((address, round)),
+                Some(true) => context.channels.router.send_reply(node_id, tag, &DeliveryReply::ProbePassed),
+                Some(false) => reject_probe(&self.groups, context, address),
+            }
+        }
+    }
+
     pub(super) fn handle_channel_timers(&mut self) {
         if self.context.now.monotonic >= self.context.channels.next_outbox_count_at {
             self.count_follower_outboxes();
+            self.groups.for_each_group(|group| group.release_trim_hold(&mut self.context));
         }
+        self.answer_probes();
         let context = &mut self.context;
+        context.channels.schedule_probes(&context.metadata);
         context.channels.router.handle_timers(context.now.monotonic, &context.metadata);
         while let Some((due_at, handle)) = context.channels.pop_due_timer(context.now.monotonic) {
             if let Some(group) = self.groups.get_mut(handle.group_id) {

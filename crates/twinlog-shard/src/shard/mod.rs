@@ -330,7 +330,11 @@ impl Shard {
         context.clock.set_racks(&context.metadata, context.get_node_id());
         context.peers.is_outdated = true;
         let store_id = StoreId(context.metadata.store_id);
+        let has_recovery = context.metadata.generations != previous.generations;
         self.groups.for_each_group(|group| {
+            if has_recovery {
+                group.hold_trims_after_recovery(context);
+            }
             if store_id.0 != previous.store_id {
                 group.step_replica(context, |replica, step_context| replica.set_store_id(step_context, store_id));
             }

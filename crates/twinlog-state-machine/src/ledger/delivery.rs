@@ -9,6 +9,8 @@ use crate::{ChannelPosition, CreditRef, OutboxCredit};
 pub(super) const MAX_DELIVERY_CREDIT_COUNT: usize = 256;
 /// A delivery takes no further credit once it has this size.
 pub(super) const MAX_DELIVERY_BYTES: usize = 128 << 10;
+/// Precedes the predecessor of a delivery that relies on a tail. It is no kind of a predecessor.
+const TAIL_PREFIX: u8 = 3;
 
 /// What the source knows about the credit before the first one of a delivery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,8 @@ impl Predecessor {
 pub struct Delivery {
     pub source_group: u32,
     pub source_generation: u64,
+    /// Set if the second copy of a debit is only a tail (X20). It needs format version 6.
+    pub relies_on_tail: bool,
     pub(super) predecessor: Predecessor,
     /// That of the debit of the first credit.
     pub(super) first_logical_time: u64,
@@ -71,10 +75,12 @@ impl Delivery {
     pub(super) fn encode(
         output: &mut Vec<u8>,
         source_generation: u64,
+        relies_on_tail: bool,
         predecessor: Predecessor,
         credits: &[&OutboxCredit],
     ) {
         put_varint(output, source_generation);
+        output.extend(relies_on_tail.then_some(TAIL_PREFIX));
         predecessor.encode(output);
         put_varint(output, credits[0].logical_time);
         put_varint(output, credits[credits.len() - 1].logical_time.wrapping_sub(credits[0].logical_time));
@@ -87,7 +93,10 @@ impl Delivery {
 
     /// Reads a delivery from `decoder`, whose bytes are a part of `message`.
     pub fn decode(source_group: u32, decoder: &mut Decoder<'_>, message: &Bytes) -> Result<Self, DecodeError> {
-        let (source_generation, predecessor) = (decoder.read_varint()?, Predecessor::decode(decoder)?);
+        let source_generation = decoder.read_varint()?;
+        let relies_on_tail = decoder.remaining.first() == Some(&TAIL_PREFIX);
+        decoder.remaining = &decoder.remaining[usize::from(relies_on_tail)..];
+        let predecessor = Predecessor::decode(decoder)?;
         let first_logical_time = decoder.read_varint()?;
         let last_logical_time = first_logical_time.wrapping_add(decoder.read_varint()?);
         let credit_count = decoder.read_varint()? as usize;
@@ -100,6 +109,7 @@ impl Delivery {
         Ok(Self {
             source_group,
             source_generation,
+            relies_on_tail,
             predecessor,
             first_logical_time,
             last_logical_time,
@@ -156,7 +166,7 @@ pub(super) fn get_credit_state(rejection: Option<Rejection>) -> CreditState {
 pub struct Acknowledgement {
     /// That of the delivery.
     pub(super) predecessor: Predecessor,
-    pub(super) first_sequence: u64,
+    pub first_sequence: u64,
     pub(super) credit_count: usize,
     pub(super) received: ChannelPosition,
     /// At least that of the entry which has logged `received`.
@@ -165,6 +175,8 @@ pub struct Acknowledgement {
     pub(super) rejections: Vec<(u64, Rejection)>,
     /// Set if that entry survives the loss of one disk.
     pub has_two_copies: bool,
+    /// Set if the second copy of that entry is only a tail (X20).
+    pub relies_on_tail: bool,
     /// False if `received` is none of the delivery's credits. An outdated leader must not send that.
     pub is_match: bool,
     /// Set if the leader was current at some time after the delivery had arrived.
@@ -177,7 +189,10 @@ pub struct Acknowledgement {
 impl Acknowledgement {
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.push(
-            u8::from(self.has_two_copies) | u8::from(self.is_match) << 1 | u8::from(self.is_leader_confirmed) << 2,
+            u8::from(self.has_two_copies)
+                | u8::from(self.is_match) << 1
+                | u8::from(self.is_leader_confirmed) << 2
+                | u8::from(self.relies_on_tail) << 3,
         );
         put_varint(output, self.generation);
         put_varint(output, self.term);
@@ -197,6 +212,7 @@ impl Acknowledgement {
         let flags = decoder.read_u8()?;
         Ok(Self {
             has_two_copies: flags & 1 != 0,
+            relies_on_tail: flags & 8 != 0,
             is_match: flags & 2 != 0,
             is_leader_confirmed: flags & 4 != 0,
             generation: decoder.read_varint()?,

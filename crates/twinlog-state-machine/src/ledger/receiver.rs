@@ -12,8 +12,8 @@ use super::rows::Rows;
 use super::transaction::Transaction;
 use crate::{AppliedState, ChannelPosition, CreditOrigin, RowKey, SystemRecord};
 
-/// A credit takes up to three records: its hold, its rejection and the position of its channel.
-const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 3;
+/// A credit takes up to four records: its hold, its rejection, and the old and the new position of its channel.
+const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 4;
 const _: () = assert!(MAX_DELIVERY_CREDIT_COUNT <= MAX_BATCH_CREDIT_COUNT);
 
 /// A channel for which this leader has recently logged a credit.
@@ -24,6 +24,8 @@ struct RecentChannel {
     in_doubt_until: Option<u64>,
     /// The highest logical time among the debits of those credits.
     logical_time: u64,
+    /// That of the last delivery.
+    relies_on_tail: bool,
     /// Set since the last eviction.
     is_used: bool,
 }
@@ -97,7 +99,7 @@ impl CreditReceiver {
             return Some(channel.received);
         }
         let is_new = delivery.first_logical_time > self.evicted_logical_time;
-        (is_new && self.trusts_predecessors(delivery)).then(ChannelPosition::default)
+        (is_new && !delivery.relies_on_tail && self.trusts_predecessors(delivery)).then(ChannelPosition::default)
     }
 
     /// Returns a bound on the logical time of the credits that the log may have after the channel's position, if that
@@ -182,6 +184,18 @@ impl CreditReceiver {
             .expect("the position of the channel has been looked up");
         let first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
         let in_doubt_until = self.find_doubt_bound(delivery, rows, old_position);
+        let relies_on_tail = delivery.relies_on_tail;
+        if relies_on_tail
+            && first_new_index < delivery.credit_count
+            && !self.recent_channels.get(&source_group).is_some_and(|channel| channel.relies_on_tail)
+        {
+            // A repair reads back to a position that the source has kept, and a trim may take all earlier records (X20).
+            transaction.add_system_record(SystemRecord::Received {
+                source_group,
+                position: old_position,
+                in_doubt_until,
+            });
+        }
         let (mut received, mut is_match, mut rejections) = (old_position, false, Vec::new());
         for (index, (position, credit)) in delivery.iterate_credits().enumerate() {
             let origin = CreditOrigin { source_group, sequence: position.sequence };
@@ -200,8 +214,13 @@ impl CreditReceiver {
             is_match |= position == received;
         }
         if received != old_position {
-            let channel =
-                RecentChannel { received, in_doubt_until, logical_time: delivery.last_logical_time, is_used: true };
+            let channel = RecentChannel {
+                received,
+                in_doubt_until,
+                logical_time: delivery.last_logical_time,
+                relies_on_tail,
+                is_used: true,
+            };
             self.log_position(transaction, source_group, channel);
         }
         Acknowledgement {
@@ -212,6 +231,7 @@ impl CreditReceiver {
             logical_time: 0,
             rejections,
             has_two_copies: false,
+            relies_on_tail: false,
             is_match,
             is_leader_confirmed: false,
             generation: self.generation,
@@ -238,7 +258,13 @@ impl CreditReceiver {
         let (in_doubt_until, in_doubt_count) =
             correction.log_credits(transaction).inspect_err(|_| transaction.discard_records())?;
         let logical_time = transaction.header.get_logical_time();
-        let channel = RecentChannel { received: correction.position, in_doubt_until, logical_time, is_used: true };
+        let channel = RecentChannel {
+            received: correction.position,
+            in_doubt_until,
+            logical_time,
+            relies_on_tail: false,
+            is_used: true,
+        };
         self.log_position(transaction, correction.source_group, channel);
         Ok(in_doubt_count)
     }

@@ -26,6 +26,8 @@ pub enum DeliveryKind {
     Credits = 0,
     /// Repeats the credits that the destination has acknowledged with one copy, to learn of the second.
     Confirmation = 1,
+    /// Has no credit, and asks whether the destination is paired and checked (X20). It belongs to no channel.
+    Probe = 2,
 }
 
 /// What the source has learned from an acknowledgement.
@@ -56,7 +58,7 @@ struct Channel {
     acknowledged: Option<ChannelPosition>,
     /// Set once a delivery has not continued the destination's position. All further ones name their predecessor.
     names_predecessor: bool,
-    /// For each [`DeliveryKind`], set while the caller has such a delivery queued or in flight.
+    /// For each [`DeliveryKind`] with credits, set while the caller has such a delivery queued or in flight.
     is_scheduled: [bool; 2],
 }
 
@@ -167,12 +169,13 @@ impl CreditSender {
 
     /// Appends a scheduled [`Delivery`] to `output`, and returns the number of its credits. Returns `None` if there is
     /// nothing to send. `max_term` bounds the terms of all acknowledgements of the channel, also those to earlier leaders.
-    /// Without it, the delivery names its predecessor.
+    /// Without it, the delivery names its predecessor. The debits after `two_copy_index` rely on a tail.
     pub fn encode_delivery(
         &mut self,
         ledger: &LedgerState,
         (destination_group, kind): (u32, DeliveryKind),
         max_term: Option<u64>,
+        two_copy_index: LogIndex,
         output: &mut Vec<u8>,
     ) -> Option<usize> {
         let channel = self.channels.get_mut(&destination_group)?;
@@ -202,7 +205,8 @@ impl CreditSender {
             (None, Some(position)) if names_predecessor => Predecessor::Acknowledged(position),
             (None, _) => Predecessor::Unnamed { max_term: max_term.unwrap_or(u64::MAX) },
         };
-        Delivery::encode(output, self.generation, predecessor, &credits);
+        let relies_on_tail = credits.last().is_some_and(|credit| credit.index > two_copy_index);
+        Delivery::encode(output, self.generation, relies_on_tail, predecessor, &credits);
         Some(credits.len())
     }
 
@@ -371,6 +375,7 @@ impl Channel {
         match kind {
             DeliveryKind::Credits => self.single_copy_count..self.pending_sequences.len(),
             DeliveryKind::Confirmation => 0..self.single_copy_count,
+            DeliveryKind::Probe => 0..0,
         }
     }
 }

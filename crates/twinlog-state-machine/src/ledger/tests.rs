@@ -297,7 +297,13 @@ impl TestSource {
 
     fn create_delivery(&mut self, kind: DeliveryKind) -> Option<Delivery> {
         let mut output = Vec::new();
-        self.sender.encode_delivery(self.state.get_ledger(), (7, kind), Some(MAX_TERM), &mut output)?;
+        self.sender.encode_delivery(
+            self.state.get_ledger(),
+            (7, kind),
+            Some(MAX_TERM),
+            LogIndex(u64::MAX),
+            &mut output,
+        )?;
         let message = Bytes::from(output);
         Some(Delivery::decode(0, &mut Decoder::new(&message), &message).unwrap())
     }
@@ -316,6 +322,7 @@ impl TestSource {
             logical_time: 0,
             rejections: Vec::new(),
             has_two_copies,
+            relies_on_tail: false,
             is_match: true,
             is_leader_confirmed: true,
             generation: 1,

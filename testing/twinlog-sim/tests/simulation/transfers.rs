@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use twinlog_cluster::RepairScope;
 use twinlog_proto::v1::{
-    AppendRequest, Credit, CreditState, ErrorCode, NewRecord, Payer, TrimRequest, call::Request,
+    AppendRequest, Credit, CreditState, ErrorCode, ListCreditsRequest, NewRecord, Payer, TrimRequest, call::Request,
     call_reply::Result as CallResult,
 };
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
@@ -327,6 +327,88 @@ fn lose_entries_of_group(
     }
     lose_rack_while_node_is_down(&mut simulation, |simulation| run_transfers(simulation, other))?;
     Ok((simulation, other))
+}
+
+/// Returns the error of a trim of `group` to `before_offset`, or to its end.
+fn trim_group(
+    simulation: &mut Simulation,
+    group: u32,
+    before_offset: Option<u64>,
+) -> Result<Option<ErrorCode>, Violation> {
+    let request = ListCreditsRequest { group, ..Default::default() };
+    let Some(CallResult::ListCredits(list)) = simulation.execute_request(group, request.into())? else {
+        panic!("group {group} is unavailable")
+    };
+    let (before_offset, generation) = (before_offset.unwrap_or(list.end_offset), list.header.unwrap().generation);
+    let request = TrimRequest { group, before_offset, generation, no_forward: true };
+    Ok(match simulation.execute_request(group, request.into())? {
+        Some(CallResult::Trim(_)) => None,
+        Some(CallResult::Error(error)) => Some(error.code()),
+        result => panic!("the result of a trim is {result:?}"),
+    })
+}
+
+#[test]
+fn trims_keep_the_records_that_a_repair_needs_until_it_has_ended() -> TestResult {
+    for is_debit_lost in [true, false] {
+        let (mut simulation, other) = lose_entries_of_group(false, |simulation, other| {
+            let (source, destination) = if is_debit_lost { (0, other) } else { (other, 0) };
+            assert_eq!(execute_transfer(simulation, source, destination)?, Ok(CreditState::Applied));
+            simulation.run_for(3 * SECOND)?;
+            assert_eq!(trim_group(simulation, other, None)?, Some(ErrorCode::HeldByCursor));
+            // Each of the two earlier transfers has three records.
+            assert_eq!(trim_group(simulation, other, Some(6))?, None);
+            Ok(())
+        })?;
+        assert_eq!(trim_group(&mut simulation, other, None)?, Some(ErrorCode::HeldByCursor));
+        let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+        let [channel] = &plan.channels[..] else { panic!("the plan is {plan:?}") };
+        assert_eq!([channel.reversals.len(), channel.replays.len()], [is_debit_lost, !is_debit_lost].map(usize::from));
+        // The rest of a source's log does not prove that the trim has taken no debit.
+        assert_eq!((channel.is_complete, channel.is_in_doubt), (is_debit_lost, false));
+        simulation.execute_channel_repair(&plan, usize::MAX)?.unwrap();
+        simulation.run_for(2 * SECOND)?;
+        assert_eq!(trim_group(&mut simulation, other, None)?, None);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn repair_cursors_outlast_a_failover_and_end_once_every_group_is_paired() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let other = find_group_outside(&simulation, 4, [NODE_A, 1]);
+    let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
+    simulation.inject_fault(Fault::Stop { node_id: simulation.find_pair(other).unwrap()[0] }, SECOND);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.list_groups_with_repair_cursor(), [other]);
+    simulation.end_fault(kill);
+    wait_until_paired(&mut simulation)?;
+    simulation.run_until("the cursor is deleted", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.list_groups_with_repair_cursor().is_empty())
+    })?;
+    simulation.finish()
+}
+
+#[test]
+fn credit_whose_debit_is_trimmed_stays_pending_while_its_outcome_relies_on_a_tail() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 6, 18, 0.0))?;
+    let pair = simulation.find_pair(0).unwrap();
+    let source = find_group_outside(&simulation, 18, pair);
+    simulation.start_fault(Fault::Kill { node_id: pair[1] });
+    simulation.run_for(2 * SECOND)?;
+    let kill = simulation.start_fault(Fault::Kill { node_id: pair[0] });
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
+    assert_eq!(trim_group(&mut simulation, source, None)?, None);
+    simulation.end_fault(kill);
+    simulation.run_for(10 * SECOND)?;
+    let pending_count: u64 =
+        simulation.list_transfer_statuses()?.iter().map(|status| status.pending_credit_count).sum();
+    assert_eq!((simulation.count_credits_in_transit(), pending_count), (0, 1));
+    simulation.finish()
 }
 
 #[test]

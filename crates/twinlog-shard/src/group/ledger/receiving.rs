@@ -187,6 +187,14 @@ impl Group {
             is_source_outdated(&context.metadata, delivery.source_group, delivery.source_generation)
                 || (has_repairable_loss && receiver.awaits_repair(delivery, &rows))
         });
+        if inbox.iterate_batch().any(|delivery| delivery.relies_on_tail) {
+            let next_offset = leader.state.get_next_offset();
+            if self.hold_trims_for_repair(context, next_offset).is_none() {
+                self.end_ledger(context);
+                self.resume_ledger(context);
+                return Poll::Ready(());
+            }
+        }
         let acknowledgements = self.log_transaction(context, &rows, |ledger, _, transaction| {
             ledger.receiver.apply_deliveries(transaction, ledger.inbox.iterate_batch())
         });
@@ -216,7 +224,8 @@ impl Group {
             && pending.read_round.is_none_or(|round| self.replica.get_read_status(round) == ReadStatus::Confirmed)
         {
             let entry = EntryLocation { is_new: true, ..pending.required_index.into() };
-            let has_two_copies = self.get_replication_state(context).is_protected(entry);
+            let replication = self.get_replication_state(context);
+            let has_two_copies = replication.is_protected(entry);
             if !has_two_copies && self.expects_two_copies(context) {
                 return;
             }
@@ -224,6 +233,7 @@ impl Group {
             let Some(pending) = ledger.acknowledgements.pop_front() else { return };
             let PendingAcknowledgement { address: (node_id, tag), mut acknowledgement, .. } = pending;
             acknowledgement.has_two_copies = has_two_copies;
+            acknowledgement.relies_on_tail = has_two_copies && !replication.has_two_copies(entry);
             context.channels.router.send_reply(node_id, tag, &DeliveryReply::Acknowledgement(acknowledgement));
         }
     }

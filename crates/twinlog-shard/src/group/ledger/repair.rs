@@ -1,5 +1,7 @@
 //! Marks a group after a forced recovery, and logs the corrections of its channels (X11).
 
+mod trim_hold;
+
 use std::task::Poll;
 
 use twinlog_consensus::LogIndex;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::MAX_CREDITS;
 use twinlog_proto::v1::{self as api, CreditState, ErrorCode};
 use twinlog_state_machine::{Acknowledgement, AcknowledgementEffect, DeliveryKind, RowKey, Rows, Transfer};
@@ -146,7 +147,9 @@ impl Group {
         let (state, group) = (self.leader_state.as_ref()?.state.get_ledger(), task.destination_group.0);
         let max_term = router.find_max_term(task.destination_group, ledger.inherited_at);
         let max_term = max_term.filter(|_| metadata.get_generation(group) == 1);
-        ledger.sender.encode_delivery(state, (group, task.kind), max_term, output)
+        let marks_tails = metadata.allows_format_version(ClusterVersion::V6);
+        let two_copy_index = if marks_tails { self.replica.get_two_copy_index() } else { LogIndex(u64::MAX) };
+        ledger.sender.encode_delivery(state, (group, task.kind), max_term, two_copy_index, output)
     }
 
     /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.

@@ -1,0 +1,91 @@
+//! Keeps trims away from the records that a repair of the channels may need (X20).
+
+use twinlog_consensus::{ReadRound, ReadStatus};
+use twinlog_core::ClusterVersion;
+use twinlog_state_machine::{Acknowledgement, Cursor};
+
+use crate::calls::EntryLocation;
+use crate::context::ShardContext;
+use crate::group::Group;
+
+impl Group {
+    /// Keeps the records from `offset` on until a later sweep has ended. Returns `None` if the replica accepts no command.
+    pub(in crate::group) fn hold_trims_for_repair(&mut self, context: &mut ShardContext, offset: u64) -> Option<()> {
+        if self.leader_state.as_ref()?.state.get_cursors().find_repair_offset().is_none_or(|held| offset < held) {
+            let cursor = Cursor { offset, generation: self.get_generation(context).0, is_holding: true };
+            self.log_repair_cursor(context, Some(cursor))?;
+        }
+        context.channels.trim_holds.insert(self.id, (self.replica.get_epoch().term, context.now.monotonic));
+        Some(())
+    }
+
+    fn log_repair_cursor(&mut self, context: &mut ShardContext, cursor: Option<Cursor>) -> Option<()> {
+        let command = context.encoder.encode_cursor_change(Cursor::REPAIR_NAME, cursor);
+        self.append_untimed_command(context, command).map(drop)
+    }
+
+    /// Keeps the whole log of a leader with transfers, because a forced recovery may have lost any record of a channel.
+    pub fn hold_trims_after_recovery(&mut self, context: &mut ShardContext) {
+        if let Some(leader) = self.leader_state.as_ref().filter(|leader| leader.state.has_ledger())
+            && context.get_format_version() >= ClusterVersion::V6
+        {
+            self.hold_trims_for_repair(context, leader.state.get_start_offset());
+        }
+    }
+
+    /// Keeps the debits of an `acknowledgement` that relies on a tail. If one is trimmed already, the acknowledgement
+    /// counts as one of a single copy, so that the outbox keeps the credit.
+    pub fn hold_acknowledged_debits(&mut self, context: &mut ShardContext, acknowledgement: &mut Acknowledgement) {
+        let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return };
+        let (ledger, sequence) = (state.get_ledger(), acknowledgement.first_sequence);
+        if ledger.find_credit(sequence).is_some() && context.get_format_version() >= ClusterVersion::V6 {
+            // One cursor then serves all pending credits, in whichever order they are acknowledged.
+            let offset = ledger.get_outbox()[0].sequence.max(state.get_start_offset());
+            acknowledgement.has_two_copies &= offset <= sequence
+                && self.can_serve_calls(context)
+                && self.hold_trims_for_repair(context, offset).is_some();
+        }
+    }
+
+    /// Deletes the cursor of a leader after a sweep that has started since its last use, or requests such a sweep.
+    pub fn release_trim_hold(&mut self, context: &mut ShardContext) {
+        if self.leader_state.as_ref().is_none_or(|leader| leader.state.get_cursors().find_repair_offset().is_none()) {
+            context.channels.trim_holds.remove(&self.id);
+            return;
+        }
+        // An earlier leader may have used the cursor until this one was elected.
+        let new_use = (self.replica.get_epoch().term, context.now.monotonic);
+        let last_use = context.channels.trim_holds.entry(self.id).or_insert(new_use);
+        if last_use.0 != new_use.0 {
+            *last_use = new_use;
+        }
+        if context.channels.sweep.has_ended_sweep_after(last_use.1) && self.can_serve_calls(context) {
+            self.log_repair_cursor(context, None);
+        } else if self.is_paired_and_checked(context) {
+            context.channels.sweep.start_sweep(context.now.monotonic, context.metadata.groups.len() as u32);
+        }
+    }
+
+    /// Returns whether this replica leads, both replicas have all committed entries, and no repair is due.
+    fn is_paired_and_checked(&self, context: &ShardContext) -> bool {
+        let entry = EntryLocation { is_new: true, ..self.replica.get_commit_index().into() };
+        self.leader_state.is_some()
+            && !self.is_solo()
+            && !self.is_locked_for_restore()
+            && self.get_replication_state(context).has_two_copies(entry)
+            && self.find_recovery_mark(context).is_none_or(|mark| mark.checked)
+    }
+
+    /// Starts the proof of leadership for the probe of a sweep, unless the group cannot pass it now.
+    pub fn start_probe(&mut self, context: &mut ShardContext) -> Option<ReadRound> {
+        let round = self.is_paired_and_checked(context).then(|| self.replica.start_read().ok())??;
+        self.mark_ready(context);
+        Some(round)
+    }
+
+    /// Returns whether the group passes the probe of `round`, or `None` while the proof is pending.
+    pub fn poll_probe(&self, context: &ShardContext, round: ReadRound) -> Option<bool> {
+        let (status, is_passed) = (self.replica.get_read_status(round), self.is_paired_and_checked(context));
+        (status != ReadStatus::Pending || !is_passed).then_some(status == ReadStatus::Confirmed && is_passed)
+    }
+}
