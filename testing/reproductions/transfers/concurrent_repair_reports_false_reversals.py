@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: plan_that_overlaps_another_repair_reverses_no_later_credit
 """A repair that runs beside another one reports valid payments as reversed, although nothing reverses them.
 
 Steps, with 4 nodes, 2 groups and default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credit_sees_the_uncommitted_balance_that_replaces_a_large_value
 """A credit to a valid account is rejected, because the value that the account's key had before was larger than 16 KiB.
 
 Steps, with 2 nodes, 2 groups and default settings. No fault is injected. For each of 200 keys of group 0:

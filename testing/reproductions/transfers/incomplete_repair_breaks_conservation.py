@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: trims_keep_the_records_that_a_repair_needs_until_it_has_ended
 """After a trim of the payee's group, no repair can restore the trial balance that a forced recovery has broken.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: queued_credit_is_not_logged_after_a_recovery_of_its_source
 """A credit that waits for a disk read during a forced recovery of its source is applied after the repair.
 
 Steps, with 4 nodes and 2 groups. `storage.checkpoint_mb` only shortens the setup:

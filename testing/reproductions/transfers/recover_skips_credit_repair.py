@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: recovery_fails_until_its_repair_succeeds_and_a_repeated_one_resumes_that
 """`cluster recover` exits with 0 without its repair while an unrelated group has no leader, and nothing runs the repair later.
 
 Steps, on 6 nodes with default settings. Group N is on nodes 2N and 2N + 1:

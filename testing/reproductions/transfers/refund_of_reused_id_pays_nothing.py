@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: rejected_credit_of_a_later_generation_gets_an_id_that_no_earlier_one_had
 """`credits refund` reports success and pays nothing, or always fails, if a forced recovery has reused the credit's ID.
 
 Steps, with 4 nodes, 2 groups and default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

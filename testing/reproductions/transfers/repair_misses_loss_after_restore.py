@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: generation_exceeds_the_restored_one_that_any_group_reports
 """The repair finds no disagreement, and money is created, if the restore of the cluster ran on a clock that was ahead.
 
 Steps, with 4 nodes, 2 groups and default settings:

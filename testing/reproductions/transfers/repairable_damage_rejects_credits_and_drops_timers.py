@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credits_wait_for_a_peer_that_has_the_lost_balances
 """While its intact peer is down, a leader with a corrupt block rejects valid credits, and deletes the timer of an open hold.
 
 Steps, with 4 nodes and 2 groups. storage.checkpoint_mb=4 only shortens the first step:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: recovery_fails_until_its_repair_succeeds_and_a_repeated_one_resumes_that
 """If `cluster recover` is interrupted after its last group is recovered, the documented rerun does not repair the credits.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

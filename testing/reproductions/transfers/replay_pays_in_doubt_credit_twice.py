@@ -1,9 +1,9 @@
-# Expected failure: the bug is open.
+# Covered by: replay_of_a_credit_that_an_earlier_correction_has_declared_in_doubt_becomes_a_hold
 """A second repair replays an in-doubt credit as a payment, so the payee receives it twice.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
 1. Alice pays Bob 100. Kill node 1, the leader of group 0, before it settles the credit. Pay Carol 7 through node 0.
-2. Rack a loses its disks. Recover group 0 with --skip-repair, and trim group 1.
+2. Rack a loses its disks. Recover group 0 with --skip-repair. Delete the repair's cursor, and trim group 1.
 3. While the two pairs cannot reach each other, repair with --accept-incomplete. The plan warns that the credit is in doubt.
 4. Kill node 3, and end the cut. The pending credit becomes an in-doubt hold on node 2.
 5. Rack a loses its disks again. Recover group 1, which repairs the channel. --control only starts node 3 instead.
@@ -40,6 +40,7 @@ with LedgerCluster(2) as cluster:
     cluster.lose_rack_a()
     cluster.run_step("cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", "--skip-repair")
     cluster.wait_until_paired()
+    cluster.run_command("cursor", "delete", "credits-repair", "--holding")
     cluster.trim_to_end(1)
 
     cut_ids = [cut_link(source_id, destination_id) for source_id in (0, 1) for destination_id in (2, 3)]

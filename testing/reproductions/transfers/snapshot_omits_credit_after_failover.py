@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: merged_credit_pages_have_the_first_end_offset_and_the_highest_logical_time
 """A snapshot omits a credit, and has a wrong trial balance, if a leader fails between two pages of `ListCredits`.
 
 Steps, with 6 nodes, 3 groups and default settings. Group G is on the nodes 2G and 2G + 1:

@@ -63,6 +63,7 @@ impl Group {
             role: role.into(),
             state: state.into(),
             generation: status.generation.0,
+            restored_generation: log.get_state().get_restore_state().source.map_or(0, |source| source.generation),
             term: status.epoch.term.0,
             subterm: status.epoch.subterm.0,
             last_index: log.get_last_index().0,

@@ -9,7 +9,9 @@ use twinlog_proto::v1::{
     admin_client::AdminClient as AdminStub,
 };
 
-use super::{RecoveryPlan, RecoveryRequest, ReplicaExtent, plan_group_recovery, plan_recovery};
+use super::{
+    RecoveryPlan, RecoveryRequest, ReplicaExtent, find_restored_generation, plan_group_recovery, plan_recovery,
+};
 use crate::{
     AdminClient, ClusterError, NodeFault, NodeReports,
     reports::{GroupReplicas, copies::CopyIndex, describe_wait, find_leader, index_replicas},
@@ -458,7 +460,9 @@ fn replan_recovery(
         return None;
     }
     let copy_index = CopyIndex::new(metadata, reports);
-    let next_plan = plan_group_recovery(metadata, reports, &copy_index, request, plan.group, replicas).ok()?;
+    let restored_generation = find_restored_generation(reports);
+    let next_plan =
+        plan_group_recovery(metadata, reports, &copy_index, request, restored_generation, plan.group, replicas).ok()?;
     let is_accepted = get_loss(&next_plan) == get_loss(plan)
         && keeps_tails(plan, &next_plan)
         && next_plan.check_holders(request).is_ok();

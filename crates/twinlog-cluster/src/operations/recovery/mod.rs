@@ -302,6 +302,7 @@ pub fn plan_recovery(
     }
     let replicas_by_group = index_replicas(metadata, reports);
     let copy_index = CopyIndex::new(metadata, reports);
+    let restored_generation = find_restored_generation(reports);
     let plan_group = |&group: &u32| {
         let unknown_group = ClusterError::UnknownGroup { group, group_count: metadata.get_group_count() };
         plan_group_recovery(
@@ -309,6 +310,7 @@ pub fn plan_recovery(
             reports,
             &copy_index,
             request,
+            restored_generation,
             group,
             replicas_by_group.get(group as usize).ok_or(unknown_group)?,
         )
@@ -316,11 +318,19 @@ pub fn plan_recovery(
     request.groups.iter().map(plan_group).collect()
 }
 
+/// Returns the generation that a restore has given all groups, or 0. Clients and channels see it instead of a lower one of
+/// a replica, and the kept replica may have lost it.
+fn find_restored_generation(reports: &NodeReports) -> u64 {
+    let replicas = reports.values().flatten().flat_map(|status| &status.replicas);
+    replicas.map(|replica| replica.restored_generation).max().unwrap_or(0)
+}
+
 fn plan_group_recovery(
     metadata: &ClusterMetadata,
     reports: &NodeReports,
     copy_index: &CopyIndex,
     request: &RecoveryRequest,
+    restored_generation: u64,
     group: u32,
     replicas: &GroupReplicas,
 ) -> Result<RecoveryPlan, ClusterError> {
@@ -388,7 +398,7 @@ fn plan_group_recovery(
         has_unrepaired_damage: kept_status.is_some_and(|replica| replica.damaged),
         lost_offsets: lost_ranges.map(|range| range.start_offset..range.end_offset).collect(),
         previous_generation: last_generation,
-        new_generation: choose_generation(last_generation, request.unix_ms),
+        new_generation: choose_generation(last_generation.max(restored_generation), request.unix_ms),
         kept_replica,
         retired_replicas: extents
             .filter(|extent| Some(*extent) != kept_replica)
@@ -722,6 +732,15 @@ mod tests {
             assert!(generations[0] > recorded_generation, "{generations:?}");
             assert!(generations.is_sorted_by(|first, second| first < second), "{generations:?}");
         }
+    }
+
+    #[test]
+    fn generation_exceeds_the_restored_one_that_any_group_reports() {
+        let (metadata, restored_generation) = (create_metadata(1, 2), 1 << 50);
+        let mut reports = create_leaderless_reports(&metadata);
+        get_node(&mut reports, 1).replicas[1].restored_generation = restored_generation;
+        let request = RecoveryRequest { groups: vec![0], keep_node_id: 0, stopped_node_ids: [].into(), unix_ms: 5 };
+        assert!(plan_recovery(&metadata, &reports, &request).unwrap()[0].new_generation > restored_generation);
     }
 
     #[test]
