@@ -78,7 +78,8 @@ impl ReplicationSet {
         self.to_pair().contains(replica_id)
     }
 
-    pub(crate) fn to_pair(self) -> Pair {
+    /// Returns the members. A single one occurs twice.
+    pub fn to_pair(self) -> Pair {
         match self {
             Self::Both(pair) => pair,
             Self::Alone(replica_id) => Pair::new(replica_id, replica_id),

@@ -176,13 +176,16 @@ fn sealed_tail_is_returned_in_parts() {
 }
 
 #[test]
-fn tail_is_deleted_only_for_a_later_register_of_its_group() {
+fn tail_is_deleted_only_for_a_later_register_of_its_group_and_generation() {
     let initial = Register::new_initial(StoreId(1), Pair::new(LEADER.replica_id, PEER.replica_id));
     let recovered = Register { generation: Generation(2), ..initial };
+    let later = Register { last_epoch: Epoch { subterm: Subterm(2), ..EPOCH }, ..initial };
     for (group_id, register, expected_count) in [
         (KEY.group_id, &Register { last_epoch: EPOCH, ..initial }, 1),
         (GroupId(8), &recovered, 1),
-        (KEY.group_id, &recovered, 0),
+        (KEY.group_id, &recovered, 1),
+        (GroupId(8), &later, 1),
+        (KEY.group_id, &later, 0),
     ] {
         let mut holder = TestHolder::start().holder;
         call_with_context(true, false, |context| holder.handle_register(context, group_id, register));

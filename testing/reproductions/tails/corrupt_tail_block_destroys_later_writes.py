@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: export_of_a_tail_skips_only_its_corrupt_block
 """One corrupt block of a tail makes a recovery drop every later protected write, which the holder then deletes.
 
 Steps, on 4 nodes with one group and default settings:

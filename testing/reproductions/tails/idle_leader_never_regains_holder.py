@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: idle_leader_regains_a_holder
 """A solo leader that has lost its holder takes none again without a client call, so its credits stay pending.
 
 Steps, on 4 nodes with 4 groups and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: file_check_reports_only_the_tail_that_has_a_part_in_a_missing_file
 """The file check omits tail files. A holder that lacks one keeps protecting new writes, which a recovery cannot reach.
 
 Steps, on 4 nodes with one group and default settings:

@@ -1,9 +1,9 @@
-# Expected failure: the bug is open.
+# Covered by: tail_stays_as_an_archive_unless_the_forced_recovery_has_appended_it
 """A holder that has missed a forced recovery deletes the only copy of acknowledged records, and `dump` never shows it.
 
 1. Kill node 1. Group 0 acknowledges a record on node 0, with `tail_protected`.
 2. Node 0 loses its disk, and the holder is stopped with its disk intact. --control leaves the holder running.
-3. Start node 1, and run a forced recovery of group 0.
+3. Start node 1, and run a forced recovery of group 0 that gives up both disks.
 4. The holder's disk turns up. Run `twinlog dump` on it, as step 5 of the forced recovery says.
 5. Start the holder, wait until it holds no tail, stop it, and run `twinlog dump --archived`.
 
@@ -37,6 +37,8 @@ with PaymentCluster(node_count=6) as cluster:
     cluster.start_node(1)
     time.sleep(4)
     flags = ["--group", 0, "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss"]
+    if not IS_CONTROL:
+        flags += ["--stopped-node", holder_id]
     assert cluster.run_cluster_command("recover", *flags, uses_store=False).returncode == 0
     if VALUE.decode() in cluster.run_command("read", "--group", 0).stdout:
         report_result("the record can be read", "group 0 has the record", True)

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: tail_repairs_a_corrupt_survivor
 """One corrupt block on a survivor loses tail_protected writes. No repair asks the holder, which then deletes its copy.
 
 Steps, on 4 nodes with one group and default settings:

@@ -307,7 +307,7 @@ impl World {
             }),
             HolderAction::SetSpace(space) => self.get_holder_mut(index).space = space,
             HolderAction::RequestDeletion(node) => {
-                if let Some(request) = self.nodes[node].replica.as_ref().and_then(Replica::build_tail_deletion) {
+                for request in self.list_deletion_requests(node, index) {
                     self.send_payload(node, index, Payload::TailRequest(request));
                 }
             }
@@ -335,6 +335,17 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Returns the replica's own request to the holder at `index`, and its answers to the queries of that holder.
+    fn list_deletion_requests(&self, node: NodeIndex, index: NodeIndex) -> Vec<TailRequest> {
+        let Some(replica) = &self.nodes[node].replica else { return Vec::new() };
+        let end =
+            TailKey { group_id: GROUP_ID, tail_id: self.get_register().map(TailId::from_register).unwrap_or_default() };
+        let tails = self.get_holder(index).holder.iterate_tails_before(end);
+        let answers =
+            tails.filter_map(|tail| replica.approve_tail_deletion(tail.key.tail_id, tail.stored.get_last_position()));
+        replica.build_tail_deletion().into_iter().chain(answers).collect()
     }
 
     pub(crate) fn deliver_tail_request(&mut self, index: NodeIndex, sender: ProcessId, request: TailRequest) {

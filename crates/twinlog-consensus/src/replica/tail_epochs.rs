@@ -111,11 +111,26 @@ impl Replica {
     /// Builds the request that makes a holder delete the tails which the replica knows to be obsolete (T8).
     pub fn build_tail_deletion(&self) -> Option<TailRequest> {
         let (_, rank) = self.hard_state.newest_register.filter(|(store_id, _)| *store_id == self.config.store_id)?;
-        let protected_index = self.get_two_copy_index().max(self.get_tail_index());
-        let includes_retained =
-            self.leadership.as_ref().is_some_and(|leadership| protected_index >= leadership.epoch_start_index);
+        let includes_retained = self.are_earlier_epochs_protected();
         let tail_id = TailId { generation: rank.generation, epoch: rank.last_epoch };
         Some(TailRequest { tail_id, body: TailRequestBody::DeleteEarlierTails { includes_retained } })
+    }
+
+    /// Builds the answer to a holder whose tail `tail_id` ends at `last`, if this leader's log has every committed entry
+    /// of that tail on two disks (T8).
+    pub fn approve_tail_deletion(&self, tail_id: TailId, last: LogPosition) -> Option<TailRequest> {
+        // A forced recovery has kept that generation only up to the end of its last run.
+        let mut run_ends = self.log.get_runs().iter().rev().zip(self.log.iterate_run_ends());
+        let is_in_log = tail_id.generation == self.hard_state.generation
+            || run_ends.find(|(run, _)| run.start.generation == tail_id.generation).is_some_and(|(_, end)| end >= last);
+        (is_in_log && tail_id < self.get_own_tail_id() && self.are_earlier_epochs_protected())
+            .then_some(TailRequest { tail_id, body: TailRequestBody::Delete { last } })
+    }
+
+    /// Returns whether the replica leads, and the peer's log and the current tail reach its epoch.
+    fn are_earlier_epochs_protected(&self) -> bool {
+        let protected_index = self.get_two_copy_index().max(self.get_tail_index());
+        self.leadership.as_ref().is_some_and(|leadership| protected_index >= leadership.epoch_start_index)
     }
 
     /// Builds the next append for the holder, which the caller must send. `entries` start at `next_index`, and need not
@@ -250,6 +265,8 @@ impl Replica {
                 let request = Box::new(TailRequest::new_seal(reply.tail_id));
                 context.outputs.push(Output::SendToHolder { holder: sender.replica_id, request });
             }
+            // The caller answers it, because only storage knows whether a repair needs the tail.
+            TailReplyBody::DeletionQuery { .. } => {}
             _ if !is_own_tail => context.report_stale_message(),
             TailReplyBody::Acknowledge(acknowledgement) => {
                 replica.handle_tail_acknowledgement(context, acknowledgement)

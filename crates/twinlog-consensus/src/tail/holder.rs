@@ -264,6 +264,11 @@ impl Holder {
             TailRequestBody::DeleteEarlierTails { includes_retained } => {
                 self.delete_tails_before(context, key, includes_retained)
             }
+            TailRequestBody::Delete { last } => {
+                if self.get_tail(key).is_some_and(|tail| tail.stored.get_last_position() == last) {
+                    self.delete_tail(context, key);
+                }
+            }
             TailRequestBody::Backfill { peer_index, previous, entries } => {
                 self.handle_backfill(context, sender, key, peer_index, previous, entries)
             }

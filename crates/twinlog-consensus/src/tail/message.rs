@@ -49,6 +49,10 @@ pub enum TailRequestBody {
         #[serde(deserialize_with = "deserialize_entries")]
         entries: Entries,
     },
+    /// From version 6: answers a [`TailReplyBody::DeletionQuery`] with its `last`. Two disks have the tail's committed entries.
+    Delete {
+        last: LogPosition,
+    },
 }
 
 /// Entries, a read round or the release from the leader of a tail epoch. `entries` may be empty.
@@ -88,6 +92,10 @@ pub enum TailReplyBody {
     Sealed(Box<SealedTail>),
     /// Another replica asks for the tail. A recipient that no longer leads answers with [`TailRequest::new_seal`] (T3).
     SealRequested,
+    /// From version 6: no register can name the tail, which ends at `last`. The holder keeps it until a leader answers (T8).
+    DeletionQuery {
+        last: LogPosition,
+    },
 }
 
 /// The durable state of an open tail.

@@ -114,6 +114,11 @@ impl StoredTail {
         self.last
     }
 
+    /// Returns whether any entry is a command. The others only start epochs.
+    pub fn has_command_entries(&self) -> bool {
+        self.last.index.0 - self.base.index.0 > self.epoch_ends.len() as u64
+    }
+
     /// Returns the position from the base to the last one that is nearest to `index`.
     pub fn find_nearest_position(&self, index: LogIndex) -> LogPosition {
         let index = index.max(self.base.index).min(self.last.index);

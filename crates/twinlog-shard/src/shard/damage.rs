@@ -33,6 +33,9 @@ impl Shard {
         if context.storage.has_detached_entries(group_id) {
             group.reattach_entries(context, &sources);
         }
+        let is_connected = |node_id: &NodeId| context.peers.get_healthy_replica(*node_id).is_some();
+        let holder_node_ids = group.list_holder_node_ids().filter(is_connected).collect();
+        context.storage.set_repair_holders(group_id, holder_node_ids);
         context.storage.start_repair(group_id, &sources);
         let now = context.now.monotonic;
         for (node_id, health) in context.storage.list_outdated_rejections(group_id) {

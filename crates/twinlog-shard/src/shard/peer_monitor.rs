@@ -127,7 +127,7 @@ impl Shard {
         node_ids.extend(self.groups.list_groups().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
         node_ids
             .extend(self.groups.list_groups().filter_map(|group| Some(group.replica.get_awaited_holder()?.node_id)));
-        node_ids.extend(context.holder_candidates.list_node_ids());
+        node_ids.extend(context.holder_candidates.list_node_ids().chain(context.holder.list_queried_node_ids()));
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
             context.add_peer(node_id, grace);

@@ -44,7 +44,8 @@ impl Shard {
             let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
         };
-        let archive_hashes = context.storage.hash_quarantined_replicas();
+        let archived_tails = self.list_archived_tails();
+        let archive_hashes = context.storage.hash_archives(&archived_tails);
         let mut held_tail_groups: Vec<_> = self.get_holder().iterate_tails().map(|tail| tail.key.group_id.0).collect();
         held_tail_groups.dedup();
         let mut status = api::NodeStatus {
@@ -66,7 +67,8 @@ impl Shard {
                 full: context.storage.get_pressure().is_disk_full,
                 spare_bytes: context.storage.get_usable_disk_bytes(),
                 refused_replica_count: context.storage.count_replicas_without_space() as u32,
-                archived_bytes: context.storage.get_quarantined_bytes(),
+                archived_bytes: context.storage.get_quarantined_bytes()
+                    + context.storage.count_tail_file_bytes(&archived_tails),
                 orphaned_bytes: context.storage.get_orphaned_bytes(),
             }),
             archive_hashes: archive_hashes.into_iter().map(|(group_id, hash)| (group_id.0, hash)).collect(),

@@ -7,13 +7,14 @@ use twinlog_consensus::{
     StorageId, Subterm, TailId, TailInfo, TailKey, TailLocation, TailReply, TailReplyBody, TailRequest,
     TailRequestBody, Term, Verification,
 };
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::{TailEvent, WriteSequence};
 use twinlog_witness_scheduler::Priority;
 
 use super::Shard;
 use crate::peers::frame::Item;
-use crate::tail::{HolderDriver, HolderIo, LocalMessage};
+use crate::tail::{HolderDriver, HolderIo, LocalMessage, is_archived};
 use crate::witness::RegisterCaller;
 
 pub(super) fn decode_retained_tail(tail: &api::RetainedTail) -> TailLocation {
@@ -83,6 +84,9 @@ impl Shard {
     pub(super) fn handle_tail_reply(&mut self, sender: ProcessId, group_id: GroupId, reply: TailReply) {
         self.context.holder_candidates.record_reply(sender.replica_id.node_id, group_id, &reply);
         if let Some(group) = self.groups.get_mut(group_id) {
+            if let TailReplyBody::DeletionQuery { last } = reply.body {
+                return group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, last);
+            }
             group.step_replica(&mut self.context, |replica, context| replica.handle_tail_reply(context, sender, reply));
         } else if reply.body == TailReplyBody::SealRequested {
             let request = TailRequest::new_seal(reply.tail_id);
@@ -97,6 +101,10 @@ impl Shard {
         {
             self.step_holder(|holder, context| holder.handle_record_confirmed(context, key, purpose));
         }
+        let now = self.context.now.monotonic;
+        if self.context.holder.start_scan(now) {
+            self.scan_tails();
+        }
         while let Some((group_id, message)) = self.context.holder.poll_local_message() {
             match message {
                 LocalMessage::Request(request) => self.handle_tail_request(self.context.process_id, group_id, request),
@@ -105,19 +113,8 @@ impl Shard {
         }
         let (holder, io) = self.borrow_holder();
         holder.start_entry_reads(io);
-        let now = self.context.now.monotonic;
-        let (holder, io) = self.borrow_holder();
-        holder.seal_orphaned_tails(io, now);
         let context = &mut self.context;
         let durable_sequence = context.storage.get_durable_sequence();
-        for group_id in context.holder.take_due_reads(now) {
-            context.witness.call_register(
-                group_id,
-                RegisterCaller::Holder(group_id),
-                RegisterRequest::Read,
-                Priority::Background,
-            );
-        }
         while let Some(holder) = context.holder_candidates.poll_recovered_holder(&context.peers) {
             self.groups.for_each_group(|group| {
                 if group.replica.get_awaited_holder() == Some(holder) {
@@ -151,14 +148,38 @@ impl Shard {
         }
     }
 
-    /// Deletes the tails of `group_id` that the register in `reply` has outdated (T8).
+    fn scan_tails(&mut self) {
+        let (holder, io) = self.borrow_holder();
+        holder.seal_orphaned_tails(io);
+        let context = &mut self.context;
+        context.holder.send_deletion_queries(&mut context.peers, context.now.monotonic);
+        for group_id in context.holder.take_due_reads(context.now.monotonic, &context.metadata) {
+            let caller = RegisterCaller::Holder(group_id);
+            context.witness.call_register(group_id, caller, RegisterRequest::Read, Priority::Background);
+        }
+    }
+
+    /// Deletes the tails of `group_id` that the register in `reply` has outdated, or asks its leader about them (T8).
     pub(super) fn delete_outdated_tails(&mut self, group_id: GroupId, reply: RegisterReply) {
         self.context.holder.record_register_reply(group_id);
-        if let RegisterReply::Value(stored) = reply
-            && stored.register.store_id.0 == self.context.metadata.store_id
-        {
-            self.step_holder(|holder, context| holder.handle_register(context, group_id, &stored.register));
+        let RegisterReply::Value(stored) = reply else { return };
+        let register = &stored.register;
+        if register.store_id.0 != self.context.metadata.store_id {
+            return;
         }
+        if self.context.get_format_version() < ClusterVersion::V6 {
+            return self.step_holder(|holder, context| holder.handle_register(context, group_id, register));
+        }
+        // A pair can have lost entries that only a retained tail still has.
+        let end = TailKey { group_id, tail_id: TailId::from_register(register) };
+        self.step_holder(|holder, context| holder.delete_tails_before(context, end, false));
+        self.context.holder.start_deletion_query(self.context.now.monotonic, group_id, register);
+    }
+
+    /// Returns the tails that a forced recovery has outdated, and that no leader has found in its log.
+    pub(super) fn list_archived_tails(&self) -> Vec<TailKey> {
+        let keys = self.get_holder().iterate_tails().map(|tail| tail.key);
+        keys.filter(|key| is_archived(&self.context.metadata, *key)).collect()
     }
 
     fn borrow_holder(&mut self) -> (&mut HolderDriver, HolderIo<'_>) {

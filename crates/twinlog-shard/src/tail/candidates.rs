@@ -198,7 +198,7 @@ impl HolderCandidates {
         candidate.timed_append.take_if(|append| {
             let is_earlier = match &reply.body {
                 TailReplyBody::Acknowledge(body) => body.durable_index < append.last_index && !body.is_delayed,
-                body => *body == TailReplyBody::SealRequested,
+                body => matches!(body, TailReplyBody::SealRequested | TailReplyBody::DeletionQuery { .. }),
             };
             append.key == TailKey { group_id, tail_id: reply.tail_id } && !is_earlier
         });

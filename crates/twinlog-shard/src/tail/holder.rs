@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use twinlog_consensus::{
-    GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, ProcessId, RecordPurpose, TailKey, TailReply,
-    TailRequest, Verification, WriteId,
+    GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, NodeId, ProcessId, RecordPurpose, Register, TailKey,
+    TailReply, TailReplyBody, TailRequest, Verification, WriteId,
 };
+use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::{DiskStatus, Storage, TailEvent, TailReadError, WriteSequence};
 
 use super::cleanup::CleanupSchedule;
@@ -178,12 +179,13 @@ impl HolderDriver {
         self.executor.local_messages.pop_front()
     }
 
-    /// Seals the tails of failed leaders, which then stay verified across a reboot (T3). Call it before
-    /// [`Self::take_due_reads`].
-    pub fn seal_orphaned_tails(&mut self, io: HolderIo, now: MonotonicTime) {
-        if !self.cleanup.is_scan_due(now) {
-            return;
-        }
+    /// Returns whether the periodic work on all tails is due, and schedules the next.
+    pub fn start_scan(&mut self, now: MonotonicTime) -> bool {
+        self.cleanup.start_scan(now)
+    }
+
+    /// Seals the tails of failed leaders, which then stay verified across a reboot (T3).
+    pub fn seal_orphaned_tails(&mut self, io: HolderIo) {
         let leaders = self.holder.iterate_tails().filter_map(|tail| Some(tail.leader?.replica_id));
         let failed_leaders: BTreeSet<_> = leaders
             .filter(|leader| io.peers.get_failure(*leader).is_some_and(|failure| failure.duration >= ORPHAN_TIMEOUT))
@@ -194,11 +196,39 @@ impl HolderDriver {
     }
 
     /// Returns the groups whose register must be read now. Report each result with [`Self::record_register_reply`].
-    pub fn take_due_reads(&mut self, now: MonotonicTime) -> Vec<GroupId> {
-        self.cleanup.take_due_reads(now, &self.holder)
+    pub fn take_due_reads(&mut self, now: MonotonicTime, metadata: &ClusterMetadata) -> Vec<GroupId> {
+        self.cleanup.take_due_reads(now, &self.holder, metadata)
     }
 
     pub fn record_register_reply(&mut self, group_id: GroupId) {
         self.cleanup.record_reply(group_id);
+    }
+
+    /// Starts to ask the replicas that `register` names whether the tails before it may be deleted.
+    pub fn start_deletion_query(&mut self, now: MonotonicTime, group_id: GroupId, register: &Register) {
+        self.cleanup.start_query(now, group_id, register);
+    }
+
+    /// Returns the nodes to which the holder needs a connection.
+    pub fn list_queried_node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.cleanup.get_queries().values().flat_map(|query| query.node_ids)
+    }
+
+    pub fn send_deletion_queries(&mut self, peers: &mut PeerTable, now: MonotonicTime) {
+        peers.is_outdated |= self.cleanup.end_finished_queries(now, &self.holder);
+        for (&group_id, query) in self.cleanup.get_queries() {
+            for tail in self.holder.iterate_tails_before(TailKey { group_id, tail_id: query.end }) {
+                let body = TailReplyBody::DeletionQuery { last: tail.stored.get_last_position() };
+                for node_id in query.node_ids {
+                    let reply = TailReply { tail_id: tail.key.tail_id, body: body.clone() };
+                    if node_id == self.executor.process_id.replica_id.node_id {
+                        self.executor.local_messages.push_back((group_id, LocalMessage::Reply(reply)));
+                    } else {
+                        peers.require_node(node_id);
+                        peers.send_to_node(node_id, &Item::TailReply { group_id, reply });
+                    }
+                }
+            }
+        }
     }
 }

@@ -8,5 +8,6 @@ mod reads;
 mod record_calls;
 
 pub(crate) use self::candidates::HolderCandidates;
+pub(crate) use self::cleanup::is_archived;
 pub(crate) use self::holder::{HolderDriver, HolderIo, LocalMessage};
 pub(crate) use self::link_changes::LinkChangeMonitor;

@@ -93,7 +93,7 @@ impl Segment {
 /// One row of the sparse index.
 #[derive(Clone, Copy)]
 pub(super) struct Block {
-    last_index: LogIndex,
+    pub last_index: LogIndex,
     pub end_offset: u64,
     pub end_position: u64,
     checksum: u32,

@@ -1,7 +1,8 @@
 //! The entries of one tail on disk. In each tail file, its segments are followed by a *link*, which lists them and names
 //! the link in the previous file. So neither memory nor the manifest has anything for each segment.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entries, LogIndex};
@@ -10,8 +11,8 @@ use crate::OpenMode;
 use crate::codec::{DecodeError, compute_checksum, decode_value, encode_value, get_payload_bytes};
 use crate::disk::data_file::{DataWriter, Extent, ExtentReader};
 use crate::disk::pacing::PacedDisk;
-use crate::disk::segment::{Scan, Segment, scan_paced};
-use crate::disk::{Disk, ReadError};
+use crate::disk::segment::{Scan, Segment, read_index, scan_paced};
+use crate::disk::{Disk, ReadError, ReadErrorKind};
 
 /// Limits the duration of one read. The next one continues the search.
 const MAX_LINKS_PER_READ: usize = 4096;
@@ -172,6 +173,25 @@ impl Chain {
         create_extent(self.head.extent)
     }
 
+    /// Returns the files that can have a part of the chain.
+    pub fn get_file_ids(self) -> RangeInclusive<u64> {
+        self.first_file_id..=self.head.extent.0
+    }
+
+    /// Fails if a part of the chain lies beyond the size that `file_sizes` has for its file. It reads only the links.
+    pub fn check_file_sizes(self, disk: &Disk, file_sizes: &BTreeMap<u64, u64>) -> Result<(), ReadError> {
+        let mut next_link = Some(self.head);
+        while let Some(location) = next_link.filter(|location| location.extent.0 >= self.first_file_id) {
+            // A link follows its segments. A deleted file can still be open, so no read would fail.
+            let extent = create_extent(location.extent);
+            if file_sizes.get(&extent.file_id).is_some_and(|size| *size < extent.position + extent.length) {
+                return Err(extent.describe_corruption(DecodeError("the file is missing or too short")));
+            }
+            next_link = location.read_link(disk)?.previous;
+        }
+        Ok(())
+    }
+
     /// Reads every entry from the device.
     pub async fn verify(self, disk: &PacedDisk) -> Result<(), ReadError> {
         let mut unverified_count = self.last_index.0.saturating_sub(self.first_index.0) + 1;
@@ -236,6 +256,22 @@ impl ChainReader {
             }
         }
         Ok(entries)
+    }
+
+    /// Returns the first index after the block, the segment or the link at which a read of `index` has found corruption.
+    pub fn find_index_after_corruption(&self, disk: &Disk, index: LogIndex) -> Result<LogIndex, ReadError> {
+        let segments = self.segments.iter().filter(|segment| segment.last_index >= index);
+        let segment = match segments.min_by_key(|segment| segment.first_index) {
+            None => return Ok(self.chain.last_index.max(index).get_next()),
+            Some(segment) if segment.first_index > index => return Ok(segment.first_index),
+            Some(segment) => Segment::from(*segment),
+        };
+        let blocks = match ExtentReader::open(disk, segment.extent).and_then(|reader| read_index(&reader, &segment)) {
+            Err(error) if error.kind == ReadErrorKind::Corrupt => Vec::new(),
+            result => result?,
+        };
+        let mut last_indexes = blocks.iter().map(|block| block.last_index);
+        Ok(last_indexes.find(|last_index| *last_index >= index).unwrap_or(segment.last_index).get_next())
     }
 
     fn find_segment(&mut self, disk: &Disk, index: LogIndex) -> Result<Option<TailSegment>, ReadError> {

@@ -14,6 +14,7 @@ use super::scheduler::IoClass;
 use super::timers::Timer;
 use super::wal::Wal;
 use crate::disk::layout::Layout;
+use crate::disk::tail_format::TailFile;
 use crate::disk::{Disk, ReadError, atomic_file, data_file, is_orphan, manifest, parse_file_number};
 use crate::orphans::entry_search::LostEntries;
 use crate::wal::writer::WalFileInfo;
@@ -38,6 +39,7 @@ pub(super) struct FileChecker {
 /// The files that storage relied on when a check started.
 struct ExpectedFiles {
     layouts: Vec<(GroupId, Arc<Layout>)>,
+    tail_files: Vec<TailFile>,
     wal_files: Vec<WalFileInfo>,
 }
 
@@ -46,6 +48,8 @@ pub(super) struct CheckResult {
     file_count: u32,
     /// A file that a rewrite has replaced since the check started can be among them.
     unreadable_extents: Vec<(GroupId, ReadError)>,
+    /// The size of each tail file that is missing or too short.
+    defective_tail_files: BTreeMap<u64, u64>,
     defective_wal_numbers: Vec<u64>,
     is_manifest_defective: bool,
     orphaned_bytes: Option<u64>,
@@ -108,6 +112,7 @@ impl FileChecker {
         for (group_id, error) in findings.unreadable_extents {
             context.requests.report_read_errors(group_id, [error]);
         }
+        context.requests.report_defective_tail_files(findings.defective_tail_files);
         if self.recreated_wal_file_count == wal.get_recreated_file_count() {
             findings.defective_wal_numbers.into_iter().for_each(|number| wal.replace_wal_file(context, number));
         }
@@ -142,7 +147,8 @@ fn list_expected_files(context: &Context, wal: &Wal) -> ExpectedFiles {
             layouts.push((log.get_group_id(), Arc::new(staged.layout.clone())));
         }
     }
-    ExpectedFiles { layouts, wal_files: wal.iterate_files().collect() }
+    let tail_files = context.replicas.tails.get_manifest().files.clone();
+    ExpectedFiles { layouts, tail_files, wal_files: wal.iterate_files().collect() }
 }
 
 impl ExpectedFiles {
@@ -168,6 +174,10 @@ impl ExpectedFiles {
                 };
                 findings.unreadable_extents.push((*group_id, extent.describe_corruption(DecodeError(cause))));
             }
+        }
+        for TailFile { file_id, length } in self.tail_files {
+            let size = data_sizes.get(&file_id).copied().unwrap_or(0);
+            findings.defective_tail_files.extend((size < length).then_some((file_id, size)));
         }
         for file in self.wal_files {
             if wal_sizes.get(&file.number).is_none_or(|size| *size < file.size) {

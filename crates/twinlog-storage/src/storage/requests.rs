@@ -1,6 +1,6 @@
 //! The work that one part of storage requests from another, which does it at its next poll.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinlog_consensus::GroupId;
 
@@ -23,6 +23,8 @@ pub(super) struct WorkRequests {
     is_filter_update_requested: bool,
     is_wal_cleanup_requested: bool,
     read_errors: Vec<(GroupId, ReadError)>,
+    /// The size of each tail file that is missing or too short.
+    defective_tail_files: BTreeMap<u64, u64>,
 }
 
 impl WorkRequests {
@@ -105,6 +107,15 @@ impl WorkRequests {
     /// Passes `errors` to the repair manager, as soon as the current completion is handled.
     pub fn report_read_errors(&mut self, group_id: GroupId, errors: impl IntoIterator<Item = ReadError>) {
         self.read_errors.extend(errors.into_iter().map(|error| (group_id, error)));
+    }
+
+    /// Has the tails examined that may have a part in one of the files, whose actual sizes are in `file_sizes`.
+    pub fn report_defective_tail_files(&mut self, file_sizes: BTreeMap<u64, u64>) {
+        self.defective_tail_files = file_sizes;
+    }
+
+    pub fn take_defective_tail_files(&mut self) -> BTreeMap<u64, u64> {
+        std::mem::take(&mut self.defective_tail_files)
     }
 
     pub fn take_read_errors(&mut self) -> Vec<(GroupId, ReadError)> {

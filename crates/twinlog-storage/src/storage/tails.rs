@@ -1,6 +1,6 @@
 //! Keeps the tails within their budget, reads them for candidates, and verifies them in a loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use twinlog_consensus::{Entries, LogIndex, MonotonicTime, TailKey, TailSpace};
@@ -9,7 +9,7 @@ use super::context::Context;
 use super::scheduler::IoClass;
 use super::timers::Timer;
 use crate::codec::decode_entries;
-use crate::disk::tail_chain::ChainReader;
+use crate::disk::tail_chain::{Chain, ChainReader};
 use crate::disk::{ReadError, ReadErrorKind};
 use crate::tails::EntryLocation;
 use crate::{Event, JobClass, TailEvent, TailReadError};
@@ -25,6 +25,7 @@ const MAX_FILE_COUNT: u64 = 50_000;
 pub(super) enum TailCompletion {
     Read { key: TailKey, base_index: LogIndex, reader: ChainReader, result: Result<Entries, ReadError> },
     Verified { key: TailKey, base_index: LogIndex, result: Result<(), ReadError> },
+    FilesChecked(Vec<(TailKey, LogIndex, Result<(), ReadError>)>),
 }
 
 #[derive(Default)]
@@ -34,6 +35,10 @@ pub(super) struct TailManager {
     /// The tails that the current pass of the scrub has not started.
     unverified_keys: Vec<TailKey>,
     is_verifying: bool,
+    /// The last report of the file check that had a defective file, and the tails that have been examined for it.
+    defective_files: BTreeMap<u64, u64>,
+    examined_keys: BTreeSet<TailKey>,
+    is_checking_files: bool,
 }
 
 /// Returns the disk space that tails may take. They leave the replicas as much again as `min_free_disk_bytes`.
@@ -70,8 +75,36 @@ impl TailManager {
             return;
         }
         context.timers.ensure_started(Timer::TailCheck, CHECK_INTERVAL);
+        if !self.is_checking_files {
+            self.check_defective_files(context);
+        }
         if !self.is_verifying && context.disk.config.scrub_bytes_per_second > 0 {
             self.continue_scrub(context);
+        }
+    }
+
+    /// Finds the tails that have a part in a defective file. The others stay complete, although their chains span it.
+    fn check_defective_files(&mut self, context: &mut Context) {
+        let file_sizes = context.requests.take_defective_tail_files();
+        if file_sizes.is_empty() {
+            return;
+        }
+        if self.defective_files != file_sizes {
+            (self.defective_files, self.examined_keys) = (file_sizes.clone(), BTreeSet::new());
+        }
+        let tails = &context.replicas.tails;
+        let spanning_chains =
+            tails.iterate_chains().filter(|(_, chain)| file_sizes.range(chain.get_file_ids()).next().is_some());
+        let new_keys = spanning_chains.map(|(key, _)| key).filter(|key| !self.examined_keys.contains(key));
+        let chains = Vec::from_iter(new_keys.filter_map(|key| Some((key, tails.find_chain(key)?))));
+        self.is_checking_files = !chains.is_empty();
+        if self.is_checking_files {
+            context.jobs.start_job(JobClass::Background, "check tail files", move |disk| {
+                let check_chain = |(key, (base_index, chain)): (_, (_, Chain))| {
+                    (key, base_index, chain.check_file_sizes(disk, &file_sizes))
+                };
+                TailCompletion::FilesChecked(chains.into_iter().map(check_chain).collect())
+            });
         }
     }
 
@@ -123,14 +156,32 @@ impl TailManager {
             }
             TailCompletion::Verified { key, base_index, result } => {
                 self.is_verifying = false;
-                match result.map_err(|error| classify_error(context, key, base_index, &error)) {
-                    Err(TailReadError::Corrupt) => context.events.push_back(Event::Tail(TailEvent::Corrupt(key))),
-                    Err(TailReadError::Unreadable) => context.events.push_back(Event::Tail(TailEvent::Unreadable(key))),
-                    Err(TailReadError::Transient) | Ok(()) => {}
+                report_check_result(context, key, base_index, result);
+            }
+            TailCompletion::FilesChecked(results) => {
+                self.is_checking_files = false;
+                for (key, base_index, result) in results {
+                    self.examined_keys.extend(report_check_result(context, key, base_index, result).then_some(key));
                 }
             }
         }
     }
+}
+
+/// Reports a failed check of the tail of `key` to its owner. Returns false if a repeat could have another result.
+fn report_check_result(
+    context: &mut Context,
+    key: TailKey,
+    base_index: LogIndex,
+    result: Result<(), ReadError>,
+) -> bool {
+    let result = result.map_err(|error| classify_error(context, key, base_index, &error));
+    match result {
+        Err(TailReadError::Corrupt) => context.events.push_back(Event::Tail(TailEvent::Corrupt(key))),
+        Err(TailReadError::Unreadable) => context.events.push_back(Event::Tail(TailEvent::Unreadable(key))),
+        Err(TailReadError::Transient) | Ok(()) => {}
+    }
+    matches!(result, Ok(()) | Err(TailReadError::Corrupt))
 }
 
 fn classify_error(context: &mut Context, key: TailKey, base_index: LogIndex, error: &ReadError) -> TailReadError {

@@ -4,6 +4,8 @@
 //! tails into one *tail file*. The manifest has the positions of each tail, the head of its chain, and the tail files.
 
 pub(crate) mod checkpoint;
+mod contents;
 mod table;
 
+pub(crate) use self::contents::TailContents;
 pub(crate) use self::table::{EntryLocation, TailTable};

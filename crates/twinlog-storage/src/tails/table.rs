@@ -5,12 +5,13 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, GroupId, LogIndex, StoredTail, TailKey, TailState, TailWrite, Verification};
+use twinlog_consensus::{Entry, GroupId, LogIndex, StoredTail, TailId, TailKey, TailState, TailWrite, Verification};
 
 use super::checkpoint::{Chunk, TailCapture, WrittenTails};
+use super::contents::TailContents;
 use crate::WriteSequence;
 use crate::codec::put_entry;
-use crate::disk::tail_chain::Chain;
+use crate::disk::tail_chain::{Chain, ChainReader};
 use crate::disk::tail_format::{CheckpointedTail, TailManifest};
 
 /// A chunk ends with the entry that reaches this size, so that it rarely outgrows a buffer of 64 KiB.
@@ -93,6 +94,18 @@ impl TailTable {
 
     pub fn iterate_tails(&self) -> impl Iterator<Item = (TailKey, &StoredTail)> {
         self.tails.iter().map(|(key, tail)| (*key, &tail.stored))
+    }
+
+    /// Returns the tails of `group_id` from old to new.
+    pub fn list_keys(&self, group_id: GroupId) -> Vec<TailKey> {
+        let keys = self.tails.range(TailKey { group_id, tail_id: TailId::default() }..).map(|(key, _)| *key);
+        keys.take_while(|key| key.group_id == group_id).collect()
+    }
+
+    pub fn get_contents(&self, key: TailKey) -> Option<TailContents> {
+        let mut tail = self.tails.get(&key)?.clone();
+        tail.close_chunk();
+        Some(TailContents { stored: tail.stored, reader: tail.chain.map(ChainReader::new), chunks: tail.chunks })
     }
 
     /// Iterates over the tails that have entries on disk.

@@ -1,13 +1,16 @@
 //! The tails that a node holds for other nodes.
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinlog_consensus::{
     Entry, EntryPayload, Epoch, Generation, GroupId, LogIndex, StoredTail, Subterm, TailId, TailKey, TailState,
     TailWrite, Term, Verification,
 };
-use twinlog_storage::{DiskStatus, Event, FileSystem, SimulatedFileSystem, TailEvent, TailReadError};
+use twinlog_storage::{
+    DiskStatus, Event, FileSystem, OfflineReader, SimulatedFileSystem, StorageConfig, TailEvent, TailReadError,
+};
 
 use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes};
 
@@ -175,4 +178,48 @@ fn scrub_reports_only_the_tail_with_a_corrupt_block() {
         [KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)),
         [Err((11, TailReadError::Corrupt)), Ok(11..=200)]
     );
+}
+
+#[test]
+fn file_check_reports_only_the_tail_that_has_a_part_in_a_missing_file() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open_with_config(
+        &disk,
+        StorageConfig { scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() },
+        0,
+    );
+    for (key, indexes) in [(OTHER_KEY, 11..=12), (KEY, 11..=12), (OTHER_KEY, 13..=14), (KEY, 13..=14)] {
+        append_to_tail(&mut node, key, indexes);
+        node.run_checkpoint();
+    }
+    disk.remove_file(&find_bytes(&disk, ".data", format_command(KEY, 11).as_bytes()).0).unwrap();
+    node.run_for(Duration::from_secs(5));
+    let corrupt_keys = node.events.iter().filter_map(|event| match event {
+        Event::Tail(TailEvent::Corrupt(key)) => Some(*key),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(corrupt_keys), [KEY]);
+}
+
+#[test]
+fn export_of_a_tail_skips_only_its_corrupt_block() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    append_to_tail(&mut node, KEY, 11..=200);
+    node.run_checkpoint();
+    append_to_tail(&mut node, KEY, 201..=203);
+    drop(node);
+    let (name, position) = find_bytes(&disk, ".data", format_command(KEY, 100).as_bytes());
+    disk.flip_bit(&name, position);
+
+    let (reader, mut indexes) = (OfflineReader::open(Arc::new(disk)).unwrap(), Vec::new());
+    let result = reader.visit_quarantined_entries(KEY.group_id, 0, LogIndex(0), |entry| {
+        assert_eq!(*entry, create_entry(KEY, entry.index.0));
+        indexes.push(entry.index.0);
+        ControlFlow::Continue(())
+    });
+    let missing = Vec::from_iter((11..=203).filter(|index| !indexes.contains(index)));
+    assert!(missing.contains(&100) && missing.len() <= 10 && indexes.is_sorted(), "{missing:?}");
+    let expected_range = format!("{:?}", missing[0]..missing[0] + missing.len() as u64);
+    assert!(result.unwrap_err().to_string().contains(&expected_range));
 }

@@ -27,7 +27,7 @@ pub struct Arguments {
     /// [default: the first entry that is not trimmed, or with --records the first that is stored]
     #[arg(long, value_name = "INDEX")]
     from_index: Option<u64>,
-    /// Print the replica that a forced recovery has retired. After several recoveries, NUMBER selects one, from 1 for the oldest
+    /// Print the replica that a forced recovery has retired, or a tail. Of several, NUMBER selects one, from 1 for the oldest replica
     #[arg(long, value_name = "NUMBER")]
     archived: Option<Option<NonZeroUsize>>,
     /// Include the records, with keys and values in base64
@@ -54,7 +54,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .visit_quarantined_entries(group_id, replica_index, from_index.unwrap_or_default(), print_entry)
             .with_context(|| format!("cannot read an archived replica in {directory}"))?;
     } else {
-        let log = reader.get_log(group_id).with_context(|| format!("cannot read a replica in {directory}"))?;
+        let log = reader.get_log(group_id).with_context(|| match reader.count_quarantined_replicas(group_id) {
+            0 => format!("cannot read a replica in {directory}"),
+            count => {
+                format!("{directory} has {count} archived replicas or tails of the group, which --archived prints")
+            }
+        })?;
         // The latest records of keys can be in trimmed entries.
         let default_index = if arguments.records { LogIndex(0) } else { log.get_first_index() };
         reader.visit_entries(group_id, from_index.unwrap_or(default_index), print_entry)?;
@@ -72,7 +77,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn select_archive(number: Option<NonZeroUsize>, archive_count: usize) -> anyhow::Result<usize> {
     ensure!(
         number.map_or(archive_count <= 1, |number| number.get() <= archive_count),
-        "the group has {archive_count} archived replicas on this node; select each with --archived NUMBER, from 1 for the oldest"
+        "the group has {archive_count} archived replicas or tails on this node; select each with --archived NUMBER, from 1 for the oldest"
     );
     Ok(number.map_or(0, |number| number.get() - 1))
 }

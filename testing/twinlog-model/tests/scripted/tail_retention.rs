@@ -78,3 +78,20 @@ fn holder_that_hears_the_leader_answers_the_peer_only_after_a_retirement() {
         assert_eq!(group.get_replica(B).get_awaited_holder().is_none(), is_retired);
     }
 }
+
+#[test]
+fn leader_approves_the_deletion_of_a_tail_only_after_its_entries_are_on_two_disks() {
+    let mut group = TestGroup::start_tail_epoch(Repair);
+    let holder = group.world.get_holder(HOLDER).holder.clone();
+    let tail = holder.iterate_tails().next().unwrap();
+    let is_approved = |group: &TestGroup| {
+        group.get_replica(A).approve_tail_deletion(tail.key.tail_id, tail.stored.get_last_position()).is_some()
+    };
+    assert!(!is_approved(&group));
+    group.run(Action::SetHolder { node: A, holder: Some(SECOND_HOLDER) });
+    for _ in 0..2 {
+        assert!(!is_approved(&group));
+        group.run(Action::Backfill(A));
+    }
+    assert!(is_approved(&group));
+}

@@ -89,3 +89,109 @@ fn holder_of_trimmed_entries_is_not_safe_to_stop_and_keeps_its_tail_in_a_drain()
     assert_eq!((group.holder_node_id, group.is_tail_protected), (Some(HOLDER), true));
     simulation.finish()
 }
+
+fn flip_data_bits(simulation: &mut Simulation, node_id: u32) {
+    for _ in 0..10 {
+        simulation.start_fault(Fault::FlipBit { node_id, file_name_part: ".data" });
+    }
+}
+
+fn wait_until_tails_are_deleted(simulation: &mut Simulation) -> TestResult {
+    for _ in 0..120 {
+        if simulation.sum_metric("held_tails")? == 0 {
+            return Ok(());
+        }
+        simulation.run_for(SECOND)?;
+    }
+    panic!("a holder still has a tail after 120 s");
+}
+
+#[test]
+fn tail_repairs_a_corrupt_survivor() -> TestResult {
+    for seed in 0..8 {
+        let (mut simulation, peer_kill, _) = start_protected_group(seed)?;
+        flip_data_bits(&mut simulation, NODE_A);
+        simulation.end_fault(peer_kill);
+        simulation.run_for(SECOND * 30)?;
+        wait_until_tails_are_deleted(&mut simulation)?;
+        assert_eq!(simulation.get_cluster_status()?.lost_records, [], "seed {seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn holder_that_returns_after_the_pairing_restores_the_lost_records_before_it_deletes_its_tail() -> TestResult {
+    for seed in 0..4 {
+        let (mut simulation, peer_kill, _) = start_protected_group(seed)?;
+        simulation.allow_lost_records();
+        flip_data_bits(&mut simulation, NODE_A);
+        let holder_kill = simulation.start_fault(Fault::Kill { node_id: HOLDER });
+        simulation.end_fault(peer_kill);
+        simulation.run_for(SECOND * 40)?;
+        let status = simulation.get_cluster_status()?;
+        assert!(status.is_fully_paired() && !status.lost_records.is_empty(), "seed {seed}: {status:?}");
+        // No leader remembers the holder.
+        for node_id in [NODE_A, NODE_B] {
+            simulation.inject_fault(Fault::Stop { node_id }, SECOND);
+            simulation.run_for(SECOND * 15)?;
+        }
+        simulation.end_fault(holder_kill);
+        simulation.run_for(SECOND * 5)?;
+        wait_until_tails_are_deleted(&mut simulation)?;
+        simulation.run_for(SECOND * 20)?;
+        assert_eq!([NODE_A, NODE_B].map(|node_id| simulation.list_lost_offsets(node_id, 0)), [[], []], "seed {seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn refusals_of_a_holder_do_not_make_a_survivor_give_up_what_its_absent_peer_has() -> TestResult {
+    let (mut simulation, _, _) = start_protected_group(0)?;
+    for _ in 0..100 {
+        simulation.start_fault(Fault::DeleteFile { node_id: NODE_A, file_name_part: ".data" });
+    }
+    simulation.run_for(SECOND * 60)?;
+    assert_eq!(simulation.list_lost_offsets(NODE_A, 0), []);
+    simulation.end_all_faults();
+    simulation.run_for(SECOND * 90)?;
+    simulation.finish()
+}
+
+#[test]
+fn tail_stays_as_an_archive_unless_the_forced_recovery_has_appended_it() -> TestResult {
+    for fault in [None, Some(Fault::FlipBit { node_id: HOLDER, file_name_part: ".data" })] {
+        let (mut simulation, peer_kill, last_position) = start_protected_group(0)?;
+        let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+        fault.into_iter().cycle().take(10).for_each(|fault| _ = simulation.start_fault(fault));
+        simulation.end_fault(peer_kill);
+        simulation.run_for(SECOND * 3)?;
+        assert!(simulation.recover_group(0, NODE_B, Some(NODE_A))?);
+        simulation.run_until("B commits", SETTLE_TIMEOUT, |simulation| Ok(is_committing(simulation, NODE_B)))?;
+        assert_eq!(has_entry(&simulation, NODE_B, last_position), fault.is_none());
+        simulation.end_fault(wipe);
+        simulation.run_for(SECOND * 200)?;
+        let archived_groups = simulation.get_cluster_status()?.nodes.remove(HOLDER as usize).archived_groups;
+        let expected_count = u64::from(fault.is_some());
+        assert_eq!(
+            (simulation.sum_metric("held_tails")?, archived_groups.len() as u64),
+            (expected_count, expected_count)
+        );
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn idle_leader_regains_a_holder() -> TestResult {
+    let (mut simulation, _, _) = start_protected_group(0)?;
+    let kills = [HOLDER, 4].map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+    simulation.run_for(SECOND)?;
+    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    assert_eq!(get_solo_group(&mut simulation)?.holder_node_id, None);
+    simulation.end_fault(kills[0]);
+    simulation.run_for(SECOND * 10)?;
+    assert!(get_solo_group(&mut simulation)?.is_tail_protected);
+    simulation.finish()
+}

@@ -1,9 +1,10 @@
 //! When a holder may drop entries (T8).
 //!
 //! Credits and replies rely on the entries of a *retained* tail. It is never trimmed, and outlives its epoch until the
-//! peer or a later retained tail has them. For lack of space it only stops growing.
+//! peer or a later retained tail has them. For lack of space it only stops growing. A forced recovery can give up the
+//! entries of any tail, so one of an earlier generation stays until a leader finds them in its log.
 
-use super::{Holder, HolderContext, Tail};
+use super::{Holder, HolderContext, Tail, TailInfo};
 use crate::{
     Entries, GroupId, LogIndex, LogPosition, Register, ReplicationSet, StoredTail, TailId, TailKey, TailState,
     TailWrite,
@@ -47,31 +48,51 @@ impl Holder {
         is_trimmable
     }
 
-    /// Deletes the tails of `group_id` that are no longer needed. `register` is any value that the node's current store
+    /// Deletes the tails of `group_id` that no intact replica needs. `register` is any value that the node's current store
     /// has returned.
     pub fn handle_register(&mut self, context: &mut HolderContext, group_id: GroupId, register: &Register) {
         let is_paired = matches!(register.replication_set, ReplicationSet::Both(_));
         self.delete_tails_before(context, TailKey { group_id, tail_id: TailId::from_register(register) }, is_paired);
     }
 
-    /// Deletes the tails that the one of `key` replaces. A commit of its epoch proves its fence.
+    /// Deletes the tails that the one of `key` replaces. A commit of its epoch proves its fence. The peer's log does not
+    /// replace the start of an earlier tail, because it can have lost ranges there.
     pub(super) fn delete_covered_tails(&mut self, context: &mut HolderContext, key: TailKey) {
         if let Some(Tail { stored, .. }) = self.tails.get(&key)
             && stored.commit.epoch == key.tail_id.epoch
         {
-            self.delete_tails_before(context, key, stored.state.is_retained);
+            let is_covered = |tail: TailInfo| {
+                tail.key.tail_id.generation < key.tail_id.generation || tail.stored.base.index >= stored.base.index
+            };
+            let includes_retained = stored.state.is_retained && self.iterate_tails_before(key).all(is_covered);
+            self.delete_tails_before(context, key, includes_retained);
         }
     }
 
-    /// No register can name a tail before `end` any more. One of an earlier generation continues no log.
-    pub(super) fn delete_tails_before(&mut self, context: &mut HolderContext, end: TailKey, includes_retained: bool) {
-        let start = TailKey { tail_id: TailId::default(), ..end };
-        let is_obsolete = |(key, tail): &(&TailKey, &Tail)| {
-            includes_retained || !tail.stored.state.is_retained || key.tail_id.generation < end.tail_id.generation
+    /// Deletes tails before `end`, which no register can name any more.
+    pub fn delete_tails_before(&mut self, context: &mut HolderContext, end: TailKey, includes_retained: bool) {
+        let is_obsolete = |tail: &TailInfo| {
+            if tail.key.tail_id.generation < end.tail_id.generation {
+                !tail.stored.has_command_entries()
+            } else {
+                includes_retained || !tail.stored.state.is_retained
+            }
         };
-        for key in self.tails.range(start..end).filter(is_obsolete).map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.end_session(context, key);
-            self.tails.remove(&key);
+        for key in self.iterate_tails_before(end).filter(is_obsolete).map(|tail| tail.key).collect::<Vec<_>>() {
+            self.delete_tail(context, key);
+        }
+    }
+
+    /// Returns the tails of the group of `end` that precede it.
+    pub fn iterate_tails_before(&self, end: TailKey) -> impl Iterator<Item = TailInfo<'_>> {
+        let start = TailKey { tail_id: TailId::default(), ..end };
+        self.tails.range(start..end).map(|(key, tail)| tail.get_info(*key))
+    }
+
+    /// Deletes the tail of `key`, whatever it has.
+    pub fn delete_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+        self.end_session(context, key);
+        if self.tails.remove(&key).is_some() {
             self.writes.start_write(context, TailWrite::Delete(key), None);
         }
     }

@@ -1,14 +1,15 @@
 //! A leader's side of tail replicas: the appends to the holder, and its replacement (T6).
 
 mod backfill;
+mod deletion;
 mod prefill;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{
-    Entries, HolderProgress, MonotonicTime, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey, TailRequest,
-    TailRequestBody,
+    Entries, HolderProgress, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey,
+    TailRequest,
 };
 use twinlog_storage::Lookup;
 
@@ -37,6 +38,8 @@ pub(super) struct TailStream {
     replacement: Option<Box<Replacement>>,
     /// One for each holder that has tails of this replica.
     started_tails: SmallVec<[StartedTail; 1]>,
+    /// The holders that have asked to delete a tail which a repair may need.
+    querying_node_ids: Vec<NodeId>,
     /// The number of entries in the next part of a backfill.
     backfill_entry_count: Option<usize>,
     prefill: Option<Box<Prefill>>,
@@ -172,20 +175,6 @@ impl Group {
         true
     }
 
-    /// Tells each connected holder when the register has left its tails behind, and when they have been replaced (T8).
-    fn request_tail_deletions(&mut self, context: &mut ShardContext) {
-        self.tail.started_tails.retain(|started| {
-            let is_connected = context.peers.get_healthy_replica(started.holder.node_id).is_some();
-            let is_due = |request: &TailRequest| is_connected && started.tail_id < request.tail_id;
-            let Some(request) = self.replica.build_tail_deletion().filter(is_due) else { return true };
-            let is_final = request.body == TailRequestBody::DeleteEarlierTails { includes_retained: true };
-            if !std::mem::replace(&mut started.is_deletion_requested, true) || is_final {
-                context.peers.send_to_replica(started.holder, &Item::TailRequest { group_id: self.id, request });
-            }
-            !is_final
-        });
-    }
-
     fn needs_other_holder(&self, context: &ShardContext) -> bool {
         let candidates = &context.holder_candidates;
         match self.replica.get_holder_progress() {
@@ -205,10 +194,22 @@ impl Group {
                 self.is_solo()
                     && context.lifecycle == Lifecycle::Running
                     && candidates.get_chosen_holder().is_some()
-                    && !self.calls.is_empty()
+                    && (!self.calls.is_empty() || self.has_unprotected_commands(context))
                     && self.has_register(context)
             }
         }
+    }
+
+    /// Returns whether the log has a command that a failed peer lacks. Credits and former holders wait for its protection.
+    fn has_unprotected_commands(&self, context: &ShardContext) -> bool {
+        let (log, peer_index) = (self.replica.get_log(), self.replica.get_replicated_index());
+        let epoch_count = log.get_runs().iter().rev().take_while(|run| run.first_index > peer_index).count();
+        log.get_last_index().0 - peer_index.0 > epoch_count as u64
+            && self.replica.get_learner().is_none()
+            && self
+                .replica
+                .get_peer()
+                .is_some_and(|peer| context.peers.is_suspected(peer) || context.peers.is_disk_full(peer))
     }
 
     /// A leader that has fenced in a lost store has no register, so it could not fence again (R13).

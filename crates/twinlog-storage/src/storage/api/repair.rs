@@ -105,6 +105,11 @@ impl Storage {
         self.repair.start_repair(&mut self.context, &mut self.fetcher, group_id, sources);
     }
 
+    /// Makes [`Self::start_repair`] also ask `node_ids`, which are reachable and may have a tail of the group.
+    pub fn set_repair_holders(&mut self, group_id: GroupId, node_ids: Vec<NodeId>) {
+        self.repair.set_holders(group_id, node_ids);
+    }
+
     /// Returns whether the replica on `node_id` may have data that this one lacks, so that it must not be removed.
     /// It becomes a source of repairs for the next seconds.
     pub fn may_need_replica(&mut self, group_id: GroupId, node_id: NodeId) -> bool {

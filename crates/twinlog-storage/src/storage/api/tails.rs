@@ -1,7 +1,11 @@
 //! Reads and writes the tails that the node holds.
 
-use twinlog_consensus::{GroupId, LogIndex, StoredTail, TailKey, TailSpace, TailWrite};
+use std::collections::{BTreeMap, BTreeSet};
 
+use twinlog_consensus::{GroupId, LogIndex, StoredTail, TailKey, TailSpace, TailWrite};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::codec::encode_value;
 use crate::storage::tails::{classify_space, compute_budget_bytes};
 use crate::wal::format::{WalRecord, encode_tail_group};
 use crate::{Storage, TailUsage, WriteSequence};
@@ -33,6 +37,26 @@ impl Storage {
     /// Starts to read about `max_bytes` of the tail of `key`. Exactly one [`crate::TailEvent::EntriesRead`] follows.
     pub fn read_tail(&mut self, key: TailKey, first_index: LogIndex, max_bytes: u64) {
         self.tail_manager.start_read(&mut self.context, key, first_index, max_bytes);
+    }
+
+    /// Like [`Self::hash_quarantined_replicas`], and counts the tails of `keys` as archived replicas.
+    pub fn hash_archives(&self, keys: &[TailKey]) -> BTreeMap<GroupId, u64> {
+        let mut hashes = self.hash_quarantined_replicas();
+        for key in keys {
+            let hash = hashes.entry(key.group_id).or_insert(self.context.disk.node_file.get_identity().storage_id.0);
+            *hash = xxh3_64_with_seed(&encode_value(key), *hash);
+        }
+        hashes
+    }
+
+    /// Returns the size of the tail files that the tails of `keys` keep from being deleted.
+    pub fn count_tail_file_bytes(&self, keys: &[TailKey]) -> u64 {
+        let tails = &self.context.replicas.tails;
+        let file_ids = keys.iter().filter_map(|key| Some(tails.find_chain(*key)?.1.get_file_ids().into_inner()));
+        let ranges = BTreeSet::from_iter(file_ids);
+        let is_spanned =
+            |file_id: u64| ranges.iter().any(|(first_id, last_id)| (*first_id..=*last_id).contains(&file_id));
+        tails.get_manifest().files.iter().filter(|file| is_spanned(file.file_id)).map(|file| file.length).sum()
     }
 
     /// Returns the space that the tails take, and their budget.

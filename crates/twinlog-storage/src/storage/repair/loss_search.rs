@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
-use super::{RepairManager, has_corrupt_segments};
+use super::{GroupRepair, RepairManager, has_corrupt_segments};
 use crate::disk::layout::losses::fill::FoundEntries;
 use crate::storage::context::Context;
 use crate::storage::transfer::fetcher::RangeFetcher;
@@ -26,8 +26,9 @@ const MAX_REPEAT_TICK_COUNT: u32 = 600;
 /// The search for the lost ranges of one replica.
 #[derive(Default)]
 pub(super) struct LossSearch {
-    /// The reachable nodes that may have a replica.
+    /// The reachable nodes that may have a replica or a tail.
     sources: Vec<NodeId>,
+    has_replica_source: bool,
     /// The result of the last pass with each node.
     results: BTreeMap<NodeId, PassResult>,
     pass: Option<Pass>,
@@ -59,7 +60,7 @@ impl LossSearch {
         let lacks_entries = |node_id: &NodeId| {
             !self.may_have_lost_entries(*node_id) && self.results.get(node_id).is_some_and(is_recent)
         };
-        !self.sources.is_empty() && self.sources.iter().all(lacks_entries)
+        self.has_replica_source && self.sources.iter().all(lacks_entries)
     }
 
     fn may_have_lost_entries(&self, node_id: NodeId) -> bool {
@@ -181,11 +182,17 @@ impl RepairManager {
         fetcher: &mut RangeFetcher,
         group_id: GroupId,
         sources: &[NodeId],
+        has_replica_source: bool,
     ) {
-        let Some(search) = self.groups.get_mut(&group_id).map(|corruption| &mut corruption.search) else { return };
-        search.sources = sources.to_vec();
-        // A silent node must not keep the others from being asked.
-        search.pass.take_if(|pass| !sources.contains(&pass.peer) && fetcher.has_probe_timed_out(group_id));
+        let Some(GroupRepair { search, holder_node_ids, .. }) = self.groups.get_mut(&group_id) else { return };
+        (search.sources, search.has_replica_source) = (sources.to_vec(), has_replica_source);
+        // A silent node must not keep the others from being asked. A holder does not answer while it cannot read.
+        if fetcher.has_probe_timed_out(group_id) {
+            search.pass.take_if(|pass| !sources.contains(&pass.peer));
+            if search.pass.as_ref().is_some_and(|pass| pass.has_started && holder_node_ids.contains(&pass.peer)) {
+                search.finish_pass(true);
+            }
+        }
         // A node that returns may have other data than before.
         search.results.retain(|node_id, _| sources.contains(node_id));
         let mut node_ids = sources.to_vec();

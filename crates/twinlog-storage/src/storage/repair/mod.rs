@@ -38,6 +38,8 @@ struct GroupRepair {
     has_updated_rows: bool,
     /// The replicas that have left the group and are not removed yet, with their remaining ticks.
     former_replicas: BTreeMap<NodeId, u32>,
+    /// The reachable nodes that may have a tail. Their refusal says nothing about an absent replica.
+    holder_node_ids: Vec<NodeId>,
     /// The nodes that have asked for lost entries, and were told that this replica lacks them too.
     rejected_node_ids: BTreeSet<NodeId>,
     uncommitted_repair: Option<UncommittedRepair>,
@@ -58,10 +60,13 @@ impl GroupRepair {
         self.former_replicas.insert(node_id, FORMER_REPLICA_TICK_COUNT);
     }
 
-    /// Returns `members`, followed by the former replicas.
-    pub fn list_sources(&self, members: &[NodeId]) -> Vec<NodeId> {
-        let former_replicas = self.former_replicas.keys().filter(|node_id| !members.contains(node_id));
-        members.iter().chain(former_replicas).copied().collect()
+    /// Returns `members`, followed by the former replicas and the holders, and whether any of them has a replica.
+    pub fn list_sources(&self, members: &[NodeId]) -> (Vec<NodeId>, bool) {
+        let mut sources = members.to_vec();
+        for node_id in self.former_replicas.keys().chain(&self.holder_node_ids) {
+            sources.extend((!sources.contains(node_id)).then_some(node_id));
+        }
+        (sources, !(members.is_empty() && self.former_replicas.is_empty()))
     }
 }
 
@@ -110,6 +115,10 @@ impl RepairManager {
         let lost_range = layout.losses.get_ranges().first().filter(|_| !corruption.search.is_exhausted());
         let offsets = segment_offset.into_iter().chain(lost_range.map(|range| range.offsets.start));
         offsets.map(|offset| ReplicaHealth::Corrupt { offset }).fold(health, ReplicaHealth::min)
+    }
+
+    pub fn set_holders(&mut self, group_id: GroupId, node_ids: Vec<NodeId>) {
+        self.groups.entry(group_id).and_modify(|corruption| corruption.holder_node_ids = node_ids);
     }
 
     pub fn has_repairs(&self) -> bool {

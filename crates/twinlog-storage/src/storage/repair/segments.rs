@@ -47,6 +47,9 @@ pub(super) struct SegmentRepair {
     /// the disk had no space for all.
     halving_count: u32,
     failed_round_count: u32,
+    /// The failed rounds in which only holders were reachable. An absent replica may still have the entries.
+    holder_round_count: u32,
+    has_replica_source: bool,
     pause_tick_count: u32,
     source_count: u32,
     /// The downloads that have ended because their source was silent. Each makes the next source take over.
@@ -78,7 +81,7 @@ pub(super) struct SegmentRepair {
 impl SegmentRepair {
     /// Lets every source be asked again, for a segment that was not known to be corrupt.
     pub fn restart_rounds(&mut self) {
-        (self.failed_round_count, self.failed_salvage_count) = (0, 0);
+        (self.failed_round_count, self.holder_round_count, self.failed_salvage_count) = (0, 0, 0);
     }
 
     pub fn has_requested_one_segment(&self) -> bool {
@@ -148,7 +151,7 @@ impl SegmentRepair {
 
     /// Returns whether every source has rejected every corrupt segment.
     pub fn is_rejected(&self) -> bool {
-        self.failed_round_count >= MIN_FAILED_ROUND_COUNT.max(2 * self.source_count)
+        self.failed_round_count - self.holder_round_count >= MIN_FAILED_ROUND_COUNT.max(2 * self.source_count)
     }
 
     /// Returns whether the round requests only the corrupt segments, which needs a scan of the prefix for each request.
@@ -168,10 +171,12 @@ impl SegmentRepair {
         let Some(start) = layout.segments.iter().position(is_due) else {
             self.rejected_extents.clear();
             self.failed_round_count += 1;
+            self.holder_round_count += u32::from(!self.has_replica_source);
             if let Some(node_id) = self.requested_node_id {
                 self.unreadable_sources.entry(node_id).and_modify(|round_count| *round_count += 1);
             }
-            self.pause_tick_count = self.failed_round_count.min(MAX_PAUSE_TICK_COUNT);
+            let ignored_round_count = if self.has_replica_source { self.holder_round_count } else { 0 };
+            self.pause_tick_count = (self.failed_round_count - ignored_round_count).min(MAX_PAUSE_TICK_COUNT);
             return &[];
         };
         let candidates = &layout.segments[start..];
@@ -205,19 +210,21 @@ impl RepairManager {
         group_id: GroupId,
         sources: &[NodeId],
     ) {
-        let Some(sources) = self.groups.get(&group_id).map(|corruption| corruption.list_sources(sources)) else {
+        let Some((sources, has_replica_source)) =
+            self.groups.get(&group_id).map(|corruption| corruption.list_sources(sources))
+        else {
             return;
         };
-        self.advance_loss_search(context, fetcher, group_id, &sources);
+        self.advance_loss_search(context, fetcher, group_id, &sources, has_replica_source);
         let Some(repair) = self.groups.get_mut(&group_id).map(|corruption| &mut corruption.repair) else { return };
         let Ok(log) = context.replicas.get_log(group_id) else { return };
         if !log.stored.layout.has_corrupt_segments() || sources.is_empty() {
             return;
         }
-        if !repair.is_source_silent {
+        if has_replica_source && !repair.is_source_silent {
             repair.sourceless_tick_count = 0;
         }
-        repair.source_count = sources.len() as u32;
+        (repair.source_count, repair.has_replica_source) = (sources.len() as u32, has_replica_source);
         let is_busy = fetcher.get_download(group_id).is_some_and(|download| {
             sources.contains(&download.peer) || download.is_staged() || matches!(download.goal, Goal::Snapshot { .. })
         });

@@ -7,6 +7,7 @@ pub(super) mod message;
 pub(super) mod ranges;
 pub(super) mod sender;
 pub(super) mod snapshots;
+mod tail_source;
 
 use std::time::Duration;
 

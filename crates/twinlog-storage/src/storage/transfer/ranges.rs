@@ -2,8 +2,10 @@
 
 use twinlog_consensus::{Entry, LogIndex};
 
-use super::message::ChunkRequest;
-use crate::codec::get_payload_bytes;
+use super::message::{ChunkRequest, Prefix};
+use crate::codec::{encode_value, get_payload_bytes, put_value};
+use crate::disk::Disk;
+use crate::disk::layout::Layout;
 use crate::{GroupLog, StorageConfig};
 
 /// Returns the last index up to the end of `request` that `log` knows to be committed.
@@ -65,4 +67,21 @@ pub(in crate::storage) fn collect_chunk<'a>(
         previous_byte_count < config.transfer_chunk_bytes
     };
     entries.take_while(has_space).cloned().collect()
+}
+
+pub(super) fn describe_prefix(disk: &Disk, layout: &Layout) -> Prefix {
+    let Layout { compacted_index, reference_index, dropped_tombstone_index, full_compaction_offset, .. } = *layout;
+    let contents =
+        (disk.node_file.get_identity().storage_id, compacted_index, reference_index, layout.count_retained_records(0));
+    let mut identity = Vec::from(encode_value(&contents));
+    for range in layout.losses.get_ranges() {
+        put_value(&mut identity, &(range.first_index, range.last_index));
+    }
+    Prefix {
+        id: xxhash_rust::xxh3::xxh3_64(&identity),
+        compacted_index,
+        reference_index,
+        dropped_tombstone_index,
+        full_compaction_offset,
+    }
 }

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
 use super::MAX_SILENT_TICK_COUNT;
-use super::message::{ChunkHeader, ChunkRequest, ChunkScope, LossReport, Message, Offer, Prefix, send_message};
-use super::ranges::{collect_chunk, find_last_committed_index, narrow_request};
-use crate::codec::{compute_checksum, encode_value, put_entry, put_value};
+use super::message::{ChunkHeader, ChunkRequest, ChunkScope, LossReport, Message, Offer, send_message};
+use super::ranges::{collect_chunk, describe_prefix, find_last_committed_index, narrow_request};
+use super::tail_source::TailSource;
+use crate::codec::{compute_checksum, put_entry};
 use crate::collector::EntryCollector;
 use crate::disk::layout::Layout;
 use crate::disk::pacing::PacedDisk;
@@ -44,6 +45,7 @@ pub(in crate::storage) struct ChunkCompletion {
     peer: NodeId,
     request: ChunkRequest,
     scope: ChunkScope,
+    is_from_tail: bool,
     /// The encoded message.
     result: Result<Bytes, ReadError>,
 }
@@ -183,7 +185,7 @@ impl Sender {
         scope: ChunkScope,
     ) {
         let Some(log) = context.get_log(group_id) else {
-            return send_message(context, group_id, peer, &Message::ChunkUnavailable(request));
+            return self.serve_from_tails(context, group_id, peer, request, scope);
         };
         if scope == ChunkScope::Available {
             let Some(narrowed_request) = narrow_request(log, request) else {
@@ -191,8 +193,7 @@ impl Sender {
                     return;
                 }
                 self.rejected_probes.push((group_id, peer));
-                send_message(context, group_id, peer, &Message::ChunkUnavailable(request));
-                return;
+                return self.serve_from_tails(context, group_id, peer, request, scope);
             };
             request = narrowed_request;
         }
@@ -234,12 +235,31 @@ impl Sender {
             Ok(message.encode(disk.node_file.get_format_version(), group_id, &entries))
         };
         context.jobs.start_paced_job(IoClass::Transfer, "read chunk", move |disk| async move {
-            ChunkCompletion { group_id, peer, request, scope, result: read(disk) }
+            ChunkCompletion { group_id, peer, request, scope, is_from_tail: false, result: read(disk) }
+        });
+    }
+
+    /// Answers a request that no replica of this node can serve.
+    fn serve_from_tails(
+        &mut self,
+        context: &mut Context,
+        group_id: GroupId,
+        peer: NodeId,
+        request: ChunkRequest,
+        scope: ChunkScope,
+    ) {
+        let Some(source) = TailSource::find(&context.replicas.tails, group_id, request, scope) else {
+            return send_message(context, group_id, peer, &Message::ChunkUnavailable(request));
+        };
+        self.running_job_count += 1;
+        context.jobs.start_paced_job(IoClass::Transfer, "read chunk of a tail", move |disk| async move {
+            let result = source.read_answer(&disk).inspect(|message| disk.charge_bytes(message.len() as u64));
+            ChunkCompletion { group_id, peer, request, scope, is_from_tail: true, result }
         });
     }
 
     pub fn complete_job(&mut self, context: &mut Context, completion: ChunkCompletion) {
-        let ChunkCompletion { group_id, peer, request, scope, result } = completion;
+        let ChunkCompletion { group_id, peer, request, scope, is_from_tail, result } = completion;
         self.running_job_count -= 1;
         match result {
             Ok(message) => {
@@ -253,7 +273,11 @@ impl Sender {
                     let create_message = if may_end { Message::ChunkUnreadable } else { Message::ChunkUnavailable };
                     send_message(context, group_id, peer, &create_message(request));
                 }
-                context.requests.report_read_errors(group_id, [error]);
+                if is_from_tail {
+                    tracing::warn!(%group_id, %peer, %error, "a tail cannot be read for a repair");
+                } else {
+                    context.requests.report_read_errors(group_id, [error]);
+                }
             }
         }
     }
@@ -343,21 +367,4 @@ fn read_chunk(disk: &Disk, layout: &Layout, request: ChunkRequest) -> Result<(Lo
         Ok(if entry.index >= last_index { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     Ok((last_index, entries))
-}
-
-fn describe_prefix(disk: &Disk, layout: &Layout) -> Prefix {
-    let Layout { compacted_index, reference_index, dropped_tombstone_index, full_compaction_offset, .. } = *layout;
-    let contents =
-        (disk.node_file.get_identity().storage_id, compacted_index, reference_index, layout.count_retained_records(0));
-    let mut identity = Vec::from(encode_value(&contents));
-    for range in layout.losses.get_ranges() {
-        put_value(&mut identity, &(range.first_index, range.last_index));
-    }
-    Prefix {
-        id: xxhash_rust::xxh3::xxh3_64(&identity),
-        compacted_index,
-        reference_index,
-        dropped_tombstone_index,
-        full_compaction_offset,
-    }
 }

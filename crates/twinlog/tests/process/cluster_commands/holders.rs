@@ -40,9 +40,6 @@ async fn large_tail_protects_writes_and_keeps_its_holder_from_being_stopped_unti
     run_cluster_command(&cluster, &format!("drain-node {holder_id}")).unwrap();
     run_cluster_command(&cluster, &format!("status --safe-to-stop {holder_id}")).unwrap();
 
-    // A leader that a slow machine has left without a holder gets one only for a call.
-    let has_holder = async || client.append(create_request(0)).await.unwrap().tail_protected;
-    super::wait_until("the next holder", crate::support::CONDITION_TIMEOUT, has_holder).await.unwrap();
     let holder_id = wait_for_protecting_holder(&cluster).await;
     cluster.inject("kill --target node:0").await;
     assert_refused(&cluster, &format!("status --safe-to-stop {holder_id}"), "1 groups would be unavailable");
