@@ -10,7 +10,11 @@ use rustls::{
     pki_types::{CertificateDer, CertificateRevocationListDer},
 };
 use x509_parser::{
-    certificate::X509Certificate, parse_x509_certificate, parse_x509_crl, revocation_list::CertificateRevocationList,
+    certificate::X509Certificate,
+    extensions::{ParsedExtension, X509Extension},
+    oid_registry::OID_X509_EXT_DELTA_CRL_INDICATOR,
+    parse_x509_certificate, parse_x509_crl,
+    revocation_list::CertificateRevocationList,
     x509::X509Version,
 };
 
@@ -51,9 +55,7 @@ impl Revocations {
             if list.version() != Some(X509Version::V2) {
                 return Err("it holds a revocation list of version 1; issue one with a CRL number".into());
             }
-            // This rejects a delta list, an indirect one, and an unknown critical extension.
-            webpki::OwnedCertRevocationList::from_der(encoded_list)
-                .map_err(|error| format!("its revocation list of {} is not supported: {error}", list.issuer()))?;
+            check_extensions(&list)?;
             let bound_list = RevocationList::new(&list, &certificates)?;
             let has_same_signer =
                 |other: &RevocationList| other.issuer == bound_list.issuer && other.public_key == bound_list.public_key;
@@ -135,6 +137,24 @@ impl RevocationList {
             public_key: public_key.map(Vec::from),
             serial_numbers: serial_numbers.map(Vec::from).collect(),
         })
+    }
+}
+
+/// Fails unless each entry of `list` is the revocation of a certificate of its issuer.
+fn check_extensions(list: &CertificateRevocationList<'_>) -> Result<(), String> {
+    let entry_extensions = list.iter_revoked_certificates().flat_map(|entry| entry.extensions());
+    let is_unsupported = |extension: &&X509Extension<'_>| match extension.parsed_extension() {
+        ParsedExtension::IssuingDistributionPoint(point) => point.indirect_crl,
+        _ => extension.critical || extension.oid == OID_X509_EXT_DELTA_CRL_INDICATOR,
+    };
+    match list.extensions().iter().chain(entry_extensions).find(is_unsupported) {
+        None => Ok(()),
+        Some(extension) => Err(format!(
+            "its revocation list of {} has the unsupported extension {}; use a complete list that the CA itself signs, \
+             and no delta list or indirect list",
+            list.issuer(),
+            extension.oid
+        )),
     }
 }
 

@@ -169,3 +169,16 @@ fn authority_with_a_repeated_attribute_neither_revokes_nor_issues() {
         assert!(result.unwrap_err().to_string().contains("would write its subject"));
     }
 }
+
+/// `openssl ca -gencrl` has written the lists, each with one entry and one extension.
+#[test]
+fn list_of_any_scope_is_loaded_but_no_delta_or_indirect_one() {
+    let identity = issue_certificate(&create_root(), 2);
+    let load_list = |list: &str| {
+        let network = load_network(&[include_str!("fixtures/ca.pem"), list].concat(), &identity);
+        network.map(|network| network.count_revoked_certificates())
+    };
+    assert_eq!(load_list(include_str!("fixtures/users.pem")), Ok(1));
+    assert!(load_list(include_str!("fixtures/delta.pem")).unwrap_err().contains("extension 2.5.29.27"));
+    assert!(load_list(include_str!("fixtures/indirect.pem")).unwrap_err().contains("extension 2.5.29.28"));
+}

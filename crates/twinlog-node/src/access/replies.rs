@@ -84,6 +84,9 @@ impl Restriction<'_> {
                 for change in &mut reply.changes {
                     change.record.iter().try_for_each(|record| self.check_record(record))?;
                     change.credits.retain(|credit| self.may_read(&credit.key));
+                    for hold in [&mut change.new_hold, &mut change.closed_hold, &mut change.expired_hold] {
+                        hold.take_if(|hold| !self.may_read(&hold.key));
+                    }
                 }
             }
             CallResult::ListCredits(reply) => {

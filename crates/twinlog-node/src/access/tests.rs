@@ -118,3 +118,16 @@ fn read_fails_if_its_grant_is_withdrawn_before_its_reply() {
         );
     }
 }
+
+#[test]
+fn history_omits_the_holds_of_other_keys() {
+    let create_result = |new_hold_key: Option<&'static str>| {
+        let create_hold = |key: &'static str| Hold { key: key.into(), ..Default::default() };
+        let (new_hold, expired_hold) = (new_hold_key.map(create_hold), Some(create_hold("a/1")));
+        let changes = vec![Change { new_hold, expired_hold, ..Default::default() }];
+        CallResult::History(HistoryReply { changes, ..Default::default() }.into())
+    };
+    let (connection, mut result) = (create_connection(Role::Client, "team"), create_result(Some("b/1")));
+    ReplyFilter::default().filter_result(&connection, || create_metadata("team", &[(Read, "a/")]).into(), &mut result);
+    assert_eq!(result, create_result(None));
+}

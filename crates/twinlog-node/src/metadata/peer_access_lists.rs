@@ -1,4 +1,4 @@
-//! Reads the access lists from other nodes while the polls of the store fail.
+//! Reads the access lists from other nodes after a start, and while the polls of the store fail.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,13 +21,15 @@ const SOURCE_COUNT_PER_RACK: usize = 3;
 pub(crate) async fn fetch_peer_access_lists(sync: Arc<MetadataSync>, network: Network) {
     let cache = sync.get_cache();
     let lists = cache.get_access_lists();
+    // A node with an empty disk cannot tell whether the store has been restored from a backup.
+    let mut has_reply = false;
     while network.get_certificate_expiry_s() > 0 {
         sleep(CHECK_INTERVAL).await;
         let Some(metadata) = cache.get_current().filter(|metadata| metadata.allows_format_version(ClusterVersion::V5))
         else {
             continue;
         };
-        if lists.is_confirmed() && !sync.is_poll_failing() {
+        if has_reply && !sync.is_poll_failing() {
             continue;
         }
         let sources = select_sources(&metadata, cache.get_node_id());
@@ -35,6 +37,7 @@ pub(crate) async fn fetch_peer_access_lists(sync: Arc<MetadataSync>, network: Ne
         let replies = AdminClient::new(network.clone()).collect_settings(metadata.cluster_id, &sources).await;
         replies.iter().flatten().for_each(|settings| lists.record_metadata(settings));
         if replies.iter().any(Option::is_some) {
+            has_reply = true;
             lists.set_confirmed();
         }
         if lists.is_confirmed() {

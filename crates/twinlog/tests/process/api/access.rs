@@ -9,6 +9,7 @@ use twinlog_tools::wait::wait_until;
 use super::history::create_transfer;
 use super::shell::Shell;
 use super::*;
+use crate::rollbacks::stores::{back_up_store, restore_store};
 
 /// A cluster with TLS, whose node 0 leads group 0.
 struct SecureCluster {
@@ -294,6 +295,19 @@ async fn node_that_returns_without_the_witness_never_applies_a_withdrawn_grant()
     let is_denied = async || {
         cluster.try_payment(&team).await.expect("node 1 has forwarded the payment") == ErrorCode::PermissionDenied
     };
+    wait_until("the denial by node 1", CONDITION_TIMEOUT, is_denied).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_node_applies_a_withdrawal_that_a_restored_store_lacks() {
+    let cluster = SecureCluster::start().await;
+    let (team, processes) = (cluster.create_team("shop", Role::Client).await, &cluster.shell.cluster);
+    let backup = back_up_store(processes).await;
+    cluster.change_access("withdraw-all shop");
+    let wipe = processes.inject("wipe --target node:1").await;
+    restore_store(processes, &backup).await;
+    processes.undo_fault(wipe).await.unwrap();
+    let is_denied = async || cluster.try_payment(&team).await == Some(ErrorCode::PermissionDenied);
     wait_until("the denial by node 1", CONDITION_TIMEOUT, is_denied).await.unwrap();
 }
 

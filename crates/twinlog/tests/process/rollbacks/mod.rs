@@ -7,5 +7,5 @@ mod fixture;
 mod mounts;
 mod recoveries;
 mod starts;
-mod stores;
+pub mod stores;
 mod tails;

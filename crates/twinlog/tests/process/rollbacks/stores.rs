@@ -17,7 +17,7 @@ impl TestCluster {
     }
 }
 
-async fn back_up_store(cluster: &TestCluster) -> Vec<PathBuf> {
+pub async fn back_up_store(cluster: &TestCluster) -> Vec<PathBuf> {
     let pause = cluster.inject("pause --target witness").await;
     let mut copies = Vec::new();
     for index in 0..3 {
@@ -27,7 +27,7 @@ async fn back_up_store(cluster: &TestCluster) -> Vec<PathBuf> {
     copies
 }
 
-async fn restore_store(cluster: &TestCluster, copies: &[PathBuf]) {
+pub async fn restore_store(cluster: &TestCluster, copies: &[PathBuf]) {
     let reboot = cluster.inject("kill --target witness --reboot").await;
     for (index, copy) in (0..).zip(copies) {
         cluster.replace_directory(cluster.get_layout().find_process(Endpoint::Witness(index)).unwrap(), copy);
