@@ -9,13 +9,12 @@ use serde::{Deserialize, Serialize};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
-use crate::chain::{Chain, ChainState, PruneMarker, read_document};
+use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, PruneMarker, read_document};
 use crate::checksum::encode_document;
-use crate::manifest::{Base, ChainKind, Manifest, Series};
+use crate::manifest::{Base, ChainKind, FileId, Manifest, Series};
 use crate::store::BackupStore;
 
 const FORMAT_VERSION: u32 = 1;
-const DESCRIPTOR_NAME: &str = "backup.json";
 /// The name of a backup's holding cursor is this, followed by its ID.
 pub const CURSOR_PREFIX: &str = "backup-";
 /// Bounds the files that one operation has in memory.
@@ -104,6 +103,7 @@ impl Backup {
             !backup.store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?,
             "the store has overwritten {url} despite If-None-Match, but a backup needs conditional writes"
         );
+        backup.store.create_reserve().await;
         Ok(backup)
     }
 
@@ -134,14 +134,24 @@ impl Backup {
 
     /// Reads the last file of each chain.
     pub async fn load_catalog(&self) -> Result<Catalog> {
+        let catalog = self.load_readable_catalog().await?;
+        ensure!(catalog.problems.is_empty(), "{}", catalog.problems.join("\n"));
+        Ok(catalog)
+    }
+
+    /// Reads the last readable file of each chain.
+    pub(crate) async fn load_readable_catalog(&self) -> Result<Catalog> {
         let load_partition = |partition| async move {
             // A base relies on the log files that precede it, so it is read first.
-            let bases = self.get_chain(ChainKind::Base, partition).load_state(None).await?.0;
-            let log = self.get_chain(ChainKind::Log, partition).load_state(None).await?.0;
-            anyhow::Ok(PartitionState { log, bases })
+            let (bases, base_error) = self.get_chain(ChainKind::Base, partition).load_readable_state().await?;
+            let (log, log_error) = self.get_chain(ChainKind::Log, partition).load_readable_state().await?;
+            anyhow::Ok((PartitionState { log, bases }, [base_error, log_error]))
         };
-        let partitions = stream::iter(0..self.count_partitions()).map(load_partition).buffered(CONCURRENT_FILE_COUNT);
-        Ok(Catalog { pruned: PruneMarker::read_from(&self.store).await?, partitions: partitions.try_collect().await? })
+        let pruned = PruneMarker::read_from(&self.store).await?;
+        let results = stream::iter(0..self.count_partitions()).map(load_partition).buffered(CONCURRENT_FILE_COUNT);
+        let (partitions, errors): (_, Vec<_>) = results.try_collect().await?;
+        let problems = errors.into_iter().flatten().flatten().map(|error| format!("{error:#}")).collect();
+        Ok(Catalog { pruned, partitions, problems })
     }
 }
 
@@ -171,6 +181,8 @@ impl PartitionState {
 pub struct Catalog {
     pub(crate) partitions: Vec<PartitionState>,
     pub(crate) pruned: PruneMarker,
+    /// Why it lacks later files or bases of the backup.
+    pub(crate) problems: Vec<String>,
 }
 
 impl Catalog {
@@ -188,6 +200,13 @@ impl Catalog {
                 manifest.bases.retain(|base| base.first_file <= source_id);
             }
         }
+    }
+
+    /// Hides the bases that need the base file `file_id`, so that a plan uses earlier ones. Returns whether there is one.
+    pub(crate) fn exclude_base_file(&mut self, file_id: FileId) -> bool {
+        let needs_file = |base: &mut Base| (base.first_file..=base.last_file).contains(&file_id.number);
+        let groups = self.partitions[file_id.partition as usize].bases.manifest.groups.iter_mut();
+        groups.map(|group| group.bases.extract_if(.., needs_file).count()).sum::<usize>() > 0
     }
 
     /// Returns those of [`Self::get_restorable_times`] whose snapshots the cluster had at that real time.
@@ -236,7 +255,7 @@ pub fn format_logical_time(logical_time: u64) -> String {
 /// Describes the result of [`Catalog::get_restorable_times`].
 pub fn format_time_ranges(ranges: &[RangeInclusive<u64>]) -> String {
     let format_range = |range: &RangeInclusive<u64>| match *range.start() {
-        0 => format!("any time up to {}", format_logical_time(*range.end())),
+        0 => format!("any time from the first record up to {}", format_logical_time(*range.end())),
         start => format!("{} to {}", format_logical_time(start), format_logical_time(*range.end())),
     };
     if ranges.is_empty() { "none".to_owned() } else { Vec::from_iter(ranges.iter().map(format_range)).join(", ") }

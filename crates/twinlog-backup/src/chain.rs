@@ -3,10 +3,10 @@
 //! A file is created only if its number is unused, and names the checksum of its predecessor. So one request commits
 //! its rows and its manifest, whatever other writers do. `head.json` names a recent file, which shows the loss of the last ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
 
@@ -16,7 +16,10 @@ use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
 use crate::store::BackupStore;
 
+pub(crate) const DESCRIPTOR_NAME: &str = "backup.json";
 pub(crate) const PRUNE_MARKER_NAME: &str = "pruned.json";
+/// More unreadable files than this in one search count as a failure of the store.
+pub(crate) const MAX_SKIPPED_FILE_COUNT: usize = 16;
 const MAX_INLINE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +28,12 @@ struct Head {
     directory: String,
     last_file: u64,
     last_file_checksum: String,
+}
+
+/// The part of `backup.json` that a chain needs.
+#[derive(Deserialize)]
+struct BackupIdentity {
+    backup_id: String,
 }
 
 /// What `prune` has released.
@@ -84,6 +93,10 @@ pub(crate) async fn read_document<T: DeserializeOwned>(store: &BackupStore, name
     document.transpose().with_context(|| format!("{} is corrupt", store.get_url(name)))
 }
 
+fn format_file_name(number: u64) -> String {
+    format!("{number:012}.parquet")
+}
+
 /// Runs `compute` on another thread unless its `input_bytes` are few, which keeps the simulator deterministic.
 async fn run_computation<T: Send + 'static>(
     input_bytes: usize,
@@ -111,7 +124,7 @@ impl Chain {
     }
 
     fn get_file_name(&self, number: u64) -> String {
-        format!("{}/{number:012}.parquet", self.get_directory())
+        format!("{}/{}", self.get_directory(), format_file_name(number))
     }
 
     pub fn get_file_url(&self, number: u64) -> String {
@@ -182,6 +195,39 @@ impl Chain {
         Ok((state, is_head_current))
     }
 
+    /// Returns the state after the last file. If that is unreadable, returns an earlier state and the cause.
+    pub async fn load_readable_state(&self) -> Result<(ChainState, Option<Error>)> {
+        let error = match self.load_state(None).await {
+            Ok((state, _)) => return Ok((state, None)),
+            Err(error) => error,
+        };
+        let first_file = self.read_first_needed_file().await?;
+        let last_file = self.read_head().await.map_or(0, |head| head.last_file).max(first_file);
+        let has_empty_state = first_file == 1 && last_file <= MAX_SKIPPED_FILE_COUNT as u64;
+        let mut state = has_empty_state.then(|| self.create_empty_state());
+        for number in (first_file..=last_file).rev().take(MAX_SKIPPED_FILE_COUNT) {
+            if let Ok(file) = self.read_file(number).await {
+                state = Some(file.into());
+                break;
+            }
+        }
+        let Some(mut state) = state else { return Err(error) };
+        while let Ok(file) = self.read_file(state.get_file_number() + 1).await
+            && self.check_predecessor(&state, &file.manifest).is_ok()
+        {
+            state = file.into();
+        }
+        Ok((state, Some(error)))
+    }
+
+    /// Returns the numbers up to that in the head whose files are neither stored nor pruned.
+    pub async fn list_missing_files(&self) -> Result<BTreeSet<u64>> {
+        let last_file = self.read_head().await?.last_file;
+        let names = self.store.list_objects(&self.get_directory()).await?;
+        let numbers = self.read_first_needed_file().await?..=last_file;
+        Ok(numbers.filter(|number| !names.contains(&format_file_name(*number))).collect())
+    }
+
     pub async fn read_first_needed_file(&self) -> Result<u64> {
         Ok(PruneMarker::read_from(&self.store).await?.get_chain(self).first_needed_file)
     }
@@ -227,6 +273,13 @@ impl Chain {
         let ((contents, checksum), manifest) =
             run_computation(item_bytes, || encode_data_file(&manifest, items).map(|file| (file, manifest))).await??;
         let byte_count = contents.len() as u64;
+        let identity: Option<BackupIdentity> = read_document(&self.store, DESCRIPTOR_NAME).await?;
+        ensure!(
+            identity.is_some_and(|identity| identity.backup_id == self.backup_id),
+            "{} no longer describes backup {}",
+            self.store.get_url(DESCRIPTOR_NAME),
+            self.backup_id
+        );
         if !self.store.create_object(&name, contents).await? {
             return Ok(None);
         }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Catalog, PartitionState, format_logical_time, format_time_ranges};
-use crate::chain::Chain;
+use crate::chain::{Chain, MAX_SKIPPED_FILE_COUNT};
 use crate::item::{GroupItems, Item};
 use crate::manifest::{Base, ChainKind, FileId, Manifest, Series};
 
@@ -36,7 +36,9 @@ pub struct GroupPlan {
     pub base: Option<Base>,
     /// An upper bound of the size of the items.
     pub byte_count: u64,
-    series: Series,
+    /// The idempotency keys of the entries below this index have expired in the snapshot.
+    pub(crate) idempotency_start_index: u64,
+    pub(crate) series: Series,
 }
 
 impl GroupPlan {
@@ -48,7 +50,7 @@ impl GroupPlan {
     /// Uses the newest base that allows `logical_time`. Returns `None` if `series` lacks that snapshot.
     pub(crate) fn select_base(series: Series, bases: &[Base], logical_time: u64) -> Option<Self> {
         let base = series.select_bases(bases).rfind(|base| base.logical_time <= logical_time);
-        let plan = Self { max_generation: series.generation, base, byte_count: 0, series };
+        let plan = Self { max_generation: series.generation, base, byte_count: 0, idempotency_start_index: 0, series };
         series.get_restorable_times(bases)?.contains(&logical_time).then_some(plan)
     }
 
@@ -64,6 +66,13 @@ impl GroupPlan {
     pub(crate) fn has_started(&self, manifest: &Manifest, group: u32) -> bool {
         self.find_series(manifest, group).is_some_and(|series| series.last_index > self.get_base_index())
     }
+
+    /// Returns whether an entry that follows the base can precede the log file with `manifest` and `items`.
+    fn may_start_before(&self, manifest: &Manifest, items: &GroupItems, group: u32) -> bool {
+        let is_own_series = manifest.get_group(group).is_some_and(|own| own.get_row_labels().0 == self.series.number);
+        let first_item = items.get(&group).and_then(|items| items.first()).filter(|_| is_own_series);
+        self.has_started(manifest, group) && first_item.is_none_or(|item| item.index > self.get_base_index() + 1)
+    }
 }
 
 /// Returns the first of `numbers` whose manifest meets the monotonic `is_reached`, or else the last.
@@ -72,19 +81,42 @@ pub(crate) async fn search_files(
     numbers: RangeInclusive<u64>,
     is_reached: impl Fn(&Manifest) -> bool,
 ) -> Result<u64> {
+    let (number, previous_error) = search_readable_files(chain, numbers, is_reached).await?;
+    previous_error.map_or(Ok(number), Err)
+}
+
+/// Like [`search_files`], among the readable files. Also returns why the file before the result is unreadable.
+async fn search_readable_files(
+    chain: &Chain,
+    numbers: RangeInclusive<u64>,
+    is_reached: impl Fn(&Manifest) -> bool,
+) -> Result<(u64, Option<Error>)> {
     let (mut low, mut high) = numbers.into_inner();
     // The result is usually at one end.
     let mut guesses = [low, high.saturating_sub(1), high.saturating_sub(3)].into_iter();
-    while low < high {
-        let number = guesses.find(|guess| (low..high).contains(guess)).unwrap_or(low.midpoint(high));
-        if is_reached(&chain.read_file(number).await?.manifest) { high = number } else { low = number + 1 }
+    let mut errors = BTreeMap::new();
+    loop {
+        let guess = guesses.find(|guess| (low..high).contains(guess)).unwrap_or(low.midpoint(high));
+        let Some(number) = (guess..high).chain((low..guess).rev()).find(|number| !errors.contains_key(number)) else {
+            return Ok((high, errors.remove(&high.wrapping_sub(1))));
+        };
+        match chain.read_file(number).await {
+            Ok(file) if is_reached(&file.manifest) => high = number,
+            Ok(_) => low = number + 1,
+            Err(error) if errors.len() == MAX_SKIPPED_FILE_COUNT => return Err(error),
+            Err(error) => drop(errors.insert(number, error)),
+        }
     }
-    Ok(low)
 }
 
 impl Backup {
     /// Plans the restore of the snapshot at `logical_time`, or else of the latest one.
     pub async fn plan_restore(&self, catalog: &Catalog, logical_time: Option<u64>) -> Result<RestorePlan> {
+        self.add_key_expiries(self.select_files(catalog, logical_time).await?).await
+    }
+
+    /// Like [`Self::plan_restore`], but the plan needs [`Self::add_key_expiries`] before it is loaded.
+    pub(crate) async fn select_files(&self, catalog: &Catalog, logical_time: Option<u64>) -> Result<RestorePlan> {
         let ranges = catalog.get_restorable_times();
         let Some(last_range) = ranges.last() else {
             let mut groups = catalog.partitions.iter().flat_map(PartitionState::iterate_restorable_times);
@@ -119,13 +151,23 @@ impl Backup {
         files.dedup();
         let (chain, end) = (self.get_chain(ChainKind::Log, partition), state.log.get_file_number());
         let has_started = |manifest: &Manifest| groups.iter().any(|(group, plan)| plan.has_started(manifest, *group));
-        let first = search_files(&chain, catalog.pruned.get_chain(&chain).first_needed_file..=end, has_started).await?;
+        let first_needed_file = catalog.pruned.get_chain(&chain).first_needed_file;
+        let (first, mut previous_error) = search_readable_files(&chain, first_needed_file..=end, has_started).await?;
+        // `prune` has kept only the log after the bases that a complete catalog selects.
+        if first == first_needed_file && first > 1 && !catalog.problems.is_empty() {
+            previous_error = Some(anyhow!("{} is pruned", chain.get_file_url(first - 1)));
+        }
         let has_ended = |manifest: &Manifest| {
             let mut series = groups.iter().map(|(group, plan)| plan.find_series(manifest, *group));
             series.all(|series| series.is_some_and(|series| series.logical_time > logical_time))
         };
         let last = search_files(&chain, first..=end, has_ended).await?;
         let first_file = if first > 1 { Some(chain.read_items(first).await?) } else { None };
+        if let Some((error, (file, items))) = previous_error.zip(first_file.as_ref())
+            && groups.iter().any(|(group, plan)| plan.may_start_before(&file.manifest, items, *group))
+        {
+            return Err(error);
+        }
         let last_file = chain.read_file(last).await?;
         for (group, plan) in &mut groups {
             let get_total_bytes = |manifest| plan.find_series(manifest, *group).map_or(0, |series| series.byte_count);

@@ -43,17 +43,18 @@ impl Backup {
         if deleted_file_count == 0 {
             return Ok(PruneSummary { deleted_file_count });
         }
-        self.verify_plan(&self.plan_restore(&catalog, Some(logical_time)).await?, progress).await?;
+        self.verify_plan(&self.select_files(&catalog, Some(logical_time)).await?, progress).await?;
         let is_unchanged =
             PruneMarker::read_from(&self.store).await?.first_logical_time == catalog.pruned.first_logical_time;
         ensure!(is_unchanged, "another process has pruned the backup meanwhile");
-        self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        self.store.replace_with_reserve(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
         for (numbers, chain) in deletions {
             let requests = stream::iter(numbers).map(|number| chain.delete_file(number));
             requests.buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect::<()>().await?;
         }
         marker.chains.values_mut().for_each(|chain| chain.first_stored_file = chain.first_needed_file);
         self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        self.store.create_reserve().await;
         Ok(PruneSummary { deleted_file_count })
     }
 

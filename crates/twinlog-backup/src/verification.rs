@@ -9,7 +9,7 @@ use tokio::task::spawn_blocking;
 use twinlog_state_machine::{AppliedState, Command};
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
-use crate::chain::{Chain, ChainState};
+use crate::chain::{Chain, ChainState, PruneMarker};
 use crate::data_file::DataFile;
 use crate::item::{GroupItems, Item, Payload};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest, Series};
@@ -32,28 +32,54 @@ pub struct VerificationSummary {
     pub restorable_times: Vec<RangeInclusive<u64>>,
 }
 
+/// The files that have failed a check.
+#[derive(Debug, thiserror::Error)]
+#[error("the backup fails its check:\n{}", problems.join("\n"))]
+pub(crate) struct CheckError {
+    problems: Vec<String>,
+    pub failed_files: Vec<FileId>,
+}
+
+/// What a check does with a file that `prune` releases meanwhile.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PrunedFiles {
+    Skipped,
+    Required,
+}
+
 impl Backup {
     /// Checks every file that is not pruned, and that a snapshot is complete.
     pub async fn verify_all_files(&self, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
-        let (catalog, mut files) = (self.load_catalog().await?, Vec::new());
+        let (mut catalog, mut files) = (self.load_catalog().await?, Vec::new());
+        let first_logical_time = catalog.pruned.first_logical_time;
         for state in catalog.partitions.iter().flat_map(|partition| [&partition.bases, &partition.log]) {
             let last_id = state.manifest.file_id;
             let first = catalog.pruned.get_chain(&self.get_chain(last_id.kind, last_id.partition)).first_needed_file;
             files.extend((first..=last_id.number).map(|number| FileId { number, ..last_id }));
         }
-        let summary = self.verify_files(files, progress).await?;
-        self.plan_restore(&catalog, None).await?;
+        let summary = self.verify_files(files, PrunedFiles::Skipped, progress).await?;
+        // A concurrent `prune` can have released files and snapshots.
+        catalog.pruned = PruneMarker::read_from(&self.store).await?;
+        if catalog.pruned.first_logical_time != first_logical_time {
+            catalog = self.load_catalog().await?;
+        }
+        self.select_files(&catalog, None).await?;
         Ok(VerificationSummary { restorable_times: catalog.get_selectable_times(), ..summary })
     }
 
     /// Checks the files of `plan`.
     pub async fn verify_plan(&self, plan: &RestorePlan, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
         let files = plan.partitions.iter().flat_map(|partition| partition.files.clone()).collect();
-        let summary = self.verify_files(files, progress).await?;
+        let summary = self.verify_files(files, PrunedFiles::Required, progress).await?;
         Ok(VerificationSummary { restorable_times: vec![plan.logical_time..=plan.logical_time], ..summary })
     }
 
-    async fn verify_files(&self, files: Vec<FileId>, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
+    async fn verify_files(
+        &self,
+        files: Vec<FileId>,
+        pruned_files: PrunedFiles,
+        progress: ProgressCallback<'_>,
+    ) -> Result<VerificationSummary> {
         let total_count = files.len() as u64;
         let read_file = |file_id: FileId| async move {
             let chain = self.get_chain(file_id.kind, file_id.partition);
@@ -74,16 +100,21 @@ impl Backup {
                 anyhow::Ok((byte_count, task.await??))
             }
         };
-        let reads = stream::iter(files).map(read_file).buffered(CONCURRENT_FILE_COUNT);
+        let reads = stream::iter(files.clone()).map(read_file).buffered(CONCURRENT_FILE_COUNT);
         let mut results = reads.map(start_check).buffered(CONCURRENT_CHECK_COUNT);
-        let (mut summary, mut problems) = (VerificationSummary::default(), Vec::new());
+        let (mut summary, mut problems, mut failed_files) = (VerificationSummary::default(), Vec::new(), Vec::new());
         while let Some(result) = results.next().await {
+            let file_id = files[summary.file_count as usize];
             match result {
                 Ok((byte_count, record_count)) => {
                     summary.byte_count += byte_count;
                     summary.record_count += record_count;
                 }
-                Err(error) => problems.push(format!("{error:#}")),
+                Err(_) if pruned_files == PrunedFiles::Skipped && self.is_file_pruned(file_id).await? => {}
+                Err(error) => {
+                    problems.push(format!("{error:#}"));
+                    failed_files.push(file_id);
+                }
             }
             summary.file_count += 1;
             progress(summary.file_count, total_count);
@@ -92,8 +123,12 @@ impl Backup {
                 break;
             }
         }
-        ensure!(problems.is_empty(), "the backup fails its check:\n{}", problems.join("\n"));
+        ensure!(problems.is_empty(), CheckError { problems, failed_files });
         Ok(summary)
+    }
+
+    async fn is_file_pruned(&self, file_id: FileId) -> Result<bool> {
+        Ok(file_id.number < self.get_chain(file_id.kind, file_id.partition).read_first_needed_file().await?)
     }
 }
 

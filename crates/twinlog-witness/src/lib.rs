@@ -15,7 +15,7 @@ mod store;
 mod store_clock;
 mod witness;
 
-pub use backend::s3::{RedactingConnector, has_s3_credentials, install_tls_provider};
+pub use backend::s3::{CheckedConnector, ContentDigest, RedactingConnector, has_s3_credentials, install_tls_provider};
 pub use backend::{
     MemoryStore,
     cas::{self, get_cas_process_status},

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: redirect_or_page_of_a_proxy_is_no_stored_object
 """One redirect (303) from a proxy counts as a stored file of the backup, so no later snapshot can be restored.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: backup_run_fails_while_its_latest_snapshot_lacks_a_file
 """`backup run --once` must not report a restorable snapshot while a file that the snapshot needs is missing.
 
 1. Deposit and run `backup run --once`, twice.

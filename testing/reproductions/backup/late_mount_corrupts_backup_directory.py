@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: store_never_changes_a_directory_that_has_replaced_its_own
 """A backup that starts before its volume is mounted writes a file of a second backup into the real one.
 
 Steps. A rename of the directory has the effect of the mount:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: corrupt_file_costs_only_the_snapshots_that_need_it
 """One corrupt backup file prevents the restore of snapshots that do not need it.
 
 1. Append a payment and run `twinlog backup run --once`, 12 times. Note the time of the fourth snapshot.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: rejected_restore_leaves_the_cluster_unchanged
 """A restore must reject an --until that is a year before the backed-up cluster existed.
 
 1. Deposit 100 for alice, and back the cluster up.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result};
 use futures::{StreamExt, stream};
+use twinlog_proto::v1::{self as api, ErrorCode};
 
 use super::base_reader::{BasePart, start_base};
 use super::context::CopierContext;
@@ -107,7 +108,8 @@ impl GroupRound<'_> {
         let logical_time = series.logical_time.min(self.changed_time);
         let is_due =
             u128::from(logical_time.saturating_sub(previous_time)) >= context.options.base_interval.as_millis();
-        if self.manifest.pending_base.is_none() && (is_due || (series.compacted_index > 0 && previous.is_none())) {
+        let is_required = series.compacted_index > 0 && previous.is_none();
+        if self.manifest.pending_base.is_none() && (is_due || is_required) {
             self.manifest.pending_base = start_base(&client, &series, previous, file_number).await?;
             if self.manifest.pending_base.is_none() {
                 *self.skipped_time = series.logical_time;
@@ -116,6 +118,15 @@ impl GroupRound<'_> {
         let Some(base) = self.manifest.pending_base.take_if(|base| base.state_index == 0) else { return Ok(()) };
         let mut part = BasePart { base, items: Vec::new() };
         let result = part.read_pages(&client, budget).await;
+        // No retry reads lost records, and the log files have them. A base succeeds again once they are trimmed.
+        if let Err(error) = &result
+            && !is_required
+            && error.downcast_ref::<api::Error>().is_some_and(|error| error.code() == ErrorCode::DataDamaged)
+        {
+            tracing::warn!(group = self.group, problem = format!("{error:#}"), "skipped a periodic base");
+            *self.skipped_time = series.logical_time;
+            return Ok(());
+        }
         if !matches!(result, Ok(false)) {
             if !part.items.is_empty() {
                 part.base.last_file = file_number;

@@ -29,6 +29,7 @@ use self::progress::{Progress, RoundResult};
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
 use crate::chain::Chain;
 use crate::manifest::ChainKind;
+use crate::store::ReplacedDirectoryError;
 
 /// Leaves most files in memory to the log.
 const CONCURRENT_BASE_ROUND_COUNT: usize = 2;
@@ -115,7 +116,10 @@ impl ChainTask {
         let mut failing_since = None;
         loop {
             let start_time = Instant::now();
-            let result = self.run_round().await;
+            let result = match self.run_round().await {
+                Err(error) if error.is::<ReplacedDirectoryError>() => return error,
+                result => result,
+            };
             let problem = describe_problem(&result);
             self.context.progress.send_modify(|progress| progress.finish_round(&self.chain, problem.clone()));
             if let Some((group, error)) =

@@ -62,7 +62,7 @@ impl Progress {
         };
         let partitions = (0..backup.count_partitions()).map(create_partition).collect();
         Self {
-            catalog: Catalog { partitions, pruned: PruneMarker::default() },
+            catalog: Catalog { partitions, pruned: PruneMarker::default(), problems: Vec::new() },
             groups: vec![GroupProgress::default(); backup.get_descriptor().group_count as usize],
             problems: BTreeMap::new(),
             status: CopierStatus::default(),

@@ -64,6 +64,7 @@ impl GroupPlan {
     /// Returns the stream for the group's items, whose requests omit the first `logged_count` commands.
     pub fn create_stream(&self, batch_bytes: usize, logged_count: u64) -> RestoreStream {
         RestoreStream::new(batch_bytes, logged_count, is_backup_cursor, self.base.map(|base| base.start_offset))
+            .with_idempotency_start_index(self.idempotency_start_index)
     }
 }
 

@@ -6,6 +6,7 @@
 mod loader;
 mod preconditions;
 mod progress;
+mod selection;
 mod target;
 
 use std::sync::Arc;
@@ -71,7 +72,7 @@ impl Backup {
         let replies = target.send_requests(requests.clone()).await.context(CONTINUATION_HINT)?;
         reject_foreign_data(&target, &replies).await?;
         if requests.iter().zip(&replies).any(|(request, reply)| Some(request.base_id) != get_base_id(reply)) {
-            plan = self.plan_for_target(&target, Some(source.logical_time), &replies).await?;
+            plan = self.plan_for_target(&target, source.logical_time, &replies).await?;
         }
         self.load_and_open_groups(&target, source, plan, &replies).await.context(CONTINUATION_HINT)
     }
@@ -84,17 +85,9 @@ impl Backup {
         let begun_source = replies.iter().find_map(get_source);
         if let Some(source) = begun_source {
             check_continuation(source, &replies, backup_hash, options.until)?;
+            return Ok((source, self.plan_for_target(target, source.logical_time, &replies).await?));
         }
-        let until = begun_source.map(|source| source.logical_time).or(options.until);
-        let plan = self.plan_for_target(target, until, &replies).await?;
-        if let Some(source) = begun_source {
-            return Ok((source, plan));
-        }
-        if !options.skips_disk_check {
-            preconditions::check_disk_space(&target.client, &plan).await?;
-        }
-        let report_check = |done, total| target.progress.set_stage(RestoreStage::Checking, done, total);
-        self.verify_plan(&plan, &report_check).await?;
+        let plan = self.plan_new_restore(target, options).await?;
         let groups = plan.partitions.iter().flat_map(|partition| partition.groups.values());
         let max_generation = groups.map(|group| group.max_generation).fold(1, u64::max);
         let source = RestoreSource {
@@ -105,32 +98,6 @@ impl Backup {
             had_recovery: max_generation > 1,
         };
         Ok((source, plan))
-    }
-
-    /// Returns a plan with the bases that the groups of `replies` have begun with.
-    async fn plan_for_target(
-        &self,
-        target: &Target,
-        until: Option<u64>,
-        replies: &[RestoreReply],
-    ) -> Result<RestorePlan> {
-        let mut catalog = self.load_catalog().await?;
-        for (group, reply) in (0..).zip(replies) {
-            if let Some(base_id) = get_base_id(reply) {
-                catalog.pin_source(group, base_id);
-            }
-        }
-        let plan = self.plan_restore(&catalog, until).await?;
-        if let Some(until) = until.filter(|_| replies.iter().all(|reply| get_source(reply).is_none())) {
-            preconditions::check_requested_time(&catalog, until)?;
-        }
-        let settings = catalog.get_required_settings(plan.logical_time)?;
-        preconditions::check_settings(&target.client.get_metadata(), &settings)?;
-        // Without TLS no caller has a name.
-        if target.client.get_config().network.get_certificate_expiry_s() > 0 {
-            preconditions::check_access_lists(&target.client.get_metadata(), &settings)?;
-        }
-        Ok(plan)
     }
 
     async fn load_and_open_groups(

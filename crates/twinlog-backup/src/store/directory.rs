@@ -5,8 +5,10 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::{path::Path, thread::sleep, time::Duration};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::{thread::sleep, time::Duration};
 
 use rustix::fs::{Advice, fadvise};
 
@@ -17,6 +19,64 @@ const ROOT_DIRECTORY_MODE: u32 = 0o700;
 const SUBDIRECTORY_MODE: u32 = 0o770;
 const FILE_MODE: u32 = 0o660;
 
+/// The path of a backup no longer names the directory that the process has opened.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{path} has become another directory since the start of this process, as after a mount or an unmount. If the process \
+     has created a backup in the wrong one, delete its holding cursor"
+)]
+pub(crate) struct ReplacedDirectoryError {
+    path: PathBuf,
+}
+
+/// Changes only the directory that it has opened, whatever is later mounted at its path.
+pub(super) struct BackupDirectory {
+    path: PathBuf,
+    handle: File,
+}
+
+impl BackupDirectory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { path: path.to_owned(), handle: File::open(path)? })
+    }
+
+    fn resolve_name(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.handle.as_raw_fd()).into()
+    }
+
+    /// Fails with [`ReplacedDirectoryError`] unless the path still names this directory.
+    pub fn check_path(&self) -> anyhow::Result<()> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let identities =
+            self.path.metadata().and_then(|current| Ok([current, self.handle.metadata()?].map(get_identity)));
+        match identities {
+            Ok([current, opened]) if current == opened => Ok(()),
+            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {
+                Err(error.into())
+            }
+            _ => Err(ReplacedDirectoryError { path: self.path.clone() }.into()),
+        }
+    }
+
+    /// Writes `name` durably. Returns false if that exists and `replaces` is false.
+    pub fn publish_file(&self, name: &str, contents: &[u8], replaces: bool) -> io::Result<bool> {
+        let is_written = publish_file(&self.resolve_name(name), contents, replaces)?;
+        self.flush_name(name).map(|()| is_written)
+    }
+
+    pub fn flush_name(&self, name: &str) -> io::Result<()> {
+        flush_ancestors(&self.resolve_name(name), name.split('/').count())
+    }
+
+    /// Succeeds also if `name` does not exist.
+    pub fn delete_file(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.resolve_name(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
+
 /// Creates `directory`, which only its owner may access, and its missing ancestors durably.
 pub(crate) fn create_directories(directory: &Path) -> io::Result<()> {
     let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -26,12 +86,12 @@ pub(crate) fn create_directories(directory: &Path) -> io::Result<()> {
 }
 
 /// Flushes the `count` directories above `path`.
-pub(crate) fn flush_ancestors(path: &Path, count: usize) -> io::Result<()> {
+fn flush_ancestors(path: &Path, count: usize) -> io::Result<()> {
     path.ancestors().skip(1).take(count).try_for_each(|directory| File::open(directory)?.sync_all())
 }
 
 /// Gives `contents` the name `path` once they are durable. Returns false if that exists and `replaces` is false.
-pub(crate) fn publish_file(path: &Path, contents: &[u8], replaces: bool) -> io::Result<bool> {
+fn publish_file(path: &Path, contents: &[u8], replaces: bool) -> io::Result<bool> {
     let directory = path.parent().expect("an object is below the backup's directory");
     DirBuilder::new().recursive(true).mode(SUBDIRECTORY_MODE).create(directory)?;
     let create_file = |path: &Path| File::options().write(true).create_new(true).mode(FILE_MODE).open(path);
@@ -54,6 +114,29 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+    use crate::{BackupStore, StoreOptions};
+
+    #[tokio::test]
+    async fn store_never_changes_a_directory_that_has_replaced_its_own() {
+        let parent = tempfile::tempdir().unwrap();
+        let (path, options) =
+            (parent.path().join("backup"), StoreOptions { creates_directory: true, ..Default::default() });
+        let store = BackupStore::open(path.to_str().unwrap(), options).unwrap();
+        fs::rename(&path, parent.path().join("hidden")).unwrap();
+        fs::create_dir(&path).unwrap();
+        fs::write(path.join("head.json"), "mounted").unwrap();
+        let results = [
+            store.create_object("log/1.parquet", "foreign".into()).await.map(drop),
+            store.replace_object("head.json", "foreign".into()).await,
+            store.read_object("head.json").await.map(drop),
+            store.delete_object("head.json").await,
+        ];
+        for result in results {
+            assert!(result.unwrap_err().is::<ReplacedDirectoryError>());
+        }
+        assert_eq!(fs::read_dir(&path).unwrap().count(), 1);
+        assert_eq!(fs::read(path.join("head.json")).unwrap(), b"mounted");
+    }
 
     #[test]
     fn other_users_cannot_read_a_backup() {

@@ -2,24 +2,28 @@
 
 mod directory;
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
-use object_store::client::ReqwestConnector;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path};
+use object_store::local::LocalFileSystem;
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, path::Path};
 use tokio::task::spawn_blocking;
+use twinlog_witness::{CheckedConnector, ContentDigest, RedactingConnector};
 use url::Url;
 
-use self::directory::{create_directories, flush_ancestors, publish_file};
+pub(crate) use self::directory::ReplacedDirectoryError;
+use self::directory::{BackupDirectory, create_directories};
 
-/// Replaces the 30 s that `object_store` allows a request of any size, so that only [`limit_duration`] ends one.
-const CLIENT_TIMEOUT: &str = "24h";
 /// Ends a request whose reply is lost early enough for its repeat to keep the lag below a minute.
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// Occupies the space in a directory that `prune` needs before its first deletion.
+const RESERVE_NAME: &str = ".reserve";
+const RESERVE_BYTES: usize = 256 << 10;
 const MIN_BYTES_PER_SECOND: u64 = 500_000;
 
 /// How a store is opened.
@@ -38,7 +42,8 @@ pub struct BackupStore {
     prefix: Path,
     url: String,
     /// Set for a `file://` URL.
-    directory: Option<PathBuf>,
+    directory: Option<Arc<BackupDirectory>>,
+    is_s3: bool,
 }
 
 impl BackupStore {
@@ -52,25 +57,29 @@ impl BackupStore {
         ensure!(url.username().is_empty(), "the URL has credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
         ensure!(url.query().is_none() && url.fragment().is_none(), "{}, without ? and #", describe_url());
         let directory = url.to_file_path().ok().filter(|_| url.scheme() == "file");
-        let (objects, prefix) = match (url.scheme(), url.host_str(), &directory) {
+        let (objects, prefix, directory) = match (url.scheme(), url.host_str(), &directory) {
             ("s3", Some(bucket), _) if url.port().is_none() => {
-                (open_bucket(bucket, options)?, Path::from_url_path(url.path())?)
+                (open_bucket(bucket, options)?, Path::from_url_path(url.path())?, None)
             }
-            (_, _, Some(directory)) => {
-                let objects = open_directory(directory, options);
-                (
-                    objects.with_context(|| format!("cannot open the directory {}", directory.display()))?,
-                    Path::default(),
-                )
+            (_, _, Some(path)) => {
+                let (objects, directory) = open_directory(path, options)
+                    .with_context(|| format!("cannot open the directory {}", path.display()))?;
+                (objects, Path::default(), Some(Arc::new(directory)))
             }
             _ => bail!(describe_url()),
         };
-        Ok(Self { objects, prefix, directory, url: url_text.trim_end_matches('/').to_owned() })
+        Ok(Self {
+            objects,
+            prefix,
+            is_s3: directory.is_none(),
+            directory,
+            url: url_text.trim_end_matches('/').to_owned(),
+        })
     }
 
     /// Uses all of `objects`. Messages name it `url`.
     pub fn from_object_store(objects: Arc<dyn ObjectStore>, url: &str) -> Self {
-        Self { objects, prefix: Path::default(), url: url.to_owned(), directory: None }
+        Self { objects, prefix: Path::default(), url: url.to_owned(), directory: None, is_s3: false }
     }
 
     pub(crate) fn get_url(&self, name: &str) -> String {
@@ -90,7 +99,35 @@ impl BackupStore {
                 Ok(object) => Ok(Some(limit_duration(object.meta.size, object.bytes()).await??)),
             }
         };
-        read.await.with_context(|| format!("cannot read {}", self.get_url(name)))
+        let result = read.await;
+        self.use_directory(|_| Ok(())).await?;
+        result.with_context(|| format!("cannot read {}", self.get_url(name)))
+    }
+
+    /// Returns the last components of the names in `directory_name`.
+    pub(crate) async fn list_objects(&self, directory_name: &str) -> Result<BTreeSet<String>> {
+        let list = async {
+            let (mut objects, mut names) = (self.objects.list(Some(&self.get_path(directory_name))), BTreeSet::new());
+            while let Some(object) = limit_duration(0, objects.try_next()).await?? {
+                names.extend(object.location.filename().map(str::to_owned));
+            }
+            self.use_directory(|_| Ok(())).await.map(|_| names)
+        };
+        list.await.with_context(|| format!("cannot list {}", self.get_url(directory_name)))
+    }
+
+    /// Runs `operation` for a `file://` URL, and then fails if that names another directory than at the start.
+    async fn use_directory<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&BackupDirectory) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let Some(directory) = self.directory.clone() else { return Ok(None) };
+        let task = spawn_blocking(move || {
+            let result = operation(&directory);
+            directory.check_path()?;
+            Ok(Some(result?))
+        });
+        task.await?
     }
 
     /// Writes `name` unless it exists. False can also mean that an earlier attempt of this call has written it.
@@ -104,9 +141,34 @@ impl BackupStore {
         Ok(())
     }
 
+    /// Creates the reserve of a directory unless it exists. A failure only costs [`Self::replace_with_reserve`] its space.
+    pub(crate) async fn create_reserve(&self) {
+        if self.directory.is_some() && matches!(self.read_object(RESERVE_NAME).await, Ok(None)) {
+            // A file system cannot compress these.
+            let contents = Bytes::from_iter(rand::random_iter::<u8>().take(RESERVE_BYTES));
+            if let Err(error) = self.create_object(RESERVE_NAME, contents).await {
+                tracing::warn!(problem = format!("{error:#}"), "cannot reserve space for `twinlog backup prune`");
+            }
+        }
+    }
+
+    /// Like [`Self::replace_object`]. If that fails in a directory, which may be full, it uses the space of the reserve.
+    pub(crate) async fn replace_with_reserve(&self, name: &str, contents: Bytes) -> Result<()> {
+        let result = self.replace_object(name, contents.clone()).await;
+        if result.is_ok() || self.directory.is_none() {
+            return result;
+        }
+        self.delete_object(RESERVE_NAME).await?;
+        self.replace_object(name, contents).await
+    }
+
     /// Succeeds also if `name` does not exist.
     pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
         let delete = async {
+            let file_name = name.to_owned();
+            if self.use_directory(move |directory| directory.delete_file(&file_name)).await?.is_some() {
+                return Ok(());
+            }
             match limit_duration(0, self.objects.delete(&self.get_path(name))).await? {
                 Err(Error::NotFound { .. }) => anyhow::Ok(()),
                 result => Ok(result?),
@@ -117,21 +179,24 @@ impl BackupStore {
 
     /// Makes the directory entry of the existing object `name` durable. Its contents were flushed before it got that name.
     pub(crate) async fn flush_name(&self, name: &str) -> Result<()> {
-        let Some(path) = self.directory.as_ref().map(|directory| directory.join(name)) else { return Ok(()) };
-        let depth = name.split('/').count();
-        let result = spawn_blocking(move || flush_ancestors(&path, depth)).await?;
-        result.with_context(|| format!("cannot flush the directory of {}", self.get_url(name)))
+        let file_name = name.to_owned();
+        let result = self.use_directory(move |directory| directory.flush_name(&file_name)).await;
+        result.map(drop).with_context(|| format!("cannot flush the directory of {}", self.get_url(name)))
     }
 
     async fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> Result<bool> {
         let (path, byte_count) = (self.get_path(name), contents.len() as u64);
         let write = async {
-            if let Some(path) = self.directory.as_ref().map(|directory| directory.join(name)) {
-                let is_written =
-                    spawn_blocking(move || publish_file(&path, &contents, mode == PutMode::Overwrite)).await??;
-                return self.flush_name(name).await.map(|()| is_written);
+            let (file_name, bytes, replaces) = (name.to_owned(), contents.clone(), mode == PutMode::Overwrite);
+            let publication = self.use_directory(move |directory| directory.publish_file(&file_name, &bytes, replaces));
+            if let Some(is_written) = publication.await? {
+                return Ok(is_written);
             }
-            match limit_duration(byte_count, self.objects.put_opts(&path, contents.into(), mode.into())).await? {
+            let (mut options, bytes) = (PutOptions::from(mode), contents.clone());
+            if self.is_s3 {
+                options.extensions.insert(spawn_blocking(move || ContentDigest::new(&bytes)).await?);
+            }
+            match limit_duration(byte_count, self.objects.put_opts(&path, contents.into(), options)).await? {
                 Err(Error::AlreadyExists { .. }) => anyhow::Ok(false),
                 result => Ok(result.map(|_| true)?),
             }
@@ -146,17 +211,16 @@ async fn limit_duration<T>(byte_count: u64, request: impl Future<Output = T>) ->
     tokio::time::timeout(timeout, request).await.ok().with_context(|| format!("no success within {timeout:?}"))
 }
 
-fn open_directory(directory: &std::path::Path, options: StoreOptions) -> Result<Arc<dyn ObjectStore>> {
+fn open_directory(path: &std::path::Path, options: StoreOptions) -> Result<(Arc<dyn ObjectStore>, BackupDirectory)> {
     if options.creates_directory {
-        create_directories(directory)?;
+        create_directories(path)?;
     }
-    ensure!(directory.metadata()?.is_dir(), "it is not a directory");
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(directory)?))
+    ensure!(path.metadata()?.is_dir(), "it is not a directory");
+    Ok((Arc::new(LocalFileSystem::new_with_prefix(path)?), BackupDirectory::open(path)?))
 }
 
 fn open_bucket(bucket: &str, options: StoreOptions) -> Result<Arc<dyn ObjectStore>> {
-    let mut builder =
-        AmazonS3Builder::from_env().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT);
+    let mut builder = AmazonS3Builder::from_env();
     ensure!(
         options.uses_instance_credentials || twinlog_witness::has_s3_credentials(&builder),
         "an s3:// URL needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or --use-instance-credentials"
@@ -170,6 +234,5 @@ fn open_bucket(bucket: &str, options: StoreOptions) -> Result<Arc<dyn ObjectStor
     }
     twinlog_witness::install_tls_provider();
     let builder = builder.with_bucket_name(bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
-    let connector = twinlog_witness::RedactingConnector(ReqwestConnector::default());
-    Ok(Arc::new(builder.with_http_connector(connector).build()?))
+    Ok(Arc::new(builder.with_http_connector(RedactingConnector(CheckedConnector)).build()?))
 }

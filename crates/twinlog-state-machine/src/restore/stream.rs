@@ -35,6 +35,10 @@ pub struct RestoreStream {
     awaits_base_state: bool,
     /// The encoded state of the base, and the index of the last entry that it includes.
     pending_base: Option<(u64, Vec<u8>)>,
+    /// The idempotency keys of the entries below this index have expired in the snapshot.
+    idempotency_start_index: u64,
+    /// That of the restored group after the commands so far.
+    start_offset: u64,
     next_offset: u64,
     position: RestorePosition,
     batch: Vec<u8>,
@@ -57,12 +61,20 @@ impl RestoreStream {
             base_start_offset: base_start_offset.unwrap_or(0),
             awaits_base_state: base_start_offset.is_some(),
             pending_base: None,
+            idempotency_start_index: 0,
+            start_offset: 0,
             next_offset: 0,
             position: RestorePosition::default(),
             batch: Vec::new(),
             batch_position: RestorePosition::default(),
             requests: VecDeque::new(),
         }
+    }
+
+    /// Omits the idempotency keys of the entries below `index`, which the last expiry among the entries names. That
+    /// command itself cannot be restored, because its index belongs to the backed-up log.
+    pub fn with_idempotency_start_index(self, index: u64) -> Self {
+        Self { idempotency_start_index: index, ..self }
     }
 
     /// Adds the encoded [`AppliedState`] after the entry at `index`. Entries up to that one can still follow.
@@ -78,12 +90,25 @@ impl RestoreStream {
         bytes: &[u8],
     ) -> Result<(), RestoreStreamError> {
         self.install_base_before(encoder, index)?;
-        match Command::parse(bytes)? {
-            command @ Command::Append { header, records } => {
+        let command = Command::parse(bytes)?;
+        let has_expired_key = index < self.idempotency_start_index
+            && command.get_header().and_then(CommandHeader::get_idempotency_key).is_some();
+        match command {
+            Command::Append { header, records } => {
                 let offsets = records.get_offsets();
                 self.fill_gap(encoder, CommandHeader::new(header.format_version, header.timestamp_ms), offsets.start)?;
-                self.push_parsed_command(bytes, &command);
                 self.next_offset = offsets.end;
+                if has_expired_key {
+                    let header = CommandHeader { result: None, ..header };
+                    self.push_command(&encoder.encode_sparse_append(header, offsets, records));
+                } else {
+                    self.push_parsed_command(bytes, &command);
+                }
+            }
+            Command::Refusal { .. } | Command::Renewal { .. } if has_expired_key => {}
+            Command::Trim { before_offset } => {
+                self.start_offset = self.start_offset.max(before_offset.min(self.next_offset));
+                self.push_parsed_command(bytes, &command);
             }
             // The index only tells whether the outcome has two copies, as every restored entry has.
             Command::Renewal { header, first_offset, .. } => {
@@ -91,18 +116,17 @@ impl RestoreStream {
             }
             Command::SetCursor { name, cursor: Some(cursor) } if cursor.is_holding && (self.is_backup_cursor)(name) => {
             }
-            // Retention expires the keys again, and `Open` seals the group.
+            // The expired keys are omitted, and `Open` seals the group.
             Command::ExpireIdempotencyKeys { .. } | Command::Seal { .. } | Command::RestorePhase(_) => {}
             // Compaction can have dropped the first parts, and this base includes all of them.
             Command::RestoreBase { .. } if self.awaits_base_state || self.pending_base.is_some() => {}
-            command @ (Command::Refusal { .. }
-            | Command::Trim { .. }
+            Command::Refusal { .. }
             | Command::ExpireProducers(_)
             | Command::ForgetProducers(_)
             | Command::TimeMark(_)
             | Command::RecoveryMark(_)
             | Command::RestoreBase { .. }
-            | Command::SetCursor { .. }) => self.push_parsed_command(bytes, &command),
+            | Command::SetCursor { .. } => self.push_parsed_command(bytes, &command),
         }
         Ok(())
     }
@@ -113,7 +137,8 @@ impl RestoreStream {
             return Err(RestoreStreamError::MissingBaseState);
         }
         self.install_base_before(encoder, u64::MAX)?;
-        if self.base_start_offset > 0 {
+        // A repeated trim would take the time of the snapshot, and a repair of credits would distrust the log up to it.
+        if self.base_start_offset > self.start_offset {
             self.push_command(&encoder.encode_trim(self.base_start_offset));
         }
         self.finish_batch();
@@ -134,6 +159,7 @@ impl RestoreStream {
         let state = AppliedState::decode(&bytes)?;
         let header = CommandHeader::new(StoredVersion::V2, state.get_last_timestamp_ms());
         self.fill_gap(encoder, header, state.get_next_offset())?;
+        self.start_offset = state.get_start_offset();
         let mut parts = bytes.chunks(self.batch_bytes);
         while let Some(part) = parts.next() {
             self.push_command(&encoder.encode_restore_base(part, parts.len() == 0));

@@ -183,3 +183,20 @@ fn group_with_only_the_first_parts_of_a_base_does_not_complete() {
     let error = requests.iter().try_for_each(|request| group.apply_request(request).map(drop)).unwrap_err();
     assert!(error.contains("only the first parts"), "{error}");
 }
+
+#[test]
+fn trim_that_the_state_of_a_base_has_is_not_repeated() {
+    let original = create_trimmed_group();
+    for (state_index, expected_trim_count) in [(2, 1), (3, 0)] {
+        let mut prefix = TestGroup::default();
+        original.log[..state_index].iter().for_each(|command| prefix.apply_command(command.clone()));
+        let encoder = &mut CommandEncoder::default();
+        let mut stream = RestoreStream::new(16, 0, |_| false, Some(original.state.get_start_offset()));
+        stream.add_base_state(state_index as u64, &prefix.state.encode());
+        stream.finish_entries(encoder).unwrap();
+        let group = TestGroup::restore_from(&Vec::from_iter(std::iter::from_fn(|| stream.pop_request())));
+        let trims = group.log.iter().filter(|command| matches!(Command::parse(command), Ok(Command::Trim { .. })));
+        assert_eq!(trims.count(), expected_trim_count, "state_index {state_index}");
+        assert_eq!(group.state.get_start_offset(), original.state.get_start_offset());
+    }
+}

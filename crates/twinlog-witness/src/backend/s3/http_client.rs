@@ -26,6 +26,16 @@ const SLOW_STORE_DURATION: Duration = Duration::from_secs(2);
 
 type Authorities = Option<Arc<ClientConfig>>;
 
+/// Returns the builder of a client that follows no redirect.
+pub(super) fn create_client_builder(options: &ClientOptions) -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .user_agent("twinlog")
+        .redirect(Policy::none())
+        .http1_only()
+        .https_only(options.get_config_value(&ClientConfigKey::AllowHttp).as_deref() != Some("true"))
+        .connect_timeout(CONNECT_TIMEOUT)
+}
+
 /// What all HTTP clients of one store share.
 #[derive(Debug)]
 pub(super) struct HttpSettings {
@@ -41,14 +51,7 @@ impl HttpSettings {
 
     fn build_client(&self, options: &ClientOptions, authorities: &Authorities) -> reqwest::Result<HttpClient> {
         let is_set = |key| options.get_config_value(&key).as_deref() == Some("true");
-        let mut builder = reqwest::Client::builder()
-            .user_agent("twinlog")
-            .redirect(Policy::none())
-            .http1_only()
-            .https_only(!is_set(ClientConfigKey::AllowHttp))
-            .timeout(REQUEST_TIMEOUT)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .dns_resolver(self.resolver.clone());
+        let mut builder = create_client_builder(options).timeout(REQUEST_TIMEOUT).dns_resolver(self.resolver.clone());
         if let Some(config) = authorities {
             builder = builder.tls_backend_preconfigured(ClientConfig::clone(config));
         } else if is_set(ClientConfigKey::NoSystemCertificates) {

@@ -3,6 +3,7 @@
 //! A proxy can answer any request with any status. So a response counts only if it has an S3 error code, a valid
 //! checksum or another mark of the store. Every other response is an unknown outcome.
 
+mod checked_connector;
 mod files;
 mod http_client;
 mod redaction;
@@ -35,7 +36,7 @@ use tokio::sync::OnceCell;
 use twinlog_net::{FaultInjector, create_client_config};
 use url::Url;
 
-pub use self::redaction::RedactingConnector;
+pub use self::{checked_connector::CheckedConnector, redaction::RedactingConnector};
 use self::{
     files::ReloadingFile, http_client::HttpSettings, redaction::find_element, renewal::RenewableProvider,
     resolver::Resolver, secret::SecretProvider, transport::Transport, versions::VersionPruner,
@@ -59,10 +60,10 @@ type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 
 /// The MD5 digest of a value, which is the ETag of an object without encryption.
 #[derive(Clone)]
-struct ContentDigest(String);
+pub struct ContentDigest(String);
 
 impl ContentDigest {
-    fn new(value: &[u8]) -> Self {
+    pub fn new(value: &[u8]) -> Self {
         Self(hex::encode(Md5::digest(value)))
     }
 

@@ -146,8 +146,7 @@ struct Service {
 #[async_trait]
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        // A request for credentials passes through here too, and has no signature.
-        if !request.headers().get(AUTHORIZATION).is_some_and(|value| value.as_bytes().starts_with(b"AWS4-")) {
+        if !is_signed(&request) {
             return self.client.send_request(request).await;
         }
         let mut resend_count = 0;
@@ -158,8 +157,7 @@ impl HttpService for Service {
                 let result = self.signer.replace_signature(&mut attempt, time).await;
                 result.map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
             }
-            // It stays outside the signature, because a proxy may change it.
-            attempt.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
+            bypass_caches(&mut attempt);
             let signature_time = store_time.unwrap_or_else(SystemTime::now);
             let sent_at = Instant::now();
             let response = self.client.send_request(attempt).await?;
@@ -176,9 +174,19 @@ impl HttpService for Service {
     }
 }
 
+/// A request for credentials passes through the same client, and has no signature.
+pub(super) fn is_signed(request: &HttpRequest) -> bool {
+    request.headers().get(AUTHORIZATION).is_some_and(|value| value.as_bytes().starts_with(b"AWS4-"))
+}
+
+/// The header stays outside the signature, because a proxy may change it.
+pub(super) fn bypass_caches(request: &mut HttpRequest) {
+    request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
+}
+
 /// Fails if `response` reports a success that may be a proxy's page. The caller checks the body of a `GET`, and the
 /// error code of a failure.
-async fn check_success(request: &HttpRequest, response: HttpResponse) -> Result<HttpResponse, HttpError> {
+pub(super) async fn check_success(request: &HttpRequest, response: HttpResponse) -> Result<HttpResponse, HttpError> {
     let (method, status) = (request.method(), response.status());
     if !status.is_success()
         || matches!((method, status), (&Method::GET, StatusCode::OK) | (&Method::DELETE, StatusCode::NO_CONTENT))

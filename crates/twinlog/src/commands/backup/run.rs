@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 use twinlog_backup::{
     Backup, BackupStore, Copier, CopierOptions, CopierStatus, CreationOptions, StoreOptions, format_logical_time,
 };
@@ -18,6 +19,8 @@ use crate::commands::witness::listen_for_monitoring;
 use crate::output::{print_json, print_line};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const FILE_CHECK_INTERVAL: Duration = Duration::from_hours(1);
+const FILE_CHECK_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Copy all groups continuously. From the first run on, retention keeps the records that the backup lacks
@@ -70,8 +73,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let store = BackupStore::open(&to, StoreOptions { creates_directory: true, ..arguments.store.get_options() })?;
     let backup = Backup::open_or_create(store, &client.get_metadata(), CreationOptions::default()).await?;
     let cursor = backup.get_cursor_name();
-    let copier = Copier::new(Arc::new(client), backup, CopierOptions { interval, base_interval, ..Default::default() });
+    let copier =
+        Copier::new(Arc::new(client), backup.clone(), CopierOptions { interval, base_interval, ..Default::default() });
     if once {
+        check_files(&backup, timeout).await?;
         return print_result(&copier.run_once(timeout).await?, &cursor, arguments.output);
     }
     let termination = listen_for_server_signals()?;
@@ -80,8 +85,34 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     tokio::select! {
         _ = termination => Ok(()),
         error = copier.run_continuously() => Err(error),
+        Err(error) = check_files_periodically(&backup) => Err(error),
         Err(error) = monitor.serve_metrics(listener) => Err(error),
         Err(error) = monitor.print_status_lines(), if arguments.output.json => Err(error),
+    }
+}
+
+/// Fails if the latest snapshot lacks a file, or if the store fails for `timeout`.
+async fn check_files(backup: &Backup, timeout: Duration) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    loop {
+        match backup.find_missing_file().await {
+            Ok(None) => return Ok(()),
+            Ok(Some(url)) => bail!(
+                "{url} is missing, and the latest snapshot needs it: repair it from a copy, or start a backup at a new \
+                 URL and delete the cursor {}",
+                backup.get_cursor_name()
+            ),
+            Err(error) if start_time.elapsed() >= timeout => return Err(error),
+            Err(error) => tracing::warn!(problem = format!("{error:#}"), "cannot check the files of the backup yet"),
+        }
+        sleep(FILE_CHECK_RETRY_DELAY).await;
+    }
+}
+
+async fn check_files_periodically(backup: &Backup) -> anyhow::Result<()> {
+    loop {
+        check_files(backup, Duration::MAX).await?;
+        sleep(FILE_CHECK_INTERVAL).await;
     }
 }
 

@@ -63,6 +63,7 @@ async fn rejected_restore_leaves_the_cluster_unchanged() {
     let client = cluster.connect_client().await;
     assert_failure(backup.start_restore(&cluster, &["--until", "2999-01-01T00:00:00Z"]), "has no snapshot at 2999")
         .await;
+    assert_failure(backup.start_restore(&cluster, &["--until", "2021-01-01T00:00:00Z"]), "first record").await;
     assert_failure(backup.start_restore(&cluster, &["--until", "1799510761"]), "Unix milliseconds").await;
     let path = directory.path().join("log/0000/000000000001.parquet");
     let intact_contents = std::fs::read(&path).unwrap();
