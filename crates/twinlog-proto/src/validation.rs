@@ -106,7 +106,7 @@ fn validate_append(append: &AppendRequest, metadata: &ClusterMetadata) -> Result
         "idempotency_key and producer_id are both set: use one of them"
     );
     check_limit("the size of writer in bytes", append.writer.len(), MAX_WRITER_BYTES)?;
-    let mut total_bytes = 0;
+    let mut total_bytes = append.transfer.as_ref().map_or(0, |transfer| count_transfer_bytes(transfer));
     for (index, record) in append.records.iter().enumerate() {
         validate_record(index, record)?;
         total_bytes += record.get_counted_bytes();
@@ -119,6 +119,14 @@ fn validate_append(append: &AppendRequest, metadata: &ClusterMetadata) -> Result
         }
     }
     validate_producer(append)
+}
+
+/// Returns the most bytes that the balance changes of `transfer` add to its append, so that an export of it can be
+/// appended again. The key of a hold is not in the request.
+fn count_transfer_bytes(transfer: &Transfer) -> usize {
+    let payer_bytes = if let Some(Funding::Payer(payer)) = &transfer.funding { payer.key.len() } else { MAX_KEY_BYTES };
+    let credit_bytes = transfer.credits.iter().map(|credit| credit.key.len() + Header::sum_bytes(&credit.headers));
+    payer_bytes + credit_bytes.sum::<usize>()
 }
 
 fn validate_transfer(append: &AppendRequest, transfer: &Transfer, metadata: &ClusterMetadata) -> Result<(), Error> {

@@ -255,6 +255,7 @@ impl<'a> Append<'a> {
         header: CommandHeader<'_>,
         refusal: Refusal,
     ) -> (Bytes, Result<T, api::Error>) {
+        let header = CommandHeader { writer: self.request.writer.as_bytes(), ..header };
         let command = encoder.encode_refusal(self.add_result(header, &refusal.encode()));
         (command, Err(api::Error { logged: true, ..refusal.to_error() }))
     }
@@ -365,5 +366,22 @@ impl<'a> AppendInputs<'a> {
         inputs.keys.sort_by_key(|(key, _)| *key);
         inputs.keys.dedup_by_key(|(key, _)| *key);
         inputs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_core::StoredVersion;
+
+    use super::*;
+    use crate::Command;
+
+    #[test]
+    fn logged_refusal_has_the_writer_of_its_request() {
+        let request =
+            api::AppendRequest { writer: "payments".into(), idempotency_key: "order".into(), ..Default::default() };
+        let (header, evaluation) = (CommandHeader::new(StoredVersion::V5, 1), Refusal::HoldNotOpen.into());
+        let (command, _) = Append::new(&request).encode_command(&mut CommandEncoder::default(), header, 0, evaluation);
+        assert_eq!(Command::verify(&command).unwrap().get_header().unwrap().writer, b"payments");
     }
 }

@@ -7,17 +7,23 @@ use chrono::DateTime;
 
 /// A lower number is a time before 1974, and probably Unix seconds or a date without hyphens.
 const MIN_UNIX_MS: u64 = 100_000_000_000;
+/// The end of the year 9999, which is the limit of RFC 3339. A higher number is probably in microseconds.
+const MAX_UNIX_MS: u64 = 253_402_300_799_999;
 
 /// Parses a time in RFC 3339 with any UTC offset, or Unix milliseconds, into the time since the Unix epoch.
 fn parse_unix_time(text: &str) -> anyhow::Result<Duration> {
     if let Ok(unix_ms) = text.parse() {
-        ensure!(unix_ms >= MIN_UNIX_MS, "expected Unix milliseconds, or a time such as 2027-01-31T08:00:00Z");
+        ensure!(
+            (MIN_UNIX_MS..=MAX_UNIX_MS).contains(&unix_ms),
+            "expected Unix milliseconds, or a time such as 2027-01-31T08:00:00Z"
+        );
         return Ok(Duration::from_millis(unix_ms));
     }
     let time = DateTime::parse_from_rfc3339(text).ok();
     let time = time
         .context("expected a time such as 2027-01-31T08:00:00Z or 2027-01-31T10:00:00+02:00, or Unix milliseconds")?;
-    SystemTime::from(time).duration_since(UNIX_EPOCH).ok().context("expected a time from 1970 on")
+    let unix_time = SystemTime::from(time).duration_since(UNIX_EPOCH).ok();
+    unix_time.filter(|time| *time <= Duration::from_millis(MAX_UNIX_MS)).context("expected a time from 1970 to 9999")
 }
 
 /// Parses the time of a snapshot into Unix milliseconds, rounded down.
@@ -72,7 +78,15 @@ mod tests {
             ] {
                 assert_eq!(parse_time(text).unwrap(), UNIX_MS + 240, "{text}");
             }
-            for text in ["1801382400", "20270131", "2027-01-31T10:00:00.240+02", "1969-12-31T23:59:59Z", ""] {
+            for text in [
+                "1801382400",
+                "1801382400240000",
+                "9999-12-31T23:59:59-01:00",
+                "20270131",
+                "2027-01-31T10:00:00.240+02",
+                "1969-12-31T23:59:59Z",
+                "",
+            ] {
                 assert!(parse_time(text).is_err(), "{text}");
             }
         }

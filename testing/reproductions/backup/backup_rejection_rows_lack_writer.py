@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: logged_refusal_has_the_writer_of_its_request
 """A rejection in the backup must have the `writer` of its request, if docs/reference/backup.md promises that column.
 
 1. In a cluster with TLS, deposit 100, and send a payment of 500, which is declined with OVERDRAFT.

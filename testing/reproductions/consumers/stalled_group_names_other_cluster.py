@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: consumer_gets_no_leader_address_of_another_cluster
 """`Consume` names an address at which its node has met another cluster, so a consumer gets that cluster's records.
 
 Steps, with 4 nodes, 2 groups and default settings. Group 1 is on the nodes 2 and 3:

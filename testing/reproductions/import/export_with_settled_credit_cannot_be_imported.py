@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: export_is_imported_once_its_holds_and_credits_have_ended
 """The export of a group that has ever received a credit from another group cannot be imported.
 
 Steps, with two groups and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: record_has_its_payee_its_hold_and_the_origin_of_its_credit
 """`dump --records` must show the payee of a transfer and the ID of a hold, which an operator needs to repeat lost payments.
 
 1. alice pays 731 to a merchant in another group, and reserves 412 in the hold authorization-17.

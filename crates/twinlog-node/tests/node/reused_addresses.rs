@@ -2,7 +2,7 @@
 
 use twinlog_client::{Client, ClientConfig};
 use twinlog_node::NodeConfig;
-use twinlog_proto::v1::{Error, ReadRequest};
+use twinlog_proto::v1::{ConsumeRequest, Error, ReadRequest};
 
 use crate::cluster::{TestCluster, create_append};
 
@@ -55,4 +55,28 @@ async fn error_has_no_leader_address_of_another_cluster() {
         let error = Error::from(client.append(create_append("value")).await.unwrap_err());
         assert!(error.is_not_applied() && error.leader_address != *reused_address, "{error:?}");
     }
+}
+
+#[tokio::test]
+async fn consumer_gets_no_leader_address_of_another_cluster() {
+    let (mut cluster, _other_cluster) = start_clusters_with_shared_address().await;
+    let (metadata, secondary_node_id) = (cluster.metadata.clone(), cluster.metadata.groups[0].secondary_node_id);
+    cluster.nodes.remove(secondary_node_id as usize - 1).stop_gracefully().await;
+    let is_in_other_rack = |node_id: u32| metadata.nodes[node_id as usize].rack != metadata.nodes[0].rack;
+    let mut client = cluster.nodes.iter().find(|node| is_in_other_rack(node.info.node_id)).unwrap().create_client();
+    for _ in 0..4 {
+        client.append(create_append("value")).await.unwrap_err();
+    }
+    let mut replies =
+        client.consume(ConsumeRequest { groups: vec![0], ..Default::default() }).await.unwrap().into_inner();
+    let leader_address = loop {
+        match replies.message().await {
+            Ok(ref reply) if let Some(stall) = reply.as_ref().unwrap().stalled_groups.first() => {
+                break stall.leader_address.clone();
+            }
+            Ok(_) => {}
+            Err(status) => break Error::from(status).leader_address,
+        }
+    };
+    assert_eq!(leader_address, "");
 }

@@ -11,6 +11,7 @@ use twinlog_proto::v1::{Header, Record};
 use twinlog_state_machine::{Command, iterate_records};
 use twinlog_storage::{OfflineReader, RealFileSystem, compute_checksum};
 
+use super::data::transfer_format::convert_row_to_json;
 use crate::arguments::OutputArguments;
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
@@ -130,18 +131,44 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
 }
 
 fn describe_record(record: Record) -> serde_json::Value {
+    let system_row = record.system.is_some().then(|| convert_row_to_json(record.get_system_row()));
+    // A new field of `Record` does not compile until it is listed here.
+    let Record {
+        offset,
+        key,
+        value,
+        tombstone,
+        timestamp,
+        headers,
+        writer,
+        last_in_append,
+        expires,
+        delta,
+        previous_offset,
+        logical_time,
+        source_group,
+        sequence,
+        system: _,
+        redacted: _,
+    } = record;
     let describe_header =
         |header: &Header| json!({ "key": header.key, "value_base64": BASE64_STANDARD.encode(&header.value) });
     json!({
-        "offset": record.offset,
-        "key_base64": BASE64_STANDARD.encode(record.key),
-        "value_base64": BASE64_STANDARD.encode(record.value),
-        "tombstone": record.tombstone,
-        "timestamp": record.timestamp,
-        "headers": Vec::from_iter(record.headers.iter().map(describe_header)),
-        "writer": record.writer,
-        "delta": record.delta,
-        "expires": record.expires,
+        "offset": offset,
+        "key_base64": BASE64_STANDARD.encode(key),
+        "value_base64": BASE64_STANDARD.encode(value),
+        "tombstone": tombstone,
+        "timestamp": timestamp,
+        "headers": Vec::from_iter(headers.iter().map(describe_header)),
+        "writer": writer,
+        "delta": delta,
+        "expires": expires,
+        "last_in_append": last_in_append,
+        "previous_offset": previous_offset,
+        "logical_time": logical_time,
+        "source_group": source_group,
+        "sequence": source_group.map(|_| sequence),
+        "system": system_row,
     })
 }
 
@@ -154,5 +181,20 @@ mod tests {
         let selections = [(0, 1), (0, 2), (1, 2), (2, 2), (3, 2)];
         let indexes = selections.map(|(number, count)| select_archive(NonZeroUsize::new(number), count).ok());
         assert_eq!(indexes, [Some(0), None, Some(0), Some(1), None]);
+    }
+
+    #[test]
+    fn record_has_its_payee_its_hold_and_the_origin_of_its_credit() {
+        use twinlog_proto::v1::{Credit, Hold, OutboxCredit, SystemRecord, system_record::Row};
+        let describe_row =
+            |row| describe_record(Record { system: Some(SystemRecord { row: Some(row) }.into()), ..Record::default() });
+        let outbox = OutboxCredit { credit: Some(Credit::new("shop", 7).with_group(1)), ..Default::default() };
+        assert_eq!(describe_row(Row::Outbox(outbox))["system"]["outbox"]["key"], "shop");
+        assert_eq!(
+            describe_row(Row::Hold(Hold { id: "order".into(), ..Hold::default() }))["system"]["hold"]["id"],
+            "order"
+        );
+        let credit = describe_record(Record { source_group: Some(3), sequence: 9, ..Record::default() });
+        assert_eq!([&credit["source_group"], &credit["sequence"]], [3, 9]);
     }
 }

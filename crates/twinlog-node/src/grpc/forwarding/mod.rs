@@ -100,13 +100,17 @@ impl Forwarder {
     /// Removes the `leader_address` of `error` if another node has answered there, since a generated client follows it
     /// without a check.
     pub fn remove_reassigned_hint(&self, error: &mut Error) {
-        let Some(node_id) = error.leader_node_id else { return };
+        if error.leader_node_id.is_some_and(|node_id| self.is_address_reassigned(node_id, &error.leader_address)) {
+            error.leader_address.clear();
+        }
+    }
+
+    /// Returns whether another node than `node_id` has answered at `address`.
+    pub fn is_address_reassigned(&self, node_id: u32, address: &str) -> bool {
         let tables = self.lock_tables();
         let mut links =
             [LinkKind::Calls, LinkKind::Pages].into_iter().filter_map(|kind| tables.links.get(&(node_id, kind)));
-        if links.any(|link| link.is_address_reassigned() && link.get_address() == error.leader_address) {
-            error.leader_address.clear();
-        }
+        links.any(|link| link.is_address_reassigned() && link.get_address() == address)
     }
 
     pub fn get_fence_timeout(&self) -> Duration {

@@ -158,6 +158,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(path) = &arguments.records_file {
         let input = open_input(path)?;
         let is_regular_file = input.metadata()?.is_file();
+        if is_regular_file {
+            import::check_open_amounts(&input)?;
+        }
         let resumption = arguments.select_resumption(is_regular_file);
         // This also resolves a redirected standard input. A deleted file has no path.
         let canonical_path = std::fs::canonicalize(format!("/proc/self/fd/{}", input.as_raw_fd())).ok();

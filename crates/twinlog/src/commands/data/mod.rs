@@ -21,7 +21,7 @@ pub mod scan;
 mod scan_reader;
 pub mod tail;
 pub mod transfer;
-mod transfer_format;
+pub mod transfer_format;
 pub mod trim;
 
 use std::ffi::OsString;

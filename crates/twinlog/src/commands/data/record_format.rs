@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use twinlog_client::{Client, NewRecord, Record, ReplyHeader};
 use twinlog_proto::v1::Header;
 
-use super::transfer_format::{convert_row_to_json, describe_row};
+use super::transfer_format::{JsonSystemRow, convert_row_to_json, describe_row};
 use crate::output::escape_text;
 
 /// The fields of [`write_json_record`] and of [`ScanSummary`]. Tools with a fixed schema write absent ones as `null`.
@@ -35,7 +35,7 @@ struct JsonLine {
     logical_time: IgnoredAny,
     source_group: IgnoredAny,
     sequence: IgnoredAny,
-    system: Option<IgnoredAny>,
+    system: Option<Box<JsonSystemRow>>,
     first_in_append: Option<JsonFlag>,
     last_in_append: Option<JsonFlag>,
     trim_offset: Option<serde_json::Number>,
@@ -64,7 +64,9 @@ impl TryFrom<serde_json::Value> for JsonFlag {
 /// A record, and what its line says about its origin.
 #[derive(Debug)]
 pub struct RecordLine {
+    /// Empty if `system` is set.
     pub record: NewRecord,
+    pub system: Option<Box<JsonSystemRow>>,
     pub group: Option<u64>,
     /// The number of groups in the cluster that the line is from.
     pub group_count: Option<u64>,
@@ -120,13 +122,10 @@ impl InputLine {
 pub fn parse_json_line(text: &[u8]) -> anyhow::Result<InputLine> {
     ensure!(text.starts_with(b"{"), "expected a JSON object in UTF-8");
     let line: JsonLine = serde_json::from_slice(text).map_err(describe_json_error)?;
-    ensure!(
-        line.system.is_none(),
-        "it has the field system, and an import would lose the money in holds and pending credits. To import the other \
-         records alone, remove such lines and pass --allow-partial-appends"
-    );
     let tombstone = line.tombstone.is_some_and(|flag| flag.0);
-    if line.value.is_none() && line.value_base64.is_none() && !tombstone {
+    let has_content = line.value.is_some() || line.value_base64.is_some() || tombstone;
+    ensure!(!has_content || line.system.is_none(), "it has system, and also a value or tombstone");
+    if !has_content && line.system.is_none() {
         let key_count = decode_integer("key_count", line.key_count)?;
         return Ok(InputLine::ScanEnd {
             key_count: key_count.context("it has none of value, value_base64 and tombstone")?,
@@ -145,6 +144,7 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<InputLine> {
     };
     Ok(InputLine::Record(RecordLine {
         record,
+        system: line.system,
         group: decode_integer("group", line.group)?,
         group_count: decode_integer("group_count", line.group_count)?,
         offset: decode_integer("offset", line.offset)?,

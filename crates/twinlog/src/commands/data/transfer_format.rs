@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use twinlog_client::{Credit, Header, Hold, OutboxCredit, SystemRow};
 
@@ -43,8 +44,40 @@ pub fn convert_row_to_json(row: Option<&SystemRow>) -> Value {
         Some(SystemRow::Received(position)) => {
             json!({ "received": { "group": position.group, "sequence": position.sequence } })
         }
-        Some(SystemRow::Settled(_)) | None => json!({}),
+        Some(SystemRow::Settled(settlement)) => {
+            let (position, first_sequence) = (settlement.position.unwrap_or_default(), settlement.first_sequence);
+            json!({ "settled": { "group": position.group, "first_sequence": first_sequence, "sequence": position.sequence } })
+        }
+        None => json!({}),
     }
+}
+
+/// The fields of [`convert_row_to_json`] that open or close an amount.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct JsonSystemRow {
+    pub hold: Option<JsonHoldId>,
+    pub closed_hold: Option<JsonHoldId>,
+    pub expired_hold: Option<JsonHoldId>,
+    pub outbox: Option<JsonSequences>,
+    pub settled: Option<JsonSequences>,
+    #[serde(rename = "received")]
+    _received: IgnoredAny,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct JsonHoldId {
+    pub id: Option<String>,
+    pub id_base64: Option<String>,
+}
+
+/// One credit for `group`, or with `first_sequence` a range of them.
+#[derive(Debug, Deserialize)]
+pub struct JsonSequences {
+    pub group: u32,
+    #[serde(default)]
+    pub first_sequence: u64,
+    pub sequence: u64,
 }
 
 pub fn describe_hold(hold: &Hold) -> String {

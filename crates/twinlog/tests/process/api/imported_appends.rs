@@ -223,3 +223,57 @@ async fn export_of_release_0_3_that_lacks_a_line_of_its_first_append_is_refused(
     write_records_file(&shell, &text);
     shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
 }
+
+#[tokio::test]
+async fn export_is_imported_once_its_holds_and_credits_have_ended() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let from_bank = "--from bank --external --group 0";
+    shell.get_text(&format!("transfer {from_bank} --to bob --to-group 1 --amount 100 --idempotency-key 1"));
+    let is_settled = async || shell.get_text("export --group 0").contains("settled");
+    wait_until("the settlement", CONDITION_TIMEOUT, is_settled).await.unwrap();
+    shell.get_text(&format!("hold create order {from_bank} --amount 50 --expires-in 1h --idempotency-key 2"));
+    let open_hold = shell.get_text("export --group 0");
+    shell.get_text("hold capture order --group 0 --to shop --to-group 0 --amount 20 --idempotency-key 3");
+    let complete = shell.get_text("export --group 0");
+    let lines = Vec::from_iter(complete.split_inclusive('\n'));
+
+    for (text, expected_error) in
+        [(&open_hold, "1 open holds and 0 unsettled"), (&lines[..2].concat(), "0 open holds and 1 unsettled")]
+    {
+        write_records_file(&shell, text);
+        shell.assert_fails(&format!("{IMPORT_FILE} 2"), expected_error);
+        assert_eq!(read_log(&client, 2).await, []);
+        let output = shell.run_with_input(&format!("{IMPORT_FILE} 3").replace("records.jsonl", "-"), text.as_bytes());
+        assert_failure(&output, expected_error);
+        assert!(!convert_to_text(&output.stderr).contains("to continue"), "{output:?}");
+    }
+    // The hold is closed, but the next line returns its remainder.
+    write_records_file(&shell, &lines[..=open_hold.lines().count()].concat());
+    shell.assert_fails(&format!("{IMPORT_FILE} 2"), "ends inside the append");
+
+    write_records_file(&shell, &(complete + &shell.get_text("export --group 1")));
+    shell.get_text(&format!("{IMPORT_FILE} 2"));
+    assert_eq!(list_values(&read_log(&client, 2).await), ["-100", "-150", "-120", "20", "100"]);
+}
+
+#[tokio::test]
+async fn largest_append_with_a_transfer_is_imported_whole() {
+    use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_VALUE_BYTES};
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let create_transfer = |free_bytes: usize| {
+        let sizes = [MAX_VALUE_BYTES, MAX_APPEND_BYTES - MAX_VALUE_BYTES - free_bytes];
+        let credit = Credit::new("shop", 5).with_group(0).with_header("id", "17");
+        let request = AppendRequest::new_transfer(Payer::new_external("bank"), [credit]).with_idempotency_key("1");
+        AppendRequest {
+            group: Some(0),
+            records: sizes.map(|size| NewRecord::put("", vec![b'x'; size])).into(),
+            ..request
+        }
+    };
+    assert_refused(client.append(create_transfer(11)).await, ErrorCode::InvalidArgument);
+    client.append(create_transfer(12)).await.unwrap();
+    write_records_file(&shell, &shell.get_text("export --group 0"));
+    assert_eq!(shell.get_json(&format!("{IMPORT_FILE} 1"))["record_count"], 4);
+}

@@ -51,7 +51,7 @@ impl BoundaryDetector {
 
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
-        self.record_count += 1;
+        self.record_count += u64::from(line.system.is_none());
         let was_after_unmarked_line = self.is_after_unmarked_line;
         // The trimmed keys hold all that is left of the start of an append that a trim has split.
         let follows_trimmed_keys = line.offset.is_some() && line.offset == self.previous_trim_offset;
@@ -80,7 +80,7 @@ impl BoundaryDetector {
             "the last record of an append is missing"
         );
         self.is_log_range |= line.first_in_append.is_some();
-        if !self.is_log_range {
+        if !self.is_log_range && line.system.is_none() {
             let key_hash = xxh3_64(&line.record.key);
             self.is_log_range =
                 line.record.tombstone || line.record.key.is_empty() || self.key_hashes.contains(&key_hash);

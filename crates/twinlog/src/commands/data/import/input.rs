@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::boundaries::{Boundaries, BoundaryDetector};
 use super::destination::Destination;
 use super::lines::{InputPosition, LineReader};
+use super::open_amounts::OpenAmounts;
 use crate::commands::data::record_format::{InputLine, RecordLine, parse_json_line};
 
 /// A batch of this size takes no further append.
@@ -52,6 +53,11 @@ impl Batch {
         self.records.push(record);
     }
 
+    /// A system record adds a line, but no record.
+    fn has_lines(&self) -> bool {
+        self.end.line_count > 0
+    }
+
     fn is_full(&self) -> bool {
         self.records.len() >= MAX_APPEND_RECORDS || self.byte_count >= TARGET_BATCH_BYTES
     }
@@ -66,6 +72,7 @@ pub struct InputReader {
     lines: LineReader,
     options: InputOptions,
     detector: BoundaryDetector,
+    open_amounts: OpenAmounts,
     /// The append whose last line has not been read.
     open_append: Batch,
     open_append_line_number: u64,
@@ -81,6 +88,7 @@ impl InputReader {
             lines: LineReader::new(input),
             options,
             detector: BoundaryDetector::default(),
+            open_amounts: OpenAmounts::default(),
             open_append: Batch::default(),
             open_append_line_number: 0,
             closed_appends: VecDeque::new(),
@@ -103,6 +111,7 @@ impl InputReader {
             if !text.is_empty() {
                 let (text_hash, line) = (xxh3_64(text), parse_json_line(text).ok().and_then(InputLine::into_record));
                 let is_exported = line.as_ref().is_some_and(RecordLine::is_exported);
+                let line = line.filter(|line| line.system.is_none());
                 let record_hash = line.map(|line| xxh3_64_with_seed(&line.record.value, xxh3_64(&line.record.key)));
                 return Ok(Some(FirstLine { text_hash, record_hash: record_hash.unwrap_or(text_hash), is_exported }));
             }
@@ -135,10 +144,13 @@ impl InputReader {
                 self.assemble_line()?;
             } else {
                 ensure!(
-                    self.open_append.records.is_empty(),
+                    !self.open_append.has_lines(),
                     "the input ends inside the append that starts at line {}: {PARTIAL_APPEND_ADVICE}",
                     self.open_append_line_number
                 );
+                if batch.records.is_empty() {
+                    self.open_amounts.check_empty()?;
+                }
                 break;
             }
         }
@@ -179,7 +191,10 @@ impl InputReader {
                 Ok(InputLine::Record(line)) => {
                     let _accepted_earlier = self.detector.classify_line(&line);
                     self.is_at_start = false;
-                    visit_record(line.record);
+                    self.open_amounts.apply_line(&line);
+                    if line.system.is_none() {
+                        visit_record(line.record);
+                    }
                 }
                 Ok(InputLine::ScanEnd { .. }) => self.detector = BoundaryDetector::default(),
                 Err(_) => {}
@@ -209,6 +224,7 @@ impl InputReader {
                 return Ok(());
             }
         };
+        self.open_amounts.apply_line(&line);
         let boundaries = if self.options.allow_partial_appends {
             Boundaries { starts_append: true, ends_append: true, continues_unmarked_lines: false }
         } else {
@@ -228,10 +244,12 @@ impl InputReader {
         } else if boundaries.starts_append {
             self.close_append();
         }
-        if self.open_append.records.is_empty() {
+        if self.open_append.records.is_empty() && !self.open_append.has_lines() {
             self.open_append_line_number = line_number;
         }
-        self.open_append.push_record(line.record);
+        if line.system.is_none() {
+            self.open_append.push_record(line.record);
+        }
         self.open_append.end = self.lines.get_position();
         ensure!(
             is_within_append_limits(self.open_append.records.len(), self.open_append.byte_count),
@@ -246,8 +264,9 @@ impl InputReader {
     }
 
     fn close_append(&mut self) {
-        if !self.open_append.records.is_empty() {
-            self.closed_appends.push_back(mem::take(&mut self.open_append));
+        let append = mem::take(&mut self.open_append);
+        if !append.records.is_empty() {
+            self.closed_appends.push_back(append);
         }
     }
 }

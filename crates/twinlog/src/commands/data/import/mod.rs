@@ -5,6 +5,7 @@ mod boundaries;
 mod destination;
 mod input;
 mod lines;
+mod open_amounts;
 mod progress;
 
 use std::sync::Arc;
@@ -22,6 +23,8 @@ pub use self::destination::Destination;
 use self::input::Batch;
 pub use self::input::{InputOptions, InputReader};
 use self::lines::InputPosition;
+use self::open_amounts::OpenAmountsError;
+pub use self::open_amounts::check_open_amounts;
 use self::progress::{InputIdentity, Progress, ProgressDirectory, ProgressFile};
 use crate::output::{print_json, print_line};
 
@@ -235,6 +238,7 @@ fn suspend_run(appender: BatchAppender, resumption: Resumption, error: anyhow::E
     let position = describe_progress(appender.get_progress());
     let advice = match (appender.suspend_run(), resumption) {
         (Ok(false), _) => String::new(),
+        (Ok(true), _) if error.is::<OpenAmountsError>() => String::new(),
         (Ok(true), Resumption::Automatic | Resumption::Required) => "\nto continue, run the same command again".into(),
         (Ok(true), _) => "\nto continue, run the command again with the same input and --resume".into(),
         (Err(save_error), _) => format!("\n{save_error:#}"),

@@ -1,0 +1,8 @@
+# `Consume` names the address of another cluster
+
+- **Found by:** a model tester of the ledger after recoveries and restores.
+- **Symptom:** A generated client followed `stalled_groups`, and got another cluster's records.
+- **Cause:** The check for a reassigned address covered only the results of calls.
+- **Fix:** `stalled_groups`, and the error that ends the stream, apply the same check. It knows the addresses that the node's forwarding links have dialed.
+- **Cost:** None.
+- **Test:** `consumer_gets_no_leader_address_of_another_cluster`, and the reproduction.
