@@ -24,16 +24,31 @@ macro_rules! define_message_methods {
     };
 }
 
-/// Defines a class with read-only fields, which is pickled as those fields.
+/// Defines a class with read-only fields, which is pickled as those fields. `$list` is its `RecordList`, if it has one.
 macro_rules! define_reply_class {
-    ($class:ident { $($field:ident: $type:ty),* $(,)? }) => {
-        #[pyclass(frozen, get_all, module = "twinlog_client")]
+    ($class:ident { $($field:ident: $type:ty),* $(,)? } $(, $list:ident)?) => {
+        #[pyclass(frozen, module = "twinlog_client")]
         pub struct $class {
             $($field: $type),*
         }
 
+        impl $class {
+            /// `None` stands for all fields.
+            fn record_read(&self, _field_name: Option<&str>) {
+                $(self.$list.record_read(_field_name.is_none_or(|name| name == stringify!($list)));)?
+            }
+        }
+
         #[pymethods]
         impl $class {
+            $(
+                #[getter]
+                fn $field(&self, python: Python<'_>) -> PyResult<Py<PyAny>> {
+                    self.record_read(Some(stringify!($field)));
+                    (&self.$field).into_py_any(python)
+                }
+            )*
+
             #[new]
             #[allow(clippy::too_many_arguments, reason = "only pickle calls it")]
             fn new($($field: $type),*) -> Self {
@@ -41,6 +56,7 @@ macro_rules! define_reply_class {
             }
 
             fn __getnewargs__(&self, python: Python<'_>) -> PyResult<Py<PyAny>> {
+                self.record_read(None);
                 ($(&self.$field,)*).into_py_any(python)
             }
 

@@ -2,6 +2,9 @@
 //!
 //! Python runs signal handlers between the return of `next` and the assignment of its value. If one raises, the
 //! interpreter drops that value while the exception is set. A program that skips a reply drops it without one.
+//!
+//! A reply that is the result of an asyncio task outlives the exception, or the cancellation, that keeps it from the
+//! program. So it also counts as discarded if it is dropped after the end of its task, and no field was read.
 
 use std::convert::Infallible;
 use std::sync::{Mutex, PoisonError};
@@ -9,7 +12,22 @@ use std::sync::{Mutex, PoisonError};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
-pub type DiscardHandler = Box<dyn FnOnce() + Send>;
+pub struct DiscardHandler {
+    pub restore_reply: Box<dyn FnOnce() + Send>,
+    /// A weak reference to the task that has taken the reply, until the program reads any field.
+    pub task_reference: Option<Py<PyAny>>,
+}
+
+impl DiscardHandler {
+    fn is_discarded(&self, python: Python<'_>) -> bool {
+        let has_task_ended = |reference: &Py<PyAny>| {
+            let task = reference.bind(python).call0()?;
+            PyResult::Ok(task.is_none() || task.call_method0("done")?.is_truthy()?)
+        };
+        PyErr::occurred(python)
+            || self.task_reference.as_ref().is_some_and(|reference| has_task_ended(reference).unwrap_or(true))
+    }
+}
 
 pub struct RecordList {
     records: Py<PyList>,
@@ -22,6 +40,14 @@ impl RecordList {
         Self { records: records.unbind(), discard_handler: Mutex::new(discard_handler) }
     }
 
+    /// Records that the program has read a field of the reply, which is this list if `is_record_list`.
+    pub fn record_read(&self, is_record_list: bool) {
+        if let Some(handler) = self.take_discard_handler().filter(|_| !is_record_list) {
+            let handler = DiscardHandler { restore_reply: handler.restore_reply, task_reference: None };
+            *self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner) = Some(handler);
+        }
+    }
+
     fn take_discard_handler(&self) -> Option<DiscardHandler> {
         self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
@@ -29,10 +55,10 @@ impl RecordList {
 
 impl Drop for RecordList {
     fn drop(&mut self) {
-        if let Some(handle_discard) = self.take_discard_handler()
-            && Python::try_attach(PyErr::occurred) == Some(true)
+        if let Some(handler) = self.take_discard_handler()
+            && Python::try_attach(|python| handler.is_discarded(python)) == Some(true)
         {
-            handle_discard();
+            (handler.restore_reply)();
         }
     }
 }
@@ -43,7 +69,6 @@ impl<'py> IntoPyObject<'py> for &RecordList {
     type Error = Infallible;
 
     fn into_pyobject(self, python: Python<'py>) -> Result<Self::Output, Infallible> {
-        self.take_discard_handler();
         Ok(self.records.bind(python).clone())
     }
 }

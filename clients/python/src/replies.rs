@@ -141,17 +141,20 @@ define_reply_class!(GetReply {
     end_offset: u64,
 });
 
-define_reply_class!(ReadReply {
-    group: u32,
-    generation: u64,
-    records: RecordList,
-    start_offset: u64,
-    end_offset: u64,
-    two_copy_offset: u64,
-    incomplete: bool,
-    starts_inside_append: bool,
-    next_position: Position,
-});
+define_reply_class!(
+    ReadReply {
+        group: u32,
+        generation: u64,
+        records: RecordList,
+        start_offset: u64,
+        end_offset: u64,
+        two_copy_offset: u64,
+        incomplete: bool,
+        starts_inside_append: bool,
+        next_position: Position,
+    },
+    records
+);
 
 #[pyclass(frozen, module = "twinlog_client._native")]
 pub struct ScanCursor(api::ScanCursor);
@@ -166,7 +169,7 @@ define_reply_class!(ScanReply {
     start_offset: u64,
     end_offset: u64,
     two_copy_offset: u64,
-});
+}, records);
 
 #[pyclass(frozen, eq, module = "twinlog_client")]
 #[derive(PartialEq)]
@@ -204,7 +207,7 @@ define_message_methods!(Change {
     }
 });
 
-define_reply_class!(HistoryReply { group: u32, generation: u64, changes: RecordList, trimmed: bool });
+define_reply_class!(HistoryReply { group: u32, generation: u64, changes: RecordList, trimmed: bool }, changes);
 
 define_reply_class!(TrimReply { group: u32, generation: u64, start_offset: u64 });
 

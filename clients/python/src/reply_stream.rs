@@ -70,7 +70,8 @@ impl ReplyStream {
     }
 
     /// Returns the buffered reply, or `None` without one. Raises a buffered error, or `EOFError` after the last reply.
-    fn take_reply(&self, python: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
+    #[pyo3(signature = (task_reference=None))]
+    fn take_reply(&self, python: Python<'_>, task_reference: Option<Py<PyAny>>) -> PyResult<Option<Py<PyAny>>> {
         let (stream, runtime) = self.0.get_with_runtime()?;
         let mut buffer = stream.lock_buffer();
         let Some(result) = buffer.results.pop_front() else {
@@ -80,13 +81,13 @@ impl ReplyStream {
         let (taken_count, result_copy) = (buffer.taken_count, result.clone());
         drop(buffer);
         let stream = Arc::downgrade(stream);
-        let restore_result: DiscardHandler = Box::new(move || {
+        let restore_reply = Box::new(move || {
             let Some(stream) = stream.upgrade().filter(|_| !runtime.is_inherited()) else { return };
             let mut buffer = stream.lock_buffer();
             if buffer.taken_count == taken_count {
                 buffer.results.push_front(result_copy);
             }
         });
-        convert_result(python, result, Some(restore_result)).map(Some)
+        convert_result(python, result, Some(DiscardHandler { restore_reply, task_reference })).map(Some)
     }
 }

@@ -175,7 +175,7 @@ impl Request {
     ) -> PyResult<Self> {
         let (group, offset, generation) = position;
         Self::new(
-            api::CommitCursorRequest { group, name, offset, generation, holding, rewind, no_forward: false },
+            api::CommitCursorRequest { group, name, offset, generation, holding, rewind, ..Default::default() },
             timeout,
         )
     }
@@ -189,7 +189,7 @@ impl Request {
     #[staticmethod]
     #[pyo3(signature = (name, group, *, holding=false, timeout=None))]
     fn create_cursor_deletion(name: String, group: u32, holding: bool, timeout: Option<f64>) -> PyResult<Self> {
-        Self::new(api::DeleteCursorRequest { group, name, holding, no_forward: false }, timeout)
+        Self::new(api::DeleteCursorRequest { group, name, holding, ..Default::default() }, timeout)
     }
 
     #[staticmethod]

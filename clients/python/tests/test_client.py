@@ -152,6 +152,22 @@ class ClientTest(unittest.TestCase):
             self.client.append([NewRecord.put("second", "")], group=10)
             self.assertEqual(iterator.__next__().records[0].key, b"first")
 
+    def test_reply_that_a_task_drops_is_repeated_unless_the_program_has_seen_it(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
+                subscription = client.subscribe(11, start_offset)
+                repr(await asyncio.ensure_future(anext(subscription)))
+                await asyncio.sleep(0)  # The event loop releases the task.
+                await client.append([NewRecord.put("", "")], group=11)
+                self.assertEqual((await asyncio.ensure_future(anext(subscription))).end_offset, start_offset + 1)
+                await asyncio.sleep(0)
+                await anext(subscription)
+                await client.append([NewRecord.put("", "")], group=11)
+                self.assertEqual((await anext(subscription)).records[0].offset, start_offset + 2)
+
+        asyncio.run(check_subscription())
+
     def test_skipped_reply_is_not_repeated(self) -> None:
         self.client.append([NewRecord.put("key", "")], group=11)
         scan = self.client.scan(11)

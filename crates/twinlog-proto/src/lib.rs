@@ -2,6 +2,7 @@
 
 mod access;
 mod consumers;
+mod cursor_handshake;
 mod error;
 pub mod format;
 #[cfg(feature = "grpc")]
@@ -16,6 +17,7 @@ mod transfers;
 mod validation;
 
 pub use access::DEFAULT_ACCESS_NAME;
+pub use cursor_handshake::CursorHandshake;
 #[cfg(feature = "grpc")]
 pub use grpc_status::ERROR_TRAILER;
 pub use routing::hash_key;

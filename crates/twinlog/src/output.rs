@@ -5,9 +5,12 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufWriter, StdoutLock, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
 /// The buffer size for bulk output.
 pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
@@ -36,6 +39,22 @@ pub fn sync_stdout() -> io::Result<()> {
         file.sync_all()?;
     }
     Ok(())
+}
+
+/// Returns how many bytes are in standard output if it is a pipe, and otherwise 0. Fails if the reader has closed the pipe,
+/// because it may have dropped what it has read.
+pub fn count_unread_stdout_bytes() -> anyhow::Result<u64> {
+    let count_bytes = || {
+        let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        if !file.metadata()?.file_type().is_fifo() {
+            return Ok(0);
+        }
+        let (byte_count, mut descriptors) = (rustix::io::ioctl_fionread(&file)?, [PollFd::new(&file, PollFlags::OUT)]);
+        poll(&mut descriptors, Some(&Timespec::default()))?;
+        let is_closed = descriptors[0].revents().contains(PollFlags::ERR);
+        if is_closed { Err(io::ErrorKind::BrokenPipe.into()) } else { Ok(byte_count) }
+    };
+    count_bytes().map_err(convert_stdout_error)
 }
 
 /// Locks standard output for bulk output. The caller flushes the writer.

@@ -100,8 +100,13 @@ impl Simulation {
     /// Gives up the records that leaders keep for a repair, as the runbook says for a full disk.
     fn delete_repair_cursors(&mut self) -> Result<(), Violation> {
         for group in self.list_groups_with_repair_cursor() {
-            let request =
-                DeleteCursorRequest { group, name: Cursor::REPAIR_NAME.into(), holding: true, no_forward: true };
+            let request = DeleteCursorRequest {
+                group,
+                name: Cursor::REPAIR_NAME.into(),
+                holding: true,
+                no_forward: true,
+                cursor_version: None,
+            };
             self.execute_request(group, request.into())?;
         }
         Ok(())

@@ -129,8 +129,13 @@ impl Simulation {
             self.restart_consumer(self.consumers.consumers.len() - 1)?;
         }
         (0..self.config.group_count).try_for_each(|group| {
-            let request =
-                DeleteCursorRequest { group, name: HOLDING_CURSOR_NAME.into(), holding: true, no_forward: true };
+            let request = DeleteCursorRequest {
+                group,
+                name: HOLDING_CURSOR_NAME.into(),
+                holding: true,
+                no_forward: true,
+                cursor_version: None,
+            };
             self.execute_request(group, request.into()).map(drop)
         })
     }
@@ -145,7 +150,8 @@ impl Simulation {
         for Consumer { name, is_holding: holding, .. } in consumers {
             self.run_for(COMMIT_TIMEOUT)?;
             for group in 0..self.config.group_count {
-                let request = DeleteCursorRequest { group, name: name.clone(), holding, no_forward: true };
+                let request =
+                    DeleteCursorRequest { group, name: name.clone(), holding, no_forward: true, cursor_version: None };
                 let result = self.execute_request(group, request.into())?;
                 require!(matches!(result, Some(CallResult::DeleteCursor(_))), Liveness, "a deletion gets {result:?}");
             }

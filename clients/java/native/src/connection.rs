@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use twinlog_client::{
-    CallResult, Client, ClientConfig, ClusterMetadata, Consumer, Error, ErrorCode, Network, Subscription, TlsOptions,
+    CallResult, Client, ClientConfig, ClusterMetadata, Consumer, Error, ErrorCode, Network, Outcome, Subscription,
+    TlsOptions,
 };
 
 use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
@@ -120,10 +121,10 @@ impl ReplySource {
 impl CommandExecutor {
     fn execute_command(&self, Command { id, timeout_ms, kind }: Command) {
         let sender = self.sender.clone();
+        let timeout = timeout_ms.map_or(self.client.get_config().timeout, Duration::from_millis);
         match kind.expect("every command has a kind") {
             Kind::Call(call) => {
                 let request = call.request.expect("every call has a request");
-                let timeout = timeout_ms.map_or(self.client.get_config().timeout, Duration::from_millis);
                 let timeout = timeout.saturating_add(request.get_wait_time());
                 self.client.submit(request, timeout, move |result| sender.send_completion(id, result.into()));
             }
@@ -133,21 +134,26 @@ impl CommandExecutor {
                 sender.send_completion(id, Completion::default());
             }
             Kind::ReadSnapshot(key_prefix) => {
-                self.spawn_read(id, &self.cancellation, read_snapshot(self.client.clone(), key_prefix, id, sender));
+                self.spawn_read(
+                    id,
+                    &self.cancellation,
+                    read_snapshot(self.client.with_timeout(timeout), key_prefix, id, sender),
+                );
             }
             Kind::CommitPositions(request) => {
-                let commit = self.client.commit_positions(&request.cursor, request.positions);
-                self.spawn_read(id, &self.cancellation, async { commit.await.map(|()| Completion::default()) });
+                let commit = self.client.with_timeout(timeout).commit_positions(&request.cursor, request.positions);
+                let commit = async { commit.await.map(|()| Completion::default()) };
+                self.spawn_task(id, &self.cancellation, Outcome::Unknown, commit);
             }
             Kind::ListHolds(command) => {
-                let client = self.client.clone();
+                let client = self.client.with_timeout(timeout);
                 self.spawn_read(id, &self.cancellation, async move {
                     let holds = client.list_holds(command.group, command.id_prefix).await?;
                     Ok(Completion { holds, ..Completion::default() })
                 });
             }
             Kind::ListPendingCredits(group) => {
-                let client = self.client.clone();
+                let client = self.client.with_timeout(timeout);
                 self.spawn_read(id, &self.cancellation, async move {
                     Ok(CallResult::ListCredits(client.list_pending_credits(group).await?.into()).into())
                 });
@@ -178,9 +184,23 @@ impl CommandExecutor {
         cancellation: &CancellationToken,
         read: impl Future<Output = Result<Completion, Error>> + Send + 'static,
     ) {
-        let (sender, task) = (self.sender.clone(), cancellation.clone().run_until_cancelled_owned(read));
+        self.spawn_task(id, cancellation, Outcome::NotApplied, read);
+    }
+
+    /// Completes the command `id` with the result of `task`, or after `cancellation` with an error of `cancelled_outcome`.
+    fn spawn_task(
+        &self,
+        id: u64,
+        cancellation: &CancellationToken,
+        cancelled_outcome: Outcome,
+        task: impl Future<Output = Result<Completion, Error>> + Send + 'static,
+    ) {
+        let (sender, task) = (self.sender.clone(), cancellation.clone().run_until_cancelled_owned(task));
         RUNTIME.spawn(async move {
-            let create_error = || Error::not_applied(ErrorCode::Unavailable, "the client or subscription was closed");
+            let create_error = || Error {
+                outcome: cancelled_outcome.into(),
+                ..Error::not_applied(ErrorCode::Unavailable, "the client or subscription was closed")
+            };
             let result = task.await.unwrap_or_else(|| Err(create_error()));
             sender.send_completion(id, result.unwrap_or_else(Completion::from));
         });

@@ -179,8 +179,9 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         self._stream = stream
 
     async def __anext__(self) -> Reply:
+        task_reference = weakref.ref(asyncio.current_task())
         try:
-            while (reply := self._stream.take_reply()) is None:
+            while (reply := self._stream.take_reply(task_reference)) is None:
                 await _run_operation(self._stream.fill_buffer())
             return reply
         except EOFError:

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use futures::stream::{self, StreamExt};
 use prost::Message;
 use tokio::runtime::Handle;
 use tokio::task::{JoinError, JoinSet};
@@ -17,8 +16,6 @@ use crate::{CallResult, Client, CommitCursorRequest, ConsumeRequest, Error, Erro
 const MAX_CONCURRENT_READS: usize = 16;
 /// A node charges the memory of these reads to the budget of one stream.
 const MAX_CONCURRENT_READS_IN_NODE: usize = 4;
-/// Keeps the commit of thousands of groups from delaying payments.
-const MAX_CONCURRENT_COMMITS: usize = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The committed records of a set of groups. Those of one group come in offset order, without gaps or repeats.
@@ -46,7 +43,9 @@ pub struct Consumer {
     client: Client,
     runtime: Handle,
     state: ConsumerState,
-    calls: JoinSet<(CallId, CallResult)>,
+    start_time: Instant,
+    /// With the time at which each result has arrived.
+    calls: JoinSet<(CallId, CallResult, Instant)>,
     error: Option<Error>,
     cursor: CursorCommitter,
     next_warning_time: Instant,
@@ -62,15 +61,18 @@ impl Consumer {
         let cursor = CursorCommitter::new(client.clone(), &request.cursor);
         let read_count = if is_in_node { MAX_CONCURRENT_READS_IN_NODE } else { MAX_CONCURRENT_READS };
         let state = ConsumerState::new(request, &client.get_metadata(), read_count, rand::random())?;
-        Ok(Self {
+        let mut consumer = Self {
             client,
             runtime,
             state,
+            start_time: Instant::now(),
             calls: JoinSet::new(),
             error: None,
             cursor,
             next_warning_time: Instant::now(),
-        })
+        };
+        consumer.start_calls();
+        Ok(consumer)
     }
 
     /// Waits for the next pages, each of which ends with a whole append. Every group gets a first page, even without
@@ -124,15 +126,19 @@ impl Consumer {
                 if !delay.is_zero() {
                     tokio::time::sleep(delay).await;
                 }
-                (id, Box::pin(client.execute_request(node_id, request, timeout)).await)
+                (id, Box::pin(client.execute_request(node_id, request, timeout)).await, Instant::now())
             };
             self.calls.spawn_on(call, &self.runtime);
         }
     }
 
-    fn handle_result(&mut self, result: Result<(CallId, CallResult), JoinError>) {
+    fn handle_result(&mut self, result: Result<(CallId, CallResult, Instant), JoinError>) {
         let result = result.map_err(|error| Error::not_applied(ErrorCode::Unavailable, error.to_string()));
-        if let Err(error) = result.and_then(|(id, result)| self.state.handle_result(id, result)) {
+        let result = result.and_then(|(id, result, arrival_time)| {
+            self.state.set_result_age(arrival_time - self.start_time);
+            self.state.handle_result(id, result)
+        });
+        if let Err(error) = result {
             (self.error, self.calls) = (Some(error), JoinSet::new());
         }
     }
@@ -173,22 +179,21 @@ impl CursorCommitter {
 
     /// Commits the positions that were recorded before this call: one write in each group that has advanced. The future
     /// can run while the program receives further pages. After an error, the next call repeats the writes that have failed.
+    /// See [`Client::change_groups`] for the timeout and the outcome of an error.
     pub fn commit_positions(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let (committer, positions) = (self.clone(), Vec::from_iter(self.lock_positions().values().copied()));
         async move {
             if committer.name.is_empty() {
                 return Err(Error::invalid_argument("the cursor's name is empty"));
             }
-            let commits = stream::iter(positions).map(|position| committer.commit_position(position));
-            commits.buffer_unordered(MAX_CONCURRENT_COMMITS).collect::<Vec<_>>().await.into_iter().collect()
+            let commit = |client, position| committer.commit_position(client, position);
+            committer.client.change_groups(positions, commit).await.map(drop)
         }
     }
 
-    async fn commit_position(&self, position: GroupPosition) -> Result<(), Error> {
+    async fn commit_position(&self, client: Client, position: GroupPosition) -> Result<(), Error> {
         let (GroupPosition { group, offset, generation }, name) = (position, self.name.to_string());
-        self.client
-            .commit_cursor(CommitCursorRequest { group, name, offset, generation, ..Default::default() })
-            .await?;
+        client.commit_cursor(CommitCursorRequest { group, name, offset, generation, ..Default::default() }).await?;
         let mut positions = self.lock_positions();
         if positions.get(&group) == Some(&position) {
             positions.remove(&group);

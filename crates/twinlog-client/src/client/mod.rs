@@ -1,6 +1,7 @@
 //! The public handle.
 
 mod consumer;
+mod group_changes;
 mod snapshot;
 mod subscription;
 mod transfers;
@@ -38,6 +39,8 @@ pub struct Client {
     owner: Arc<DriverOwner>,
     /// Has connections of its own, so that no other reply waits behind the pages of subscriptions and snapshots.
     page_client: Arc<OnceLock<Client>>,
+    /// That of the settings, unless this is a view from [`Self::with_timeout`].
+    timeout: Duration,
 }
 
 /// Stops the driver, whose tasks hold references to it, when the last clone is dropped.
@@ -64,7 +67,7 @@ impl Client {
     }
 
     fn from_driver(driver: Arc<Driver>) -> Self {
-        Self { owner: Arc::new(DriverOwner(driver)), page_client: Arc::default() }
+        Self { timeout: driver.config.timeout, owner: Arc::new(DriverOwner(driver)), page_client: Arc::default() }
     }
 
     /// Creates a client from known metadata, without I/O.
@@ -82,6 +85,11 @@ impl Client {
         let client = Self::with_metadata(metadata, config);
         client.owner.0.update_dispatcher(|dispatcher| dispatcher.is_in_node = true);
         client
+    }
+
+    /// Returns a clone whose calls have `timeout` instead of that of the settings.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
     }
 
     /// Returns the client's settings.
@@ -107,7 +115,7 @@ impl Client {
 
     /// Returns the latest record of each key of one group, at one point in time. Linearizable.
     pub async fn get(&self, request: GetRequest) -> Result<GetReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Returns records from an offset. Linearizable. `wait_ms` extends the timeout.
@@ -143,22 +151,22 @@ impl Client {
     /// # Ok(()) }
     /// ```
     pub async fn scan(&self, request: ScanRequest) -> Result<ScanReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Returns one page of the changes of a key, newest first. Its `next_cursor` selects the next page.
     pub async fn get_history(&self, request: HistoryRequest) -> Result<HistoryReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Drops the history of a group before an offset. With TLS, this needs the role `operator`.
     pub async fn trim(&self, request: TrimRequest) -> Result<TrimReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Creates or moves a named cursor of one group. With TLS, a holding cursor needs the role `operator`.
     pub async fn commit_cursor(&self, request: CommitCursorRequest) -> Result<CommitCursorReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Moves the plain cursor `name` forward to `positions`. Of several positions of one group, the last one counts.
@@ -174,12 +182,12 @@ impl Client {
 
     /// Returns one named cursor of a group, or all, with the group's offsets. Linearizable.
     pub async fn list_cursors(&self, request: ListCursorsRequest) -> Result<ListCursorsReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Deletes a named cursor of one group.
     pub async fn delete_cursor(&self, request: DeleteCursorRequest) -> Result<DeleteCursorReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Starts to fetch the metadata, which a client otherwise does only after a routing error.
@@ -221,20 +229,20 @@ impl Client {
         let driver = &self.owner.0;
         let two_copy_offset = driver
             .update_dispatcher(|dispatcher| dispatcher.get_scanned_two_copy_offset(request.group, request.from_offset));
-        Subscription::new(self.get_page_client().clone(), request, two_copy_offset)
+        Subscription::new(self.get_page_client(), request, two_copy_offset)
     }
 
     /// Follows the committed records of many groups, across failovers. Needs format version 5.
     pub fn consume(&self, request: ConsumeRequest) -> Result<Consumer, Error> {
         let is_in_node = self.owner.0.update_dispatcher(|dispatcher| dispatcher.is_in_node);
-        let client = if is_in_node { self } else { self.get_page_client() };
-        Consumer::new(client.clone(), self.owner.0.runtime.clone(), request, is_in_node)
+        let client = if is_in_node { self.clone() } else { self.get_page_client() };
+        Consumer::new(client, self.owner.0.runtime.clone(), request, is_in_node)
     }
 
-    fn get_page_client(&self) -> &Self {
+    fn get_page_client(&self) -> Self {
         let client = self.page_client.get_or_init(|| Self::from_driver(self.owner.0.start_copy()));
         client.update_metadata(self.get_metadata());
-        client
+        client.with_timeout(self.timeout)
     }
 
     /// Executes any request with its own `timeout`. At `max_pending_bytes` it waits for capacity.
@@ -307,7 +315,7 @@ impl Client {
     }
 
     async fn execute_waiting_request(&self, request: Request) -> CallResult {
-        let timeout = self.get_config().timeout.saturating_add(request.get_wait_time());
+        let timeout = self.timeout.saturating_add(request.get_wait_time());
         self.execute_request(None, request, timeout).await
     }
 

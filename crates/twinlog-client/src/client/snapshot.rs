@@ -138,7 +138,7 @@ impl RecordFilter {
 impl Client {
     /// Makes a group's part of the snapshot at a logical time final. With TLS, this needs the role `operator`.
     pub async fn seal(&self, request: SealRequest) -> Result<SealReply, Error> {
-        self.execute(request, self.get_config().timeout).await.try_into()
+        self.execute(request, self.timeout).await.try_into()
     }
 
     /// Returns the keys that start with `key_prefix`, and their holds and credits in transit, at one logical time.

@@ -131,7 +131,7 @@ impl Client {
     pub async fn list_pending_credits(&self, group: u32) -> Result<ListCreditsReply, Error> {
         let read_page = async |from_sequence| {
             let request = ListCreditsRequest { group, from_sequence, no_forward: false };
-            ListCreditsReply::try_from(self.execute(request, self.get_config().timeout).await)
+            ListCreditsReply::try_from(self.execute(request, self.timeout).await)
         };
         let mut list = read_page(0).await?;
         while list.next_sequence > 0 {

@@ -35,6 +35,8 @@ const POLL_SPACING: Duration = Duration::from_micros(250);
 /// The sum of the `max_bytes` of all feeds, unless that leaves one less than [`MIN_FETCH_BYTES`].
 const TOTAL_FETCH_BYTES: usize = 2 << 20;
 const MIN_FETCH_BYTES: usize = 4 << 10;
+/// A status that comes within this time after the consumer's start gives the group's end at that start.
+const START_TOLERANCE: Duration = Duration::from_millis(250);
 /// A group's state, and its call while it has no watch.
 const GROUP_BYTES: usize = 1 << 10;
 
@@ -56,8 +58,19 @@ pub struct ConsumerCall {
     pub timeout: Duration,
 }
 
+/// What a consumer with `last_records` knows about the end that a group had when the consumer started.
+#[derive(Clone, Copy, Default)]
+enum InitialEnd {
+    #[default]
+    Unknown,
+    /// It is the offset of the first record from this Unix time in ms on, or else the group's position.
+    AtTime(u64),
+    Known(GroupPosition),
+}
+
 #[derive(Default)]
 struct GroupState {
+    initial_end: InitialEnd,
     /// After the last queued page. It is tentative until the first one.
     position: GroupPosition,
     has_first_page: bool,
@@ -82,6 +95,7 @@ pub struct ConsumerState {
     fetch_template: FetchRequest,
     last_session_id: u64,
     memory_bytes: usize,
+    result_age: Duration,
     calls: Vec<ConsumerCall>,
     pages: VecDeque<ReadReply>,
 }
@@ -114,6 +128,7 @@ impl ConsumerState {
             },
             last_session_id: seed,
             memory_bytes: groups.len() * GROUP_BYTES + feed_count * 2 * max_bytes + read_bytes,
+            result_age: Duration::ZERO,
             calls: Vec::new(),
             pages: VecDeque::new(),
             request,
@@ -146,7 +161,10 @@ impl ConsumerState {
             let GroupPosition { offset: from_offset, generation, .. } = self.groups[&group].position;
             // Neither this limit nor the default of `max_bytes` cuts an append.
             let max_records = MAX_READ_RECORDS as u32 / 4;
-            let request = ReadRequest { group, from_offset, generation, max_records, ..Default::default() };
+            let mut request = ReadRequest { group, from_offset, generation, max_records, ..Default::default() };
+            if let InitialEnd::AtTime(from_time) = self.groups[&group].initial_end {
+                request = ReadRequest { from_offset: 0, from_time, max_records: 1, ..request };
+            }
             let (id, timeout) = (CallId::Page { group }, self.read_timeout);
             self.groups.entry(group).or_default().read_timeout = timeout;
             self.calls.push(ConsumerCall {
@@ -169,6 +187,11 @@ impl ConsumerState {
         std::mem::take(&mut self.calls)
     }
 
+    /// Sets how long after the consumer's start the next result has arrived.
+    pub fn set_result_age(&mut self, age: Duration) {
+        self.result_age = age;
+    }
+
     /// Applies the result of a call. An error ends the consumer. The pages that were queued before it stay valid.
     pub fn handle_result(&mut self, id: CallId, result: CallResult) -> Result<(), Error> {
         let (group, result) = match id {
@@ -188,7 +211,8 @@ impl ConsumerState {
             self.failures.remove(&group);
             return Ok(());
         };
-        if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) {
+        let is_time_search = matches!(state.initial_end, InitialEnd::AtTime(_));
+        if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) && !is_time_search {
             // The status decides whether the trim has passed a position, or only a tentative start.
             self.request_status(group, Duration::ZERO);
         } else if is_transient(&error) {
@@ -237,7 +261,13 @@ impl ConsumerState {
                 GroupPosition { group, offset: cursor.offset, generation: cursor.generation },
                 format!("; `twinlog cursor set {} --to stored` accepts that", cursor.name),
             ),
-            (None, None) => return Ok(None),
+            (None, None) => match state.initial_end {
+                // The records since the consumer's start are not optional, unlike the `last_records` before it.
+                InitialEnd::Known(end) if end.generation != generation || end.offset < status.start_offset => {
+                    (end, String::new())
+                }
+                _ => return Ok(None),
+            },
         };
         let (offset, offsets) = (position.offset, status.start_offset..=status.end_offset);
         let (code, message) = if position.generation != generation {
@@ -258,12 +288,10 @@ impl ConsumerState {
     fn handle_status(&mut self, group: u32, status: ListCursorsReply) -> Result<(), Error> {
         let required_position = self.find_required_position(group, &status)?;
         let ListCursorsReply { header, start_offset, end_offset, two_copy_offset, .. } = status;
-        let position = required_position.unwrap_or_else(|| {
-            let offset = end_offset.saturating_sub(self.request.last_records.unwrap_or(u64::MAX)).max(start_offset);
-            GroupPosition { group, offset, generation: header.unwrap_or_default().generation }
-        });
+        let position = required_position.unwrap_or_else(|| self.choose_start(group, &status));
         self.groups.entry(group).or_default().position = position;
-        if required_position.is_none() && position.offset < end_offset {
+        let is_time_search = matches!(self.groups[&group].initial_end, InitialEnd::AtTime(_));
+        if required_position.is_none() && (position.offset < end_offset || is_time_search) {
             self.read_queue.push_back(group);
             return Ok(());
         }
@@ -274,7 +302,36 @@ impl ConsumerState {
         Ok(())
     }
 
+    /// Returns the tentative start of a group without a required position.
+    fn choose_start(&mut self, group: u32, status: &ListCursorsReply) -> GroupPosition {
+        let generation = status.header.unwrap_or_default().generation;
+        let end = GroupPosition { group, offset: status.end_offset, generation };
+        let Some(last_records) = self.request.last_records else {
+            return GroupPosition { offset: status.start_offset, ..end };
+        };
+        let initial_end = &mut self.groups.entry(group).or_default().initial_end;
+        if let InitialEnd::Unknown = initial_end {
+            // The leader's time is from before the result's arrival, so `start_ms` is too early rather than too late.
+            let delay_ms = self.result_age.saturating_sub(START_TOLERANCE).as_millis() as u64;
+            let start_ms = status.unix_ms.checked_sub(delay_ms).filter(|_| delay_ms > 0);
+            *initial_end = start_ms.map_or(InitialEnd::Known(end), InitialEnd::AtTime);
+        }
+        match *initial_end {
+            InitialEnd::Known(end) => {
+                GroupPosition { offset: end.offset.saturating_sub(last_records).max(status.start_offset), ..end }
+            }
+            _ => end,
+        }
+    }
+
     fn handle_read_page(&mut self, group: u32, page: ReadReply) {
+        let state = self.groups.entry(group).or_default();
+        if let InitialEnd::AtTime(_) = state.initial_end {
+            let offset = page.records.first().map_or(page.end_offset, |record| record.offset);
+            let offset = offset.min(state.position.offset);
+            state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
+            return self.request_status(group, Duration::ZERO);
+        }
         self.read_timeout = MIN_READ_TIMEOUT.max(self.read_timeout - self.read_timeout / 256);
         let leader_node_id = page.header.unwrap_or_default().leader_node_id;
         if self.queue_page(page) {

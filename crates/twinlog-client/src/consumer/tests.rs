@@ -39,3 +39,45 @@ fn unavailable_groups_delay_the_read_of_another_by_one_timeout() {
     answer_status(&mut state, 99);
     assert_eq!(state.take_calls()[0].id, CallId::Page { group: 99 });
 }
+
+fn start_consumer_at_last_records(last_records: u64) -> ConsumerState {
+    let metadata = ClusterMetadata { groups: vec![Default::default()], ..Default::default() };
+    let request = ConsumeRequest { last_records: Some(last_records), ..Default::default() };
+    let mut state = ConsumerState::new(request, &metadata, 1, 0).unwrap();
+    state.take_calls();
+    state
+}
+
+/// Answers the status of group 0 at the leader's time 100 s, and returns the read that follows.
+fn report_offsets(state: &mut ConsumerState, offsets: std::ops::Range<u64>) -> Result<ReadRequest, Error> {
+    let header = Some(ReplyHeader { generation: 1, ..Default::default() });
+    let (start_offset, end_offset) = (offsets.start, offsets.end);
+    let status = ListCursorsReply { header, start_offset, end_offset, unix_ms: 100_000, ..Default::default() };
+    state.handle_result(CallId::Status { group: 0 }, CallResult::ListCursors(status.into()))?;
+    match state.take_calls().pop().unwrap().request {
+        Request::Read(read) => Ok(read),
+        request => panic!("expected a read, got {request:?}"),
+    }
+}
+
+#[test]
+fn late_status_does_not_skip_the_records_since_the_start() {
+    let mut state = start_consumer_at_last_records(10);
+    state.set_result_age(START_TOLERANCE + Duration::from_secs(5));
+    assert_eq!(report_offsets(&mut state, 0..1050).unwrap().from_time, 95_000);
+    let page = ReadReply { records: vec![crate::Record { offset: 50, ..Default::default() }], ..Default::default() };
+    state.handle_result(CallId::Page { group: 0 }, CallResult::Read(page)).unwrap();
+    let read = report_offsets(&mut state, 0..2000).unwrap();
+    assert_eq!((read.from_offset, read.from_time), (40, 0));
+}
+
+#[test]
+fn failed_first_read_keeps_the_start_until_a_trim_passes_new_records() {
+    let mut state = start_consumer_at_last_records(10);
+    for (offsets, expected_offset) in [(0..50, 40), (0..1050, 40), (45..1050, 45)] {
+        assert_eq!(report_offsets(&mut state, offsets).unwrap().from_offset, expected_offset);
+        let error = Error::not_applied(ErrorCode::Unavailable, "");
+        state.handle_result(CallId::Page { group: 0 }, CallResult::Error(error)).unwrap();
+    }
+    assert_eq!(report_offsets(&mut state, 51..1050).unwrap_err().code(), ErrorCode::OffsetOutOfRange);
+}

@@ -1,10 +1,11 @@
 //! A call without a result, and what is known about its attempts.
 
+use twinlog_proto::CursorHandshake;
 use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 use twinlog_proto::v1::Call;
 
 use super::Callback;
-use crate::{AppendRequest, Error, ErrorCode, Outcome, Request};
+use crate::{AppendRequest, CallResult, Error, ErrorCode, Outcome, Request};
 
 /// A node gives up on a call up to this much earlier than the client, so that its error arrives in
 /// time. That error can say "not applied" where a local timeout must say "unknown".
@@ -72,6 +73,7 @@ pub struct PendingCall {
     pub has_assigned_generation: bool,
     /// An `INSUFFICIENT_COPIES` without `logged`. It may have used the sequence, so that later calls have applied.
     pub provisional_refusal: Option<Box<Error>>,
+    pub cursor_handshake: Option<CursorHandshake>,
     pub reserved_bytes: u32,
     pub callback: Option<Callback>,
 }
@@ -91,6 +93,7 @@ impl PendingCall {
             assigned_sequence: None,
             has_assigned_generation: false,
             provisional_refusal: None,
+            cursor_handshake: None,
             reserved_bytes: 0,
             callback: None,
         })
@@ -181,6 +184,20 @@ impl PendingCall {
         }
         if error.is_not_applied() || is_expiry_refusal {
             self.unresolved_attempt_count = self.unresolved_attempt_count.saturating_sub(1);
+        }
+    }
+
+    /// Returns whether `error` has issued the `cursor_version` with which the call must be sent again.
+    pub fn adopt_cursor_version(&mut self, error: &Error) -> bool {
+        let has_unknown_outcome = self.has_unknown_outcome();
+        let state = self.cursor_handshake.as_mut().zip(self.message.request.as_mut());
+        state.is_some_and(|(handshake, request)| handshake.adopt_version(request, error, has_unknown_outcome))
+    }
+
+    /// Makes the successful `result` of one attempt, which still counts as unresolved, describe all attempts.
+    pub fn correct_result(&self, result: &mut CallResult) {
+        if let Some(handshake) = self.cursor_handshake {
+            handshake.correct_result(result, self.unresolved_attempt_count > 1);
         }
     }
 

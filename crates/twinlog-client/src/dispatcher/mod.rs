@@ -28,6 +28,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_core::{Backoff, ClusterVersion, StoredVersion};
+use twinlog_proto::CursorHandshake;
 
 use call::{CallId, CallKind, PendingCall};
 use group::Group;
@@ -215,7 +216,10 @@ impl Dispatcher {
         let mut call = PendingCall::new(kind, request, self.now_ms, convert_to_ms(timeout));
         (call.reserved_bytes, call.callback) = (reserved_bytes, Some(callback));
         match (kind, node_id) {
-            (CallKind::Routed(group), _) => self.submit_routed_call(group, call),
+            (CallKind::Routed(group), _) => {
+                call.cursor_handshake = CursorHandshake::start(call.get_request_mut(), &self.metadata);
+                self.submit_routed_call(group, call)
+            }
             (_, node_id) => self.submit_single_attempt(node_id.expect("a direct call has a node ID"), call),
         }
     }

@@ -21,10 +21,12 @@ enum Recovery {
     /// Send fewer calls to the same node, with recomputed sequence and generation fields.
     Resend,
     ReplaceProducer,
+    /// Send the call to the same node at once, with the `cursor_version` that the leader has issued.
+    UseCursorVersion,
 }
 
 /// Returns `None` if `error` is the result of the call.
-fn choose_recovery(call: &PendingCall, error: &Error) -> Option<Recovery> {
+fn choose_recovery(call: &mut PendingCall, error: &Error) -> Option<Recovery> {
     let has_assigned_sequence = call.assigned_sequence.is_some();
     let recovery = match error.code() {
         // The group exists in the client's metadata, so a node that does not know it is out of date.
@@ -36,6 +38,7 @@ fn choose_recovery(call: &PendingCall, error: &Error) -> Option<Recovery> {
         ErrorCode::ProducerExpired if has_assigned_sequence => Recovery::ReplaceProducer,
         ErrorCode::DataDamaged if has_assigned_sequence && error.producer_start_index > 0 => Recovery::ReplaceProducer,
         ErrorCode::GenerationMismatch if call.has_assigned_generation => Recovery::Resend,
+        ErrorCode::ConditionFailed if call.adopt_cursor_version(error) => Recovery::UseCursorVersion,
         _ => return None,
     };
     call.can_resend().then_some(recovery)
@@ -77,10 +80,10 @@ impl Dispatcher {
         self.resume_blocked_groups(node_id);
     }
 
-    fn handle_final_result(&mut self, node_id: u32, call_id: CallId, result: CallResult) {
-        let Some((kind, sequence)) = self.calls.get(&call_id).map(|call| (call.kind, call.assigned_sequence)) else {
-            return;
-        };
+    fn handle_final_result(&mut self, node_id: u32, call_id: CallId, mut result: CallResult) {
+        let Some(call) = self.calls.get(&call_id) else { return };
+        call.correct_result(&mut result);
+        let (kind, sequence) = (call.kind, call.assigned_sequence);
         let logged_sequence = sequence.filter(|_| !matches!(&result, CallResult::Error(error) if !error.logged));
         let header = result.get_header();
         if let (CallKind::Routed(group), CallResult::Scan(page)) = (kind, &result)
@@ -147,6 +150,10 @@ impl Dispatcher {
         }
         state.producer.next_start_index = state.producer.next_start_index.max(error.producer_start_index);
         state.producer.min_first_attempt_ms = state.producer.min_first_attempt_ms.max(error.min_first_attempt_ms);
+        if recovery == Recovery::UseCursorVersion {
+            self.record_leader_answer(group, node_id, &error.header.unwrap_or_default());
+            return self.send_waiting_calls(group);
+        }
         if let Some(header) = &error.header {
             state.observe_header(header);
         }
@@ -191,7 +198,7 @@ impl Dispatcher {
                     self.send_probe(group);
                 }
             }
-            Recovery::ReplaceProducer => {}
+            Recovery::ReplaceProducer | Recovery::UseCursorVersion => {}
         }
         if needs_backoff {
             self.start_backoff(group);

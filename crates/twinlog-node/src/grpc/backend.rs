@@ -10,7 +10,9 @@ use twinlog_net::Network;
 use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request, call_reply::Result as CallResult};
 use twinlog_witness::Witness;
 
-use super::{consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder};
+use super::{
+    consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder, pause_monitor::PauseMonitor,
+};
 use crate::{
     NodeConfig,
     access::VisibleMetadata,
@@ -70,6 +72,7 @@ pub(crate) struct LogBackend {
     /// For the bytes that HTTP/2 holds for streams that wait for `budgets`.
     pub(super) unread_budgets: ClientBudgets,
     pub(super) page_permits: PagePermits,
+    pub(super) pause_monitor: Arc<PauseMonitor>,
     pub(super) consumer_host: ConsumerHost,
     pub(super) spawner: ClientSpawner,
     pub(super) metrics: Arc<NodeMetrics>,
@@ -89,7 +92,10 @@ impl LogBackend {
         let create_budgets = || ClientBudgets::new(&config.limits, config.plan_memory());
         let consumer_host = ConsumerHost::new(network.clone());
         let forwarder = Arc::new(Forwarder::new(metadata.get_node_id(), network, config, spawner.clone()));
+        let pause_monitor = PauseMonitor::new(Instant::now());
+        tokio::spawn(PauseMonitor::run_ticks(Arc::downgrade(&pause_monitor)));
         Self {
+            pause_monitor,
             channel_transport: Arc::new(ChannelTransport::new(metadata.clone(), forwarder.clone())),
             forwarder,
             budgets: Arc::new(create_budgets()),

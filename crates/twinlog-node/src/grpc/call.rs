@@ -59,6 +59,7 @@ pub(super) fn submit_call(
         let reply_filter = authorize_request(caller, metadata, &mut request)?;
         caller.check_budget(Priority::Call, memory_bytes)?;
         origin.check_request(&request, metadata)?;
+        caller.get_backend().pause_monitor.check_request(&request, deadline - arrival_time, metadata, Instant::now)?;
         set_writer(caller, origin, &mut request);
         Ok((select_route(caller.get_backend(), origin, metadata, &mut request)?, reply_filter))
     };

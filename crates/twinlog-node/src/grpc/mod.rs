@@ -17,6 +17,7 @@ mod framing;
 mod log_service;
 mod origin;
 mod other_services;
+mod pause_monitor;
 mod read_limit;
 mod reads;
 mod routing;

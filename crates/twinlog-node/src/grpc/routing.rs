@@ -11,6 +11,7 @@ use std::{
 
 use tokio::time::{sleep, sleep_until, timeout};
 use twinlog_core::Backoff;
+use twinlog_proto::CursorHandshake;
 use twinlog_proto::v1::{
     ClusterMetadata, Error, ErrorCode, NodeDescriptor, Outcome, ReadRequest, call::Request,
     call_reply::Result as CallResult,
@@ -142,11 +143,31 @@ impl RoutedCall<'_> {
     }
 
     async fn execute_at_leader(&mut self, node_id: u32) -> CallResult {
+        if let Some(handshake) = CursorHandshake::start(&mut self.request, &self.metadata) {
+            return Box::pin(self.change_cursor(node_id, handshake)).await;
+        }
         let wait = match self.find_leader(node_id).await {
             result if self.is_wait_reduced => Box::pin(self.continue_wait(result)),
             result => return result,
         };
         wait.await
+    }
+
+    /// Gets the `cursor_version` that the caller has omitted, since this node's own attempts can arrive late too.
+    async fn change_cursor(&mut self, mut node_id: u32, mut handshake: CursorHandshake) -> CallResult {
+        loop {
+            let mut result = self.find_leader(node_id).await;
+            if !matches!(&result, CallResult::Error(error)
+                if handshake.adopt_version(&mut self.request, error, self.has_unknown_outcome))
+            {
+                handshake.correct_result(&mut result, self.has_unknown_outcome);
+                return result;
+            }
+            if let Err(error) = self.times.get_remaining_ms(Instant::now()) {
+                return CallResult::Error(error);
+            }
+            node_id = self.caller.get_backend().forwarder.get_leader(&self.metadata, self.group);
+        }
     }
 
     /// Repeats a read whose reduced wait has ended without the expected progress, until its own wait ends.

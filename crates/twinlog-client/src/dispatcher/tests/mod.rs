@@ -1,6 +1,7 @@
 //! Drives the dispatcher on virtual time, with the test in the role of the nodes.
 
 mod coalescing;
+mod cursors;
 mod gateways;
 mod health;
 mod overload;

@@ -4,6 +4,7 @@ use twinlog_proto::v1 as api;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_state_machine::Cursor;
 
+use super::cursor_versions::CursorChange;
 use super::release::ReplyBasis;
 use crate::calls::{Call, Caller, EntryLocation};
 use crate::context::ShardContext;
@@ -23,8 +24,14 @@ impl Group {
         let start_offset = state.get_start_offset();
         let reply =
             Reply::CommitCursor(api::CommitCursorReply { header: Some(header), offset: cursor.offset, start_offset });
+        let is_reset = request.rewind || previous.is_some_and(|previous| previous.is_holding != cursor.is_holding);
+        let change = if is_reset { CursorChange::Reset } else { CursorChange::Advance };
         if previous == Some(cursor) {
+            self.cursor_versions.record_change(header, &request.name, change);
             return self.reply_without_entry(context, caller, reply);
+        }
+        if let Err(error) = self.check_cursor_version(header, &request.name, change, request.cursor_version) {
+            return context.refuse_call(caller, error);
         }
         // A holding cursor must move before retention can free a disk. A plain one may advance on a full disk until
         // it would use the space that a trim needs. The capacity for two copies never requests a fence.
@@ -34,6 +41,7 @@ impl Group {
         {
             return context.refuse_call(caller, error);
         }
+        self.cursor_versions.record_change(header, &request.name, change);
         self.log_cursor_change(context, caller, &request.name, Some(cursor), reply);
     }
 
@@ -41,11 +49,34 @@ impl Group {
         let Call { caller, request } = call;
         let header = self.create_header(context);
         let create_reply = |deleted| Reply::DeleteCursor(api::DeleteCursorReply { header: Some(header), deleted });
-        match self.get_leader_state().get_cursors().get_changeable_cursor(&request.name, request.holding) {
+        let cursor = self.get_leader_state().get_cursors().get_changeable_cursor(&request.name, request.holding);
+        // The sender concludes from a refused version that the cursor exists, so that refusal needs the leadership too.
+        let cursor = cursor.and_then(|cursor| {
+            let version = cursor.and(request.cursor_version);
+            self.check_cursor_version(header, &request.name, CursorChange::Reset, version)?;
+            self.cursor_versions.record_change(header, &request.name, CursorChange::Reset);
+            Ok(cursor)
+        });
+        match cursor {
             Ok(Some(_)) => self.log_cursor_change(context, caller, &request.name, None, create_reply(true)),
             Ok(None) => self.reply_without_entry(context, caller, create_reply(false)),
             Err(error) => self.reply_without_entry(context, caller, Reply::Error(error.with_header(header))),
         }
+    }
+
+    fn check_cursor_version(
+        &mut self,
+        header: api::ReplyHeader,
+        name: &str,
+        change: CursorChange,
+        version: Option<u64>,
+    ) -> Result<(), api::Error> {
+        let Some(version) = version else { return Ok(()) };
+        self.cursor_versions.check_version(header, name, change, version).map_err(|cursor_version| {
+            let message = format!("another call may have changed the cursor {name} since cursor_version {version}");
+            api::Error { cursor_version, ..api::Error::not_applied(api::ErrorCode::ConditionFailed, message) }
+                .with_header(header)
+        })
     }
 
     /// Sends `reply` once the current log has committed and the leadership is confirmed.
@@ -77,6 +108,7 @@ impl Group {
             start_offset: state.get_start_offset(),
             end_offset: state.get_next_offset(),
             two_copy_offset: self.get_two_copy_offset(context),
+            unix_ms: context.clock.estimate_unix_ms(context.now),
         };
         context.send_reply(call.caller, Reply::ListCursors(reply.into()));
     }

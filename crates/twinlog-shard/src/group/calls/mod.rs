@@ -5,6 +5,7 @@
 
 mod admission;
 mod append;
+mod cursor_versions;
 mod cursors;
 mod decision;
 mod dispatch;
@@ -18,3 +19,5 @@ mod release;
 mod restore;
 mod scan;
 mod transfer;
+
+pub(super) use cursor_versions::CursorVersions;

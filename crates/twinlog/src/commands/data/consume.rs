@@ -1,5 +1,7 @@
 //! `twinlog tail` for several groups, with a cursor, or for records with two copies.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::io::Write;
 use std::time::Duration;
 
@@ -10,9 +12,10 @@ use twinlog_client::{Client, ConsumeRequest, CursorCommitter, ErrorCode, GroupPo
 use super::record_format::{
     RecordSource, warn_of_partial_end, warn_of_partial_start, write_json_line, write_text_line,
 };
-use crate::output::{convert_stdout_error, open_buffered_stdout, sync_stdout};
+use crate::output::{convert_stdout_error, count_unread_stdout_bytes, open_buffered_stdout, sync_stdout};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
+const PIPE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Prints the records of pages, up to a limit.
 pub struct PagePrinter {
@@ -54,60 +57,100 @@ impl PagePrinter {
     }
 }
 
-/// Prints the records of `request`. Commits its cursor periodically and at the end, never beyond the flushed output.
+/// Commits a cursor up to the output that has reached a file, or that the reader of a pipe has taken.
+struct OutputCommitter {
+    committer: CursorCommitter,
+    /// The size and the next position of each flushed page that may still be in the pipe.
+    unread_pages: RefCell<VecDeque<(u64, GroupPosition)>>,
+}
+
+impl OutputCommitter {
+    /// Records the positions of the pages that are no longer in the pipe. Returns whether others remain.
+    fn record_read_pages(&self) -> anyhow::Result<bool> {
+        let (mut unread_bytes, mut pages) = (count_unread_stdout_bytes()?, self.unread_pages.borrow_mut());
+        let is_read = |(page_bytes, _): &(u64, GroupPosition)| {
+            let is_read = unread_bytes == 0;
+            unread_bytes = unread_bytes.saturating_sub(*page_bytes);
+            is_read
+        };
+        let read_count = pages.iter().rposition(is_read).map_or(0, |index| index + 1);
+        self.committer.record_positions(pages.drain(..read_count).map(|(_, position)| position));
+        Ok(!pages.is_empty())
+    }
+
+    /// Makes the output durable if it is a file, and then commits its positions.
+    async fn commit_output(&self) -> anyhow::Result<Result<(), twinlog_client::Error>> {
+        self.record_read_pages()?;
+        sync_stdout().map_err(convert_stdout_error)?;
+        Ok(self.committer.commit_positions().await)
+    }
+}
+
+/// Prints the records of `request`. Commits its cursor periodically and at the end.
 pub async fn print_consumed_records(
     client: &Client,
     request: ConsumeRequest,
     printer: PagePrinter,
 ) -> anyhow::Result<()> {
-    let committer = CursorCommitter::new(client.clone(), &request.cursor);
     if request.cursor.is_empty() {
-        return print_pages(client, request, printer, &committer).await;
+        return print_pages(client, request, printer, None).await;
     }
+    let committer = CursorCommitter::new(client.clone(), &request.cursor);
+    let committer = OutputCommitter { committer, unread_pages: RefCell::default() };
+    let deliver_pages = async {
+        print_pages(client, request, printer, Some(&committer)).await?;
+        while committer.record_read_pages()? {
+            tokio::time::sleep(PIPE_POLL_INTERVAL).await;
+        }
+        anyhow::Ok(())
+    };
     tokio::select! {
-        result = print_pages(client, request, printer, &committer) => result?,
+        result = deliver_pages => result?,
         result = commit_periodically(&committer) => result?,
     }
-    commit_output(&committer).await?.context("cannot commit the cursor")
+    sync_stdout().map_err(convert_stdout_error)?;
+    committer.committer.commit_positions().await.context("cannot commit the cursor")
 }
 
 async fn print_pages(
     client: &Client,
     request: ConsumeRequest,
     mut printer: PagePrinter,
-    committer: &CursorCommitter,
+    committer: Option<&OutputCommitter>,
 ) -> anyhow::Result<()> {
-    let (mut consumer, mut stdout) = (client.consume(request)?, open_buffered_stdout());
+    let (mut consumer, mut stdout, mut text) = (client.consume(request)?, open_buffered_stdout(), Vec::new());
     while printer.remaining_count > 0 {
-        let mut positions = Vec::new();
+        let mut written_pages = Vec::new();
         for page in consumer.receive_pages().await? {
-            positions.push(printer.write_page(&mut stdout, client, &page)?);
+            text.clear();
+            let position = printer.write_page(&mut text, client, &page)?;
+            stdout.write_all(&text).map_err(convert_stdout_error)?;
+            written_pages.push((text.len() as u64, position));
             if printer.remaining_count == 0 {
                 break;
             }
         }
         stdout.flush().map_err(convert_stdout_error)?;
-        committer.record_positions(positions);
+        if let Some(committer) = committer {
+            committer.unread_pages.borrow_mut().extend(written_pages);
+        }
     }
     Ok(())
 }
 
-/// Makes the output durable if it is a file, and then commits its positions.
-async fn commit_output(committer: &CursorCommitter) -> anyhow::Result<Result<(), twinlog_client::Error>> {
-    sync_stdout().map_err(convert_stdout_error)?;
-    Ok(committer.commit_positions().await)
-}
-
-async fn commit_periodically(committer: &CursorCommitter) -> anyhow::Result<()> {
+async fn commit_periodically(committer: &OutputCommitter) -> anyhow::Result<()> {
     let mut interval = tokio::time::interval(COMMIT_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
-        match commit_output(committer).await? {
+        match committer.commit_output().await? {
             Err(error)
                 if matches!(
                     error.code(),
-                    ErrorCode::DeadlineExceeded | ErrorCode::Overloaded | ErrorCode::DiskFull
+                    ErrorCode::DeadlineExceeded
+                        | ErrorCode::Overloaded
+                        | ErrorCode::DiskFull
+                        | ErrorCode::ConditionFailed
                 ) =>
             {
                 tracing::warn!(%error, "cannot commit the cursor yet");

@@ -107,6 +107,21 @@ impl GroupArguments {
             .map(async |group| call(group).await.map_err(explain_error).with_context(|| format!("group {group}")));
         calls.buffered(MAX_CONCURRENT_CALLS).try_collect().await
     }
+
+    /// Calls `change` for each selected group, and returns for how many it has returned true.
+    async fn change_groups(
+        &self,
+        client: &Client,
+        change: impl AsyncFn(Client, u32) -> Result<bool, Error>,
+    ) -> anyhow::Result<usize> {
+        let change = &change;
+        let change_group = |client, group| async move {
+            let result = change(client, group).await;
+            result.map_err(|error| Error { message: format!("group {group}: {}", error.message), ..error })
+        };
+        let results = client.change_groups(Vec::from_iter(select_groups(client, self.group)), change_group).await;
+        Ok(results.map_err(explain_error)?.into_iter().filter(|is_changed| *is_changed).count())
+    }
 }
 
 fn explain_error(error: Error) -> anyhow::Error {
@@ -192,8 +207,8 @@ async fn print_offsets(client: &Client, groups: &GroupArguments, name: &str) -> 
 async fn set_cursor(client: &Client, cursor: &CursorArguments, position: Position) -> anyhow::Result<()> {
     let CursorArguments { name, holding, groups } = cursor;
     ensure!(groups.group.is_some() || !matches!(position, Position::Offset(_)), "--to with an offset needs --group");
-    let commit = async |group| {
-        let state = list_cursors(client, group, name).await?;
+    let commit = async |client: Client, group| {
+        let state = list_cursors(&client, group, name).await?;
         let offset = match position {
             Position::Start => state.start_offset,
             Position::End => state.end_offset,
@@ -208,15 +223,15 @@ async fn set_cursor(client: &Client, cursor: &CursorArguments, position: Positio
         let rewind = !matches!(position, Position::Stored);
         client.commit_cursor(CommitCursorRequest { holding: *holding, rewind, ..request }).await.map(|_| true)
     };
-    let group_count = groups.call_groups(client, commit).await?.into_iter().filter(|is_set| *is_set).count();
-    print_change(cursor, "set", group_count)
+    print_change(cursor, "set", groups.change_groups(client, commit).await?)
 }
 
 async fn delete_cursor(client: &Client, cursor: &CursorArguments) -> anyhow::Result<()> {
     let request = DeleteCursorRequest { name: cursor.name.clone(), holding: cursor.holding, ..Default::default() };
-    let delete = async |group| client.delete_cursor(DeleteCursorRequest { group, ..request.clone() }).await;
-    let replies = cursor.groups.call_groups(client, delete).await?;
-    print_change(cursor, "deleted", replies.iter().filter(|reply| reply.deleted).count())
+    let delete = async |client: Client, group| {
+        Ok(client.delete_cursor(DeleteCursorRequest { group, ..request.clone() }).await?.deleted)
+    };
+    print_change(cursor, "deleted", cursor.groups.change_groups(client, delete).await?)
 }
 
 fn print_change(cursor: &CursorArguments, action: &str, group_count: usize) -> anyhow::Result<()> {

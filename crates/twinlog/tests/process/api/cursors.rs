@@ -1,5 +1,7 @@
 //! Named cursors: their calls, their hold on history, and `twinlog cursor`.
 
+use std::io::Read;
+
 use twinlog_client::limits::{MAX_HOLDING_CURSORS, MAX_PLAIN_CURSORS};
 use twinlog_tools::wait::wait_until;
 
@@ -154,4 +156,62 @@ async fn forced_recovery_leaves_the_cursor_of_the_surviving_log_with_its_generat
     assert_refused(client.commit_cursor(create_commit("billing", 5)).await, ErrorCode::GenerationMismatch);
     shell.get_text("cursor set billing --to stored --group 0");
     assert_eq!(describe_cursors(&client).await, [format!("billing=4@{generation}")]);
+}
+
+#[tokio::test]
+async fn late_attempt_undoes_no_later_call() {
+    let cluster = start_without_failover(2, 1, &[]).await;
+    let client = cluster.connect_client().await;
+    append_records(&client, 10).await;
+    let commit = Request::from(create_holding_commit("archive", 9));
+    let rewind = Request::from(CommitCursorRequest { rewind: true, ..create_holding_commit("archive", 0) });
+    let deletion = Request::from(DeleteCursorRequest { name: "archive".into(), holding: true, ..Default::default() });
+    let execute = async |request: &Request| match client.execute(request.clone(), CONDITION_TIMEOUT).await {
+        CallResult::Error(error) => Err(error),
+        _ => Ok(()),
+    };
+    for (late_request, later_request) in
+        [(&commit, &rewind), (&commit, &deletion), (&rewind, &commit), (&deletion, &commit), (&deletion, &rewind)]
+    {
+        client
+            .commit_cursor(CommitCursorRequest { rewind: true, ..create_holding_commit("archive", 5) })
+            .await
+            .unwrap();
+        let mut attempt = late_request.clone();
+        *attempt.get_cursor_version_mut().unwrap() = Some(0);
+        let version = assert_refused(execute(&attempt).await, ErrorCode::ConditionFailed).cursor_version;
+        *attempt.get_cursor_version_mut().unwrap() = Some(version);
+        execute(later_request).await.unwrap();
+        let expected_cursors = describe_cursors(&client).await;
+        assert_refused(execute(&attempt).await, ErrorCode::ConditionFailed);
+        assert_eq!(describe_cursors(&client).await, expected_cursors);
+    }
+}
+
+#[tokio::test]
+async fn change_of_several_groups_is_not_applied_only_if_none_has_changed() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    let create_positions = |offsets: [u64; 2]| {
+        Vec::from_iter((0..).zip(offsets).map(|(group, offset)| GroupPosition { group, offset, generation: 1 }))
+    };
+    assert_refused(client.commit_positions("billing", create_positions([1, 1])).await, ErrorCode::OffsetOutOfRange);
+    assert_unknown(client.commit_positions("billing", create_positions([1, 0])).await, ErrorCode::OffsetOutOfRange);
+    client.commit_cursor(create_holding_commit("billing", 0)).await.unwrap();
+    shell.assert_fails("cursor delete billing", "outcome unknown");
+    shell.assert_fails("cursor delete billing --group 0", "not applied");
+}
+
+#[tokio::test]
+async fn tail_commits_no_record_that_remains_in_its_pipe() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    append_records(&client, 10).await;
+    let tail = "tail --group 0 --cursor billing --timeout 2m --count 10";
+    let mut child = shell.create_command(tail).spawn().unwrap();
+    child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_eq!(describe_cursors(&client).await, [""; 0]);
+    assert_eq!(shell.get_text(tail).lines().count(), 10);
+    assert_eq!(describe_cursors(&client).await, ["billing=10@1"]);
 }

@@ -58,7 +58,7 @@ public final class Client implements AutoCloseable {
     return new Client(options.openConnection(endpoints), Command.getDefaultInstance());
   }
 
-  /** Returns a view of this client whose appends, gets, reads, scans and trims have {@code timeout}. */
+  /** Returns a view of this client whose calls have {@code timeout}. */
   public Client withTimeout(Duration timeout) {
     return new Client(connection, Command.newBuilder().setTimeoutMs(Messages.convertTimeout(timeout)).build());
   }
@@ -103,10 +103,10 @@ public final class Client implements AutoCloseable {
     return new RecordConsumer(connection, request);
   }
 
-  /** Moves the plain cursor {@code name} forward to {@code positions}. After an error, some groups may have moved. */
+  /** Moves the plain cursor {@code name} forward to {@code positions}. After NotApplied, no group has moved. */
   public CompletableFuture<Void> commitPositions(String name, Iterable<GroupPosition> positions) {
     ConsumeRequest.Builder command = ConsumeRequest.newBuilder().setCursor(name).addAllPositions(positions);
-    return connection.submitCommand(Command.newBuilder().setCommitPositions(command), completion -> null);
+    return connection.submitCommand(commandTemplate.toBuilder().setCommitPositions(command), completion -> null);
   }
 
   /** Creates or moves a cursor of one group. With TLS, a holding one needs the role {@code operator}. */
@@ -129,19 +129,19 @@ public final class Client implements AutoCloseable {
    * logical time. With TLS, this needs the role {@code operator}.
    */
   public CompletableFuture<Snapshot> readSnapshot(ByteString keyPrefix) {
-    return connection.submitCommand(Command.newBuilder().setReadSnapshot(keyPrefix), Completion::getSnapshot);
+    return connection.submitCommand(commandTemplate.toBuilder().setReadSnapshot(keyPrefix), Completion::getSnapshot);
   }
 
   /** Returns the open holds of {@code group} whose ID starts with {@code idPrefix}. This scans the group. */
   public CompletableFuture<List<Hold>> listHolds(int group, ByteString idPrefix) {
     ListHolds.Builder command = ListHolds.newBuilder().setGroup(group).setIdPrefix(idPrefix);
-    return connection.submitCommand(Command.newBuilder().setListHolds(command), Completion::getHoldsList);
+    return connection.submitCommand(commandTemplate.toBuilder().setListHolds(command), Completion::getHoldsList);
   }
 
   /** Returns the credits that {@code group} has debited, and whose outcome it does not know yet. */
   public CompletableFuture<ListCreditsReply> listPendingCredits(int group) {
     return connection.submitCommand(
-        Command.newBuilder().setListPendingCredits(group), completion -> completion.getReply().getListCredits());
+        commandTemplate.toBuilder().setListPendingCredits(group), completion -> completion.getReply().getListCredits());
   }
 
   /** Returns the group of a call that names {@code key} and no group. */

@@ -1,6 +1,7 @@
 package twinlog.client;
 
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import twinlog.client.Binding.Completion;
 import twinlog.client.Binding.NextRecords;
 import twinlog.v1.LogOuterClass.ConsumeRequest;
@@ -14,6 +15,8 @@ import twinlog.v1.LogOuterClass.ReadReply;
 public final class RecordConsumer extends ReplyStream<List<ReadReply>> {
   RecordConsumer(Connection connection, ConsumeRequest request) {
     super(connection, NextRecords.newBuilder().setConsumeRequest(request), Completion::getPagesList);
+    // last_records counts from the first read. The next call gets the reply of a cancelled one.
+    receiveRecords().obtrudeException(new CancellationException());
   }
 
   /** Returns the position of the group of {@code page} after that page. */

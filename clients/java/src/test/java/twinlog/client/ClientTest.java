@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import twinlog.v1.LogOuterClass.AppendReply;
 import twinlog.v1.LogOuterClass.AppendRequest;
 import twinlog.v1.LogOuterClass.ErrorCode;
+import twinlog.v1.LogOuterClass.GroupPosition;
 import twinlog.v1.LogOuterClass.ReadRequest;
 import twinlog.v1.LogOuterClass.ScanReply;
 import twinlog.v1.LogOuterClass.ScanRequest;
@@ -161,10 +162,15 @@ class ClientTest extends ClusterFixture {
       assertEquals(
           ErrorCode.ERROR_CODE_DEADLINE_EXCEEDED,
           assertInstanceOf(TwinlogException.OutcomeUnknown.class, timeout).getCode());
+      List<GroupPosition> positions = List.of(GroupPosition.getDefaultInstance());
+      CompletableFuture<?> commit = client.commitPositions("late", positions);
+      getFailure(client.withTimeout(Duration.ofMillis(100)).commitPositions("late", positions));
+      getFailure(client.withTimeout(Duration.ofMillis(100)).listHolds(0, ByteString.EMPTY));
       assertFalse(payment.isDone());
       assertThrows(IllegalStateException.class, subscription::receiveRecords);
       client.close();
       assertInstanceOf(TwinlogException.OutcomeUnknown.class, getFailure(payment));
+      assertInstanceOf(TwinlogException.OutcomeUnknown.class, getFailure(commit));
       getRefusal(records);
       assertInstanceOf(IllegalStateException.class, getFailure(client.get(createGet("erin"))));
       assertThrows(IllegalStateException.class, client::getGroupCount);
