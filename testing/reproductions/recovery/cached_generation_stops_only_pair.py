@@ -1,7 +1,7 @@
 # Covered by: short_scenarios_have_no_violation
 """A node without a replica returns with a later generation in its cache, and both replicas of the only log stop for good.
 
-Nodes 0 and 1 hold the group. Nodes 2 and 3 never have a replica, and no node is attested.
+Nodes 0 and 1 hold the group. Nodes 2 and 3 never have a replica, and are attested only as possible holders.
 1. Back up node 0. Node 0 is then recovered twice as a solo leader.
 2. Every process stops. The store and the disks of nodes 0 and 1 are lost.
 3. Start node 0 on its backup with --old-disk, and node 1 on an empty disk. Run `rebuild-store` and `recover`, which gives
@@ -22,8 +22,9 @@ from support import describe_error, grpc, report_result, wait_until
 RECOVERY_COUNT = 1 if "--one-recovery" in sys.argv else 2
 
 
-def recover_group(cluster):
-    result = cluster.run_cluster_command("recover", "--group", 0, "--keep-node", 0, "--accept-data-loss")
+def recover_group(cluster, stopped_node_ids=()):
+    flags = [f"--stopped-node={node_id}" for node_id in stopped_node_ids]
+    result = cluster.run_cluster_command("recover", "--group", 0, "--keep-node", 0, "--accept-data-loss", *flags)
     assert result.returncode == 0, f"the forced recovery failed: {result.stderr}"
     return parse_new_generation(result)
 
@@ -71,7 +72,7 @@ with SingleGroupCluster(4) as cluster:
     print(f"rebuild-store: exit status {result.returncode}, {result.stdout.strip() or result.stderr.strip()}")
     wait_for_generation(cluster, first_node_ids, 1)
     time.sleep(3)
-    recover_group(cluster)
+    recover_group(cluster, {2, 3} - first_node_ids)
     assert cluster.wait_until_paired(30), "the group is not paired after the last recovery"
     reply = cluster.put_value([0], b"key", b"confirmed", min_copies=2)
     print(f"b'confirmed' is acknowledged with copies={reply.copies} in generation {reply.header.generation}")

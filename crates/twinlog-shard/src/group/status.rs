@@ -16,8 +16,13 @@ impl Group {
         let is_wal_corrupt = first_corrupt_offset.is_some()
             && (context.storage.is_wal_corrupt()
                 || get_peer().is_some_and(|peer| peer.detector.get_report().extension.is_wal_corrupt));
-        let is_holder_usable =
-            self.replica.get_holder().is_some_and(|holder| context.holder_candidates.is_usable(holder));
+        // A crash would cut the tail off at a gap in its holder's WAL.
+        let has_intact_wal = |node_id| {
+            context.peers.nodes.get(&node_id).is_some_and(|peer| !peer.detector.get_report().extension.is_wal_corrupt)
+        };
+        let is_holder_usable = self.replica.get_holder().is_some_and(|holder| {
+            context.holder_candidates.is_usable(holder) && has_intact_wal(holder.replica_id.node_id)
+        });
         let tail_index = if is_holder_usable { self.replica.get_tail_index() } else { LogIndex(0) };
         ReplicationState {
             two_copy_index: self.replica.get_two_copy_index(),

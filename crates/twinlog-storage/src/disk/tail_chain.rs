@@ -1,5 +1,6 @@
 //! The entries of one tail on disk. In each tail file, its segments are followed by a *link*, which lists them and names
-//! the link in the previous file. So neither memory nor the manifest has anything for each segment.
+//! the link in the previous file. So neither memory nor the manifest has anything for each segment. From format version 6 it
+//! also names the link before that, so that the loss of one link or file hides no other.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
@@ -7,12 +8,12 @@ use std::ops::{ControlFlow, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entries, LogIndex};
 
-use crate::OpenMode;
-use crate::codec::{DecodeError, compute_checksum, decode_value, encode_value, get_payload_bytes};
+use crate::codec::{DecodeError, Decoder, compute_checksum, encode_value, get_payload_bytes, put_value, read_value};
 use crate::disk::data_file::{DataWriter, Extent, ExtentReader};
 use crate::disk::pacing::PacedDisk;
 use crate::disk::segment::{Scan, Segment, read_index, scan_paced};
 use crate::disk::{Disk, ReadError, ReadErrorKind};
+use crate::{ClusterVersion, OpenMode};
 
 /// Limits the duration of one read. The next one continues the search.
 const MAX_LINKS_PER_READ: usize = 4096;
@@ -26,7 +27,7 @@ fn create_extent((file_id, position, length): StoredExtent) -> Extent {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct LinkLocation {
+pub(super) struct LinkLocation {
     extent: StoredExtent,
     checksum: u32,
 }
@@ -35,6 +36,23 @@ struct LinkLocation {
 struct Link {
     previous: Option<LinkLocation>,
     segments: Vec<TailSegment>,
+    /// The link that `previous` names. If it is known, it follows the other fields.
+    #[serde(skip)]
+    fallback: Option<LinkLocation>,
+}
+
+impl Link {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::from(encode_value(self));
+        self.fallback.iter().for_each(|fallback| put_value(&mut bytes, fallback));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        let link = read_value(&mut decoder)?;
+        Ok(Self { fallback: (!decoder.remaining.is_empty()).then(|| read_value(&mut decoder)).transpose()?, ..link })
+    }
 }
 
 /// The fields of a [`Segment`] that a read by index needs. The segments of a tail are disjoint, and in any order.
@@ -73,11 +91,11 @@ impl LinkLocation {
         if compute_checksum(bytes) != self.checksum {
             return Err(DecodeError("the checksum of a tail's link does not match"));
         }
-        let link: Link = decode_value(bytes)?;
+        let link = Link::decode(bytes)?;
         let is_earlier = |(file_id, position, length): StoredExtent| {
             position.checked_add(length).is_some_and(|end| (file_id, end) <= (self.extent.0, self.extent.1))
         };
-        let is_valid = link.previous.is_none_or(|previous| is_earlier(previous.extent))
+        let is_valid = link.previous.iter().chain(&link.fallback).all(|location| is_earlier(location.extent))
             && link
                 .segments
                 .iter()
@@ -91,8 +109,8 @@ impl LinkLocation {
 pub fn decode_tail_link_bytes(bytes: &[u8]) -> bool {
     let location = LinkLocation { extent: (100, 100, bytes.len() as u64), checksum: compute_checksum(bytes) };
     let Ok(link) = location.decode_link(bytes) else { return false };
-    assert!(link.previous.is_none_or(|previous| previous.extent < location.extent));
-    assert_eq!(decode_value(&encode_value(&link)), Ok(link));
+    assert!(link.previous.iter().chain(&link.fallback).all(|earlier| earlier.extent < location.extent));
+    assert_eq!(Link::decode(&link.encode()), Ok(link));
     true
 }
 
@@ -106,6 +124,9 @@ pub(crate) struct Chain {
     /// The files before this one have no entry after `settled_index`, which is committed.
     recent_file_id: u64,
     settled_index: LogIndex,
+    /// The link that `head` names. The manifest has it behind the fields of version 5.
+    #[serde(skip)]
+    pub(super) fallback: Option<LinkLocation>,
 }
 
 impl Chain {
@@ -117,7 +138,11 @@ impl Chain {
         first_file_id: 27,
         recent_file_id: 28,
         settled_index: LogIndex(29),
+        fallback: None,
     };
+    #[cfg(test)]
+    pub const SAMPLE_WITH_FALLBACK: Self =
+        Self { fallback: Some(LinkLocation { extent: (17, 18, 19), checksum: 20 }), ..Self::SAMPLE };
 
     /// Appends the link of `segments`, and returns `previous` with them. `commit_index` is that of the tail.
     pub fn write_link(
@@ -129,9 +154,12 @@ impl Chain {
         let Some(&Segment { extent: Extent { file_id, .. }, first_index, last_index, .. }) = segments.first() else {
             return Ok(previous);
         };
-        let link =
-            Link { previous: previous.map(|chain| chain.head), segments: segments.iter().map(Into::into).collect() };
-        let bytes = encode_value(&link);
+        let link = Link {
+            previous: previous.map(|chain| chain.head),
+            segments: segments.iter().map(Into::into).collect(),
+            fallback: previous.and_then(|chain| chain.fallback),
+        };
+        let bytes = link.encode();
         writer.append_bytes(&bytes)?;
         let extent = writer.finish_extent().expect("an encoded link is not empty");
         let head =
@@ -146,8 +174,10 @@ impl Chain {
                 first_file_id: file_id,
                 recent_file_id: file_id,
                 settled_index: LogIndex(0),
+                fallback: None,
             },
         };
+        chain.fallback = link.previous.filter(|_| writer.disk.node_file.get_format_version() >= ClusterVersion::V6);
         for segment in segments {
             chain.first_index = chain.first_index.min(segment.first_index);
             chain.last_index = chain.last_index.max(segment.last_index);
@@ -220,12 +250,14 @@ impl Chain {
 pub(crate) struct ChainReader {
     chain: Chain,
     next_link: Option<LinkLocation>,
+    /// Where the search continues if `next_link` is corrupt.
+    fallback: Option<LinkLocation>,
     segments: Vec<TailSegment>,
 }
 
 impl ChainReader {
     pub fn new(chain: Chain) -> Self {
-        Self { chain, next_link: Some(chain.head), segments: Vec::new() }
+        Self { chain, next_link: Some(chain.head), fallback: chain.fallback, segments: Vec::new() }
     }
 
     pub fn get_chain(&self) -> Chain {
@@ -283,9 +315,16 @@ impl ChainReader {
                 return Ok(Some(*segment));
             }
             searched_count = self.segments.len();
-            let link = self.next_link.ok_or_else(|| self.chain.describe_gap())?.read_link(disk)?;
-            self.segments.extend(link.segments);
-            self.next_link = link.previous;
+            match self.next_link.ok_or_else(|| self.chain.describe_gap())?.read_link(disk) {
+                Ok(link) => {
+                    self.segments.extend(link.segments);
+                    (self.next_link, self.fallback) = (link.previous, link.fallback);
+                }
+                Err(error) if error.kind == ReadErrorKind::Corrupt && self.fallback.is_some() => {
+                    self.next_link = self.fallback.take();
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(None)
     }
@@ -307,7 +346,18 @@ mod tests {
         encode_value(&Link {
             previous: Some(LinkLocation { extent: previous_extent, checksum: 4 }),
             segments: vec![segment],
+            fallback: None,
         })
+    }
+
+    #[test]
+    fn fallback_follows_the_bytes_of_version_5_and_refers_only_to_earlier_bytes() {
+        let link = Link::decode(&encode_link((1, 2, 3), (5, 6, 7))).unwrap();
+        let mut link = Link { fallback: Some(LinkLocation { extent: (0, 12, 13), checksum: 14 }), ..link };
+        assert_golden_bytes(StoredVersion::V6, "tail-link", &link.encode());
+        assert!(decode_tail_link_bytes(&link.encode()));
+        link.fallback = Some(LinkLocation { extent: (101, 0, 1), checksum: 14 });
+        assert!(!decode_tail_link_bytes(&link.encode()));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_consensus::{LogPosition, StoredTail, TailId, TailKey, TailState, TailWrite};
 
 use crate::WriteSequence;
-use crate::codec::{DecodeError, decode_entries, decode_value, encode_value, put_entry, put_value};
+use crate::codec::{DecodeError, Decoder, decode_entries, put_entry, put_value, read_value};
 use crate::disk::data_file::Extent;
 use crate::disk::tail_chain::Chain;
 
@@ -74,13 +74,28 @@ impl TailManifest {
         self.files.iter().map(|&TailFile { file_id, length }| Extent { file_id, position: 0, length })
     }
 
-    /// Returns no bytes without tails, as before format version 5. Earlier writes then replay up to their deletions.
+    /// Returns no bytes if the node has never had a tail, as before format version 5. The fallbacks of the chains follow
+    /// the other fields if there is any.
     pub fn encode(&self) -> Bytes {
-        if self.tails.is_empty() { Bytes::new() } else { encode_value(&(self.sequence, &*self.tails, &self.files)) }
+        let mut bytes = Vec::new();
+        if *self != Self::default() {
+            put_value(&mut bytes, &(self.sequence, &*self.tails, &self.files));
+        }
+        let fallbacks = Vec::from_iter(self.tails.iter().filter_map(|tail| tail.chain).map(|chain| chain.fallback));
+        if fallbacks.iter().any(Option::is_some) {
+            put_value(&mut bytes, &fallbacks);
+        }
+        bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (sequence, tails, files) = if bytes.is_empty() { Default::default() } else { decode_value(bytes)? };
+        let mut decoder = Decoder::new(bytes);
+        let (sequence, mut tails, files): (_, Vec<CheckpointedTail>, _) =
+            if decoder.remaining.is_empty() { Default::default() } else { read_value(&mut decoder)? };
+        let fallbacks: Vec<_> = if decoder.remaining.is_empty() { Vec::new() } else { read_value(&mut decoder)? };
+        for (chain, fallback) in tails.iter_mut().filter_map(|tail| tail.chain.as_mut()).zip(fallbacks) {
+            chain.fallback = fallback;
+        }
         Ok(Self { sequence, tails: Arc::new(tails), files })
     }
 }
@@ -134,6 +149,11 @@ pub(crate) mod tests {
         assert_golden_bytes(StoredVersion::V5, "wal-tail-writes", &bytes);
         assert_golden_bytes(StoredVersion::V5, "manifest-tails", &create_manifest().encode());
         assert_eq!(TailManifest::decode(&create_manifest().encode()), Ok(create_manifest()));
+
+        let mut manifest = create_manifest();
+        Arc::make_mut(&mut manifest.tails)[0].chain = Some(Chain::SAMPLE_WITH_FALLBACK);
+        assert_golden_bytes(StoredVersion::V6, "manifest-tails", &manifest.encode());
+        assert_eq!(TailManifest::decode(&manifest.encode()), Ok(manifest));
     }
 
     proptest! {

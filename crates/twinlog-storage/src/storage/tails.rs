@@ -23,7 +23,7 @@ const MAX_FILE_COUNT: u64 = 50_000;
 
 /// `base_index` is that of the tail when the job started.
 pub(super) enum TailCompletion {
-    Read { key: TailKey, base_index: LogIndex, reader: ChainReader, result: Result<Entries, ReadError> },
+    Read { key: TailKey, base_index: LogIndex, reader: Box<ChainReader>, result: Result<Entries, ReadError> },
     Verified { key: TailKey, base_index: LogIndex, result: Result<(), ReadError> },
     FilesChecked(Vec<(TailKey, LogIndex, Result<(), ReadError>)>),
 }
@@ -31,7 +31,7 @@ pub(super) enum TailCompletion {
 #[derive(Default)]
 pub(super) struct TailManager {
     /// Each with the time of its last read.
-    readers: BTreeMap<TailKey, (ChainReader, MonotonicTime)>,
+    readers: BTreeMap<TailKey, (Box<ChainReader>, MonotonicTime)>,
     /// The tails that the current pass of the scrub has not started.
     unverified_keys: Vec<TailKey>,
     is_verifying: bool,
@@ -133,7 +133,7 @@ impl TailManager {
             }
             Some(EntryLocation::Disk { base_index, chain }) => {
                 let cached = self.readers.remove(&key).filter(|(reader, _)| reader.get_chain() == chain);
-                let mut reader = cached.map_or_else(|| ChainReader::new(chain), |(reader, _)| reader);
+                let mut reader = cached.map_or_else(|| Box::new(ChainReader::new(chain)), |(reader, _)| reader);
                 context.timers.request_poll();
                 return context.jobs.start_job(JobClass::Read, "read tail", move |disk| {
                     let result = reader.read_entries(disk, first_index, max_bytes);

@@ -78,6 +78,8 @@ pub(crate) struct TailTable {
     unused_chunks: Vec<Chunk>,
     /// The groups of which the recovery has lost a write.
     corrupt_group_ids: BTreeSet<GroupId>,
+    /// This process has written or replayed a change of a tail.
+    has_writes: bool,
 }
 
 impl TailTable {
@@ -150,6 +152,7 @@ impl TailTable {
     }
 
     pub fn apply_write(&mut self, write: &TailWrite, sequence: WriteSequence) {
+        self.has_writes = true;
         match *write {
             TailWrite::Update { key, base, commit, state, ref entries } => {
                 let tail = self.tails.entry(key).or_insert_with(|| Tail::new(StoredTail::new(base, state), None));
@@ -220,7 +223,11 @@ impl TailTable {
                 if is_trimmed { written.chain.and_then(|chain| chain.trim(base_index)) } else { written.chain };
             self.remove_chunks(key, |chunk| chunk.sequence <= sequence);
         }
-        (self.manifest.sequence, self.manifest.tails) = (sequence, Arc::new(tails));
+        // Also without tails: the WAL may have the copy of a deleted tail, but no longer its source.
+        if self.has_writes || !tails.is_empty() {
+            self.manifest.sequence = sequence;
+        }
+        self.manifest.tails = Arc::new(tails);
         self.manifest.files.extend(file);
         self.release_unused_files();
     }

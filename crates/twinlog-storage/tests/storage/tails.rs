@@ -201,6 +201,55 @@ fn file_check_reports_only_the_tail_that_has_a_part_in_a_missing_file() {
     assert_eq!(Vec::from_iter(corrupt_keys), [KEY]);
 }
 
+/// Returns the indexes that `twinlog dump` prints for the tail of [`KEY`], and its error.
+fn export_damaged_tail(disk: SimulatedFileSystem) -> (Vec<u64>, String) {
+    let (reader, mut indexes) = (OfflineReader::open(Arc::new(disk)).unwrap(), Vec::new());
+    let result = reader.visit_quarantined_entries(KEY.group_id, 0, LogIndex(0), |entry| {
+        assert_eq!(*entry, create_entry(KEY, entry.index.0));
+        indexes.push(entry.index.0);
+        ControlFlow::Continue(())
+    });
+    (indexes, result.unwrap_err().to_string())
+}
+
+#[test]
+fn missing_file_hides_no_other_file_of_its_tail() {
+    for lost_index in 11..=14 {
+        let disk = SimulatedFileSystem::default();
+        for index in 11..=14 {
+            let mut node = TestNode::open(&disk);
+            append_to_tail(&mut node, KEY, index..=index);
+            node.run_checkpoint();
+        }
+        disk.remove_file(&find_bytes(&disk, ".data", format_command(KEY, lost_index).as_bytes()).0).unwrap();
+        assert_eq!(read_tail(&mut TestNode::open(&disk), KEY), Err((lost_index, TailReadError::Corrupt)));
+        assert_eq!(export_damaged_tail(disk).0, Vec::from_iter((11..=14).filter(|index| *index != lost_index)));
+    }
+}
+
+#[test]
+fn replay_of_the_copy_of_a_deleted_tail_makes_no_later_tail_old() {
+    let [copy_key, later_key] = [4, 5]
+        .map(|term| TailKey { tail_id: TailId { epoch: Epoch { term: Term(term), ..EPOCH }, ..KEY.tail_id }, ..KEY });
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    append_to_tail(&mut node, KEY, 11..=200);
+    node.run_checkpoint();
+    // This poll fixes the start of the WAL, and the next one captures the tails.
+    node.storage.request_checkpoint();
+    node.now = node.now + Duration::from_secs(2);
+    node.storage.poll_jobs(node.now, &mut node.jobs);
+    node.storage.write_tail(TailWrite::Copy { key: copy_key, source_id: KEY.tail_id, state: STATE });
+    for key in [KEY, copy_key] {
+        node.storage.write_tail(TailWrite::Delete(key));
+    }
+    node.run_for(Duration::from_secs(1));
+    append_to_tail(&mut node, later_key, 201..=202);
+
+    let node = TestNode::open(&disk);
+    assert_eq!(find_tail(&node, later_key).unwrap().state.verification, STATE.verification);
+}
+
 #[test]
 fn export_of_a_tail_skips_only_its_corrupt_block() {
     let disk = SimulatedFileSystem::default();
@@ -212,14 +261,9 @@ fn export_of_a_tail_skips_only_its_corrupt_block() {
     let (name, position) = find_bytes(&disk, ".data", format_command(KEY, 100).as_bytes());
     disk.flip_bit(&name, position);
 
-    let (reader, mut indexes) = (OfflineReader::open(Arc::new(disk)).unwrap(), Vec::new());
-    let result = reader.visit_quarantined_entries(KEY.group_id, 0, LogIndex(0), |entry| {
-        assert_eq!(*entry, create_entry(KEY, entry.index.0));
-        indexes.push(entry.index.0);
-        ControlFlow::Continue(())
-    });
+    let (indexes, error) = export_damaged_tail(disk);
     let missing = Vec::from_iter((11..=203).filter(|index| !indexes.contains(index)));
     assert!(missing.contains(&100) && missing.len() <= 10 && indexes.is_sorted(), "{missing:?}");
     let expected_range = format!("{:?}", missing[0]..missing[0] + missing.len() as u64);
-    assert!(result.unwrap_err().to_string().contains(&expected_range));
+    assert!(error.contains(&expected_range), "{error}");
 }

@@ -195,3 +195,20 @@ fn idle_leader_regains_a_holder() -> TestResult {
     assert!(get_solo_group(&mut simulation)?.is_tail_protected);
     simulation.finish()
 }
+
+#[test]
+fn tail_protects_nothing_while_the_wal_of_its_holder_has_a_gap() -> TestResult {
+    let (mut simulation, _, _) = start_protected_group(0)?;
+    let slow_jobs = simulation.start_fault(Fault::SlowJobs { node_id: HOLDER, delay: SECOND / 2 });
+    for _ in 0..20 {
+        simulation.start_fault(Fault::DeleteFile { node_id: HOLDER, file_name_part: ".wal" });
+    }
+    for expected in [false, true] {
+        simulation.run_until("the protection changes", SETTLE_TIMEOUT, |simulation| {
+            let group = get_solo_group(simulation)?;
+            Ok((group.holder_node_id, group.is_tail_protected) == (Some(HOLDER), expected))
+        })?;
+    }
+    simulation.end_fault(slow_jobs);
+    simulation.finish()
+}

@@ -293,7 +293,8 @@ fn print_plan(plan: &RecoveryPlan) -> anyhow::Result<()> {
     }
     for node_id in &plan.unavailable_holder_node_ids {
         print_line(format_args!(
-            "  warning  node {node_id} is unreachable or inactive, and may have a tail with protected writes"
+            "  warning  node {node_id} is unreachable or inactive, and may have a tail with protected writes; start it, or \
+             give those up with --stopped-node"
         ))?;
     }
     if let Some(problem) = &plan.tail_problem {
