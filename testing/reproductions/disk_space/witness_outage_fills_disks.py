@@ -1,18 +1,31 @@
-"""A witness outage stops retention, so a paired group fills both disks and refuses writes.
+# Covered by: disk_that_fills_without_the_witness_loses_no_record_and_recovers_with_the_witness
+"""A witness outage stops retention, so a paired group fills both disks. That must end with the outage, and delete nothing.
 
 Steps:
 1. Start 2 nodes with 1 group and a retention size of 8 MB. Each data directory is a tmpfs of 220 MiB.
 2. Stop the witness store. --control omits this.
-3. Append 5 MB/s for 42 s.
+3. Append 5 MB/s for 42 s, or until an append fails.
+4. Start the witness store, and send the remaining appends at the same rate.
 
-Expected: every append succeeds, as with release 0.3.0 (paired groups run as before).
-Duration: about 45 s. Needs unshare and ip.
+Expected: in the outage the appends end in DISK_FULL, and no record is deleted. From 30 s after the outage at the
+latest, every append succeeds. With --control, every append succeeds.
+Duration: about 60 s. Needs unshare and ip.
 """
 
 import time
 
 from namespace_support import IS_CONTROL, enter_namespaces, run_tool
-from support import ProcessCluster, append_with_retries, create_stub, describe_error, grpc, log_pb2, report_result
+from support import (
+    ProcessCluster,
+    append_with_retries,
+    create_stub,
+    describe_error,
+    get_error_name,
+    grpc,
+    log_pb2,
+    report_result,
+    wait_until,
+)
 
 
 class Cluster(ProcessCluster):
@@ -28,22 +41,49 @@ class Cluster(ProcessCluster):
             run_tool(f"umount {self.directory / name}")
 
 
+def try_append(stubs, index):
+    """Returns the RpcError of append number index, or None."""
+    request = log_pb2.AppendRequest(group=0, idempotency_key=b"%d" % index, records=[{"value": bytes(500_000)}])
+    try:
+        append_with_retries(stubs, request, timeout_s=5)
+    except grpc.RpcError as error:
+        return error
+
+
+def send_appends(stubs, first_index):
+    """Sends 10 appends per second up to number 420. Returns the number and the RpcError of the first that fails."""
+    start_time = time.monotonic()
+    for index in range(first_index, 420):
+        time.sleep(max(0, start_time + (index - first_index) / 10 - time.monotonic()))
+        if error := try_append(stubs, index):
+            return index, error
+    return None, None
+
+
 enter_namespaces()
 with Cluster(2, ["--set", "storage.checkpoint_mb=2", "--set", "storage.min_free_disk_mb=32"]) as cluster:
     cluster.start_cluster(1, ["--retention-size", "8MB"])
     stubs = [create_stub(address) for address in cluster.endpoints]
     for index in range(0 if IS_CONTROL else 3):
         cluster.stop_process(f"witness-{index}")
-    start_time, failure = time.monotonic(), None
-    for index in range(420):
-        time.sleep(max(0, start_time + index / 10 - time.monotonic()))
-        records = [{"value": bytes(500_000)}]
-        request = log_pb2.AppendRequest(group=0, idempotency_key=b"%d" % index, records=records)
-        try:
-            append_with_retries(stubs, request, timeout_s=5)
-        except grpc.RpcError as error:
-            failure = f"append {index} fails after {time.monotonic() - start_time:.0f} s: {describe_error(error)}"
-            break
+    refused_index, error = send_appends(stubs, 0)
+    failure = None
+    if not IS_CONTROL:
+        # The leadership changes while the disks fill one after the other.
+        deadline = time.monotonic() + 30
+        while error and get_error_name(error) == "UNAVAILABLE" and time.monotonic() < deadline:
+            refused_index, error = send_appends(stubs, refused_index)
+        assert error, "the disks have not filled"
+        start_offset = stubs[0].Scan(log_pb2.ScanRequest(group=0), timeout=10).start_offset
+        if get_error_name(error) != "DISK_FULL" or start_offset:
+            failure = f"in the outage, {start_offset} records are deleted, and an append gets {describe_error(error)}"
+        for index in range(3):
+            cluster.start_witness(index)
+        wait_until(lambda: not try_append(stubs, refused_index), 30)
+        refused_index, error = send_appends(stubs, refused_index)
+    if error:
+        failure = f"append {refused_index} fails although the witness runs: {describe_error(error)}"
     cluster.print_log_lines("trim|full")
 
-report_result("every append succeeds", failure or "every append succeeds", not failure)
+expected = "no record is deleted without the witness, and every append succeeds with it"
+report_result(expected, failure or expected, not failure)

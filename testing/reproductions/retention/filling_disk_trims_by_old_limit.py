@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: disk_that_fills_without_the_witness_loses_no_record_and_recovers_with_the_witness
 """A pair that does not reach the store deletes records by a retention limit that was removed, once its disks fill.
 
 Steps:

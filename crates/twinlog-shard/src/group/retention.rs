@@ -11,9 +11,6 @@ use twinlog_storage::RetentionLimits;
 use super::Group;
 use crate::context::ShardContext;
 
-/// A trim frees disk space within this time.
-const TRIM_DURATION: Duration = Duration::from_secs(60);
-
 /// What the retention policy lets a group delete at one time.
 #[derive(Clone, Copy)]
 pub(crate) struct Deletion {
@@ -21,15 +18,6 @@ pub(crate) struct Deletion {
     pub cause: &'static str,
     /// The idempotency keys of trimmed entries expire up to this timestamp.
     pub key_expiry_ms: u64,
-}
-
-impl ShardContext {
-    /// Returns whether the disk is full, or would fill at the current write rate before a later trim could free space.
-    pub fn is_disk_space_low(&self) -> bool {
-        let duration = self.config.maintenance_interval.saturating_add(TRIM_DURATION);
-        let expected_bytes = self.stages.get_written_bytes_per_second() as f64 * duration.as_secs_f64();
-        self.storage.get_pressure().is_disk_full || self.storage.get_usable_disk_bytes() < expected_bytes as i64
-    }
 }
 
 impl Group {
@@ -74,14 +62,6 @@ impl Group {
         let size_offset = log.get_retention_offset(RetentionLimits { min_timestamp_ms: None, ..limits });
         let cause = if size_offset == Some(due_offset) { "retention by size" } else { "retention by age" };
         Some(Deletion { before_offset, cause, key_expiry_ms })
-    }
-
-    /// Returns whether the disk of this replica or of its peer is full, or will be soon.
-    pub(crate) fn is_disk_space_low(&self, context: &ShardContext) -> bool {
-        let peer = self.replica.get_peer().and_then(|peer| context.peers.find_healthy_peer(peer));
-        let report = peer.map(|peer| peer.detector.get_report());
-        context.is_disk_space_low()
-            || report.is_some_and(|report| report.is_disk_full || report.extension.is_disk_space_low)
     }
 
     /// Logs the trim of `deletion`, and the expiry of the idempotency keys whose entries are trimmed and old enough.

@@ -60,9 +60,7 @@ pub(crate) struct ReportExtension {
     /// The sender's lookups are slow until it has merged its key runs, so it prefers not to lead. Version 3.
     #[prost(bool, tag = "20")]
     pub has_fragmented_key_index: bool,
-    /// The sender's disk is full, or will be soon. Version 5.
-    #[prost(bool, tag = "25")]
-    pub is_disk_space_low: bool,
+    // Release 0.5 uses tag 25.
     /// The sender's WAL has a gap until its next checkpoint. Version 5.
     #[prost(bool, tag = "26")]
     pub is_wal_corrupt: bool,

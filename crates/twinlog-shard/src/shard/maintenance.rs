@@ -21,8 +21,6 @@ pub(crate) struct MaintenanceState {
     peer_metadata_version: u64,
     pub metadata_poll: MetadataPollStatus,
     deletion_queue: DeletionQueue,
-    /// As of the last tick.
-    pub is_disk_space_low: bool,
     /// The groups to which retention is applied before their next visit, because a follower may lack space.
     pub urgent_group_ids: Vec<GroupId>,
 }
@@ -31,7 +29,6 @@ impl Shard {
     pub(crate) fn run_maintenance(&mut self) {
         let (context, state) = (&mut self.context, &mut self.maintenance);
         context.clock.compare_clocks(context.now);
-        state.is_disk_space_low = context.is_disk_space_low();
         let reported_versions = context.peers.nodes.values().map(|peer| peer.detector.get_report().metadata_version);
         state.peer_metadata_version = reported_versions.fold(state.peer_metadata_version, u64::max);
         // The operator may have raised a limit.

@@ -282,7 +282,6 @@ impl Shard {
         report.extension.max_group_producer_bytes = producer_limits.max_group_bytes;
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
         if format_version >= twinlog_core::ClusterVersion::V5 {
-            report.extension.is_disk_space_low = self.maintenance.is_disk_space_low;
             report.extension.follower_outbox_percent = context.channels.follower_outbox_percent;
             report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
         }

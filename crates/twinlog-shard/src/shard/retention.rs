@@ -15,8 +15,6 @@ use crate::interface::{MetadataPollStatus, Output};
 
 /// Spreads the deletions that one poll confirms over several ticks.
 const MAX_DELETIONS_PER_TICK: usize = 64;
-/// A poll that takes longer than this counts as an outage of the witness.
-const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node warns this often while a deletion waits for the store.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -28,27 +26,19 @@ struct QueuedDeletion {
 }
 
 /// Holds each deletion until a poll that has started after it was due finds its policy in the store. So no deletion uses
-/// a limit that was raised earlier, however long the node was stopped, paused or isolated. Only a disk that
-/// would fill during an outage of the witness is trimmed by the cached policy.
+/// a limit that was raised earlier, however long the node was stopped, paused or isolated. A disk that fills
+/// meanwhile refuses appends.
 #[derive(Default)]
 pub(crate) struct DeletionQueue {
     /// In the order of `due_at`, and at most one for each group.
     deletions: VecDeque<QueuedDeletion>,
     group_ids: BTreeSet<GroupId>,
-    /// How long the oldest deletion has waited for a poll. It counts ticks, so that a pause of the process adds nothing.
-    poll_wait_duration: Duration,
     next_poll_at: MonotonicTime,
     next_warning_at: MonotonicTime,
 }
 
 impl DeletionQueue {
-    pub fn add_deletion(&mut self, context: &mut ShardContext, group: &mut Group, deletion: Deletion) {
-        if self.poll_wait_duration >= context.config.maintenance_interval.saturating_add(POLL_TIMEOUT)
-            && group.is_disk_space_low(context)
-        {
-            // Idempotency keys are small, and an early expiry could apply a payment twice.
-            group.log_trim(context, deletion.before_offset, "retention by cached limits, for lack of disk space");
-        }
+    pub fn add_deletion(&mut self, context: &ShardContext, group: &Group, deletion: Deletion) {
         if self.group_ids.insert(group.id) {
             let (due_at, policy) = (context.now.monotonic, context.metadata.get_group_retention(group.id.0));
             self.deletions.push_back(QueuedDeletion { group_id: group.id, deletion, due_at, policy });
@@ -66,7 +56,6 @@ impl DeletionQueue {
         for _ in 0..MAX_DELETIONS_PER_TICK {
             let Some(queued) = self.deletions.pop_front_if(|queued| queued.due_at < polled_at) else { break };
             self.group_ids.remove(&queued.group_id);
-            self.poll_wait_duration = Duration::ZERO;
             // The role, the log and the cached policy may have changed meanwhile.
             if queued.policy == stored_policy
                 && let Some(group) = groups.get_mut(queued.group_id)
@@ -79,7 +68,6 @@ impl DeletionQueue {
         }
         let now = context.now.monotonic;
         let Some(oldest) = self.deletions.front().filter(|queued| queued.due_at >= polled_at) else { return };
-        self.poll_wait_duration += context.config.heartbeat_interval;
         if now >= self.next_poll_at {
             self.next_poll_at = now + context.config.maintenance_interval;
             context.outputs.push(Output::RefreshMetadata);
@@ -88,7 +76,7 @@ impl DeletionQueue {
             self.next_warning_at = now + WARNING_INTERVAL;
             tracing::warn!(
                 group_count = self.deletions.len(),
-                "retention waits until the witness store confirms its limits, or a disk is about to fill"
+                "retention waits until the witness store confirms its limits"
             );
         }
     }

@@ -142,10 +142,6 @@ impl StageMonitor {
         self.samplers.retain(|_, sampler| now < sampler.sent_at + PEER_LATENCY_LIFETIME);
     }
 
-    pub fn get_written_bytes_per_second(&self) -> u64 {
-        self.load.written_bytes_per_second
-    }
-
     /// Adds the measurements to `status`, which must already list the peers.
     pub fn fill_status(&self, now: MonotonicTime, status: &mut api::NodeStatus) {
         let histograms = [

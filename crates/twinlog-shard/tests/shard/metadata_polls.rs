@@ -62,34 +62,50 @@ fn start_witness_outage(limited_node_index: Option<usize>) -> ShardPair {
     pair
 }
 
-/// Appends `record_count` records of 200 KiB on two copies, four per second. Returns the start offset of the log.
-fn append_large_records(pair: &mut ShardPair, record_count: usize) -> u64 {
-    for _ in 0..record_count {
+/// Sends `record_count` records of 200 KiB, four per second. Returns the copies or the error of each, and the log's start offset.
+fn append_large_records(pair: &mut ShardPair, record_count: usize) -> (Vec<Result<u32, api::ErrorCode>>, u64) {
+    let append_record = |_| {
+        // A leader with a full disk hands over to its peer.
+        let node_index = if pair.get_commit_mode(FOLLOWER, GROUP).is_some() { FOLLOWER } else { LEADER };
         let call_id =
-            pair.start_call(LEADER, api::AppendRequest::new([api::NewRecord::put("key", vec![0; 200 << 10])]));
+            pair.start_call(node_index, api::AppendRequest::new([api::NewRecord::put("key", vec![0; 200 << 10])]));
         pair.run_for(Duration::from_millis(250));
-        assert_eq!(pair.get_append_reply(call_id).copies, 2);
-    }
-    pair.nodes[LEADER].shard.get_storage().get_log(GROUP).unwrap().get_state().get_start_offset()
+        match pair.find_reply(call_id) {
+            Some(Reply::Error(error)) => Err(error.code()),
+            Some(_) => Ok(pair.get_append_reply(call_id).copies),
+            None => Err(api::ErrorCode::DeadlineExceeded),
+        }
+    };
+    let results = (0..record_count).map(append_record).collect();
+    (results, pair.nodes[LEADER].shard.get_storage().get_log(GROUP).unwrap().get_state().get_start_offset())
 }
 
 #[test]
-fn retention_runs_without_the_witness_only_if_a_disk_would_fill() {
-    for limited_node_index in [Some(LEADER), Some(FOLLOWER), None] {
-        let start_offset = append_large_records(&mut start_witness_outage(limited_node_index), 400);
-        assert_eq!(start_offset > 0, limited_node_index.is_some(), "{limited_node_index:?}");
+fn disk_that_fills_without_the_witness_loses_no_record_and_recovers_with_the_witness() {
+    for limited_node_index in [LEADER, FOLLOWER] {
+        let mut pair = start_witness_outage(Some(limited_node_index));
+        let (results, start_offset) = append_large_records(&mut pair, 400);
+        assert_eq!(start_offset, 0, "{limited_node_index}");
+        assert!(results.contains(&Err(api::ErrorCode::DiskFull)), "{results:?}");
+        pair.nodes.iter_mut().for_each(|node| node.reaches_witness = true);
+        pair.run_for(Duration::from_secs(60));
+        let (results, start_offset) = append_large_records(&mut pair, 40);
+        assert_eq!((results, start_offset > 0), (vec![Ok(2); 40], true), "{limited_node_index}");
     }
 }
 
 #[test]
 fn leader_applies_no_retention_limit_while_its_peer_has_newer_metadata() {
     for is_limit_raised in [false, true] {
-        let mut pair = start_witness_outage(Some(LEADER));
+        let mut pair = start_witness_outage(None);
+        // The store confirms the old limit, as it does after a restore from a backup.
+        pair.nodes.iter_mut().for_each(|node| node.reaches_witness = true);
         if is_limit_raised {
             let metadata = pair.runtime.block_on(pair.witness.get_metadata()).unwrap().unwrap().metadata;
             let metadata = api::ClusterMetadata { version: 2, retention: None, ..metadata };
             pair.nodes[FOLLOWER].inputs.push(Input::Metadata(metadata.into()));
         }
-        assert_eq!(append_large_records(&mut pair, 100) == 0, is_limit_raised);
+        let (results, start_offset) = append_large_records(&mut pair, 100);
+        assert_eq!((results, start_offset == 0), (vec![Ok(2); 100], is_limit_raised));
     }
 }
