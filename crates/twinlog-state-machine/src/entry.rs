@@ -69,6 +69,7 @@ pub fn iterate_records(entry: &Entry, from_offset: u64) -> impl Iterator<Item = 
 /// Returns what is left of a trimmed entry: its records whose offsets satisfy `is_retained`, its idempotency key unless
 /// `trim_point` has passed it, or its expiry of producers.
 ///
+/// The last trimmed append keeps its header, whose timestamp tells a search by time that no later record is trimmed.
 /// A retained record that expires becomes a tombstone, which hides the older records of its key until they are gone.
 pub fn compact_entry(
     entry: &Entry,
@@ -88,7 +89,7 @@ pub fn compact_entry(
             });
             let mut retained = retained.peekable();
             if retained.peek().is_none() {
-                if !keeps_result {
+                if !keeps_result && offsets.end != trim_point.start_offset {
                     return None;
                 }
                 header.writer = &[];

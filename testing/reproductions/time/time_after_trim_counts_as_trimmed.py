@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: time_after_the_last_trimmed_record_is_not_trimmed
 """A read from a time after a trim fails as trimmed, and a complete statement is marked as incomplete.
 
 Steps, with default settings and no fault:

@@ -116,6 +116,25 @@ fn commit_append(node: &mut TestNode, log: &mut ModelLog, timestamp_ms: u64, off
 }
 
 #[test]
+fn time_after_the_last_trimmed_record_is_not_trimmed() {
+    let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), StorageConfig::new_for_simulation(), 0);
+    let mut log = node.create_group(GROUP);
+    for trimmed_ms in [1000, 3000] {
+        (0..100).for_each(|_| commit_append(&mut node, &mut log, trimmed_ms, 2, true));
+        let start_offset = log.get_next_offset();
+        commit_append(&mut node, &mut log, trimmed_ms + 1000, 1, true);
+        node.trim_group(GROUP, &mut log, start_offset);
+        node.run_for(std::time::Duration::from_secs(60));
+        assert_eq!(node.storage.get_log(GROUP).unwrap().get_compacted_offset(), start_offset);
+        assert_eq!(node.find_offset_at_time(trimmed_ms + 1), Ok(start_offset));
+        assert!(node.find_offset_at_time(trimmed_ms).unwrap() < start_offset);
+        let is_trimmed =
+            [0, 1].map(|delay_ms| node.read_statement(GROUP, b"a", trimmed_ms + delay_ms..9000).is_trimmed);
+        assert_eq!(is_trimmed, [true, false]);
+    }
+}
+
+#[test]
 fn search_by_time_passes_appends_without_records_in_memory() {
     let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), StorageConfig::default(), 0);
     let mut log = node.create_group(GROUP);
