@@ -130,6 +130,8 @@ fn build_change(command: &Bytes, offset: u64) -> api::Change {
             Some(Row::ExpiredHold(hold)) => change.expired_hold = Some(hold),
             _ => {}
         }
+        // A system record with a change closes another hold or moves its deadline. That hold can belong to any key.
+        let records = records.take_while(|next| !next.attributes.is_system || next.attributes.change.is_none());
         for next in records.map(api::Record::from) {
             let create_local_credit = |key, amount, headers| api::Credit {
                 group: next.source_group,

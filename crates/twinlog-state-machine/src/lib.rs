@@ -7,6 +7,7 @@
 mod amount_check;
 mod append;
 mod applied_state;
+mod clock_reading;
 mod command;
 mod conditions;
 mod cursors;
@@ -30,6 +31,7 @@ mod time_marks;
 pub use amount_check::AmountCheck;
 pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
 pub use applied_state::{AppliedState, LedgerState, OutboxCredit, TrimPoint};
+pub use clock_reading::ClockReading;
 pub use command::{
     Command, CommandEncoder, CommandHeader, CreditOrigin, LoggedChange, ProducerId, ProducerIds, ProducerTag,
     RecordRef, Records, RequestId, ResultRef, get_command, get_command_bytes,

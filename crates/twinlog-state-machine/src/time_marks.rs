@@ -3,9 +3,13 @@
 //! A leader logs a time mark now and then. Each mark says how much time has certainly passed since the previous one,
 //! and gives the Unix time if two clocks confirm it. The timestamps of the entries after a confirmed mark are confirmed
 //! too. Those after any other mark prove nothing, and such an entry counts as written at the next mark.
+//!
+//! A step of the group time is no age, so it moves the earlier marks, and the timestamps after them.
 
 use twinlog_consensus::LogIndex;
-use twinlog_core::{DecodeError, Decoder, put_varint};
+use twinlog_core::{DecodeError, Decoder, put_signed_varint, put_varint};
+
+use crate::ClockReading;
 
 /// With this many marks, the age of an entry is underestimated by at most a tenth.
 const MAX_MARK_COUNT: usize = 256;
@@ -13,23 +17,27 @@ const MAX_MARK_COUNT: usize = 256;
 const MAX_TIMESTAMP_LEAD_MS: u64 = 2000;
 
 /// The command that adds a mark.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TimeMarkCommand {
     /// Above the timestamp of the previous entry.
     pub timestamp_ms: u64,
     /// At least this much time has passed since the previous mark.
     pub elapsed_ms: u64,
     pub confirmed_unix_ms: Option<u64>,
+    /// Needs version 6.
+    pub clock_reading: Option<ClockReading>,
 }
 
 /// One point in the log, and its time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TimeMark {
     pub index: LogIndex,
     timestamp_ms: u64,
     /// The difference to the time of any later mark is at most the real time between them.
     time_ms: u64,
     is_confirmed: bool,
+    /// By how much later steps have left the timestamps after this mark behind. No later mark has a higher value.
+    timestamp_lag_ms: u64,
 }
 
 impl TimeMark {
@@ -64,6 +72,12 @@ impl AgeLimit {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TimeMarks {
     marks: Vec<TimeMark>,
+    /// That of the last mark.
+    clock_reading: Option<ClockReading>,
+    /// The sum of the steps since the last confirmed mark.
+    pending_step_ms: i64,
+    /// The highest `age_error_ms` from the last confirmed mark on.
+    age_error_ms: u64,
 }
 
 impl TimeMarks {
@@ -72,8 +86,39 @@ impl TimeMarks {
         self.marks.last().copied()
     }
 
+    /// Returns what the newest mark says about the group time, if it has version 6.
+    pub fn get_clock_reading(&self) -> Option<ClockReading> {
+        self.clock_reading
+    }
+
+    /// Returns the error of ages that the settings of the leaders so far allow.
+    pub fn get_age_error_ms(&self) -> u64 {
+        self.age_error_ms
+    }
+
+    /// Returns the group time at the newest mark. For a mark before version 6, that is a lower bound.
+    pub(crate) fn get_last_time_ms(&self) -> u64 {
+        self.clock_reading.map_or(self.compute_time_ms(0), |reading| reading.time_ms)
+    }
+
+    /// Returns whether `timestamp_ms` exceeds that of the newest mark. It is then the group time of its entry.
+    pub(crate) fn is_after_last_mark(&self, timestamp_ms: u64) -> bool {
+        self.get_last().is_none_or(|mark| mark.timestamp_ms < timestamp_ms)
+    }
+
     /// Adds the mark of the entry at `index`.
     pub fn apply_command(&mut self, index: LogIndex, command: TimeMarkCommand) {
+        self.clock_reading = command.clock_reading;
+        if let Some(reading) = command.clock_reading {
+            self.pending_step_ms = self.pending_step_ms.saturating_add(reading.step_ms);
+            self.age_error_ms = self.age_error_ms.max(reading.age_error_ms);
+            if command.confirmed_unix_ms.is_some() {
+                let step_ms = std::mem::take(&mut self.pending_step_ms);
+                // The earlier timestamps keep the error of the setting that confirmed them.
+                let former_error_ms = std::mem::replace(&mut self.age_error_ms, reading.age_error_ms);
+                self.shift_marks(step_ms.saturating_add_unsigned(former_error_ms - reading.age_error_ms));
+            }
+        }
         let mut time_ms = self.compute_time_ms(command.elapsed_ms);
         if let Some(confirmed_unix_ms) = command.confirmed_unix_ms {
             self.confirm_time(time_ms, confirmed_unix_ms);
@@ -82,12 +127,19 @@ impl TimeMarks {
         if let [.., previous, last] = self.marks[..]
             && previous.has_accurate_timestamps(time_ms)
             && last.has_accurate_timestamps(time_ms)
+            && previous.timestamp_lag_ms == last.timestamp_lag_ms
             && command.confirmed_unix_ms.is_some()
         {
             self.marks.pop();
         }
         let is_confirmed = command.confirmed_unix_ms.is_some();
-        self.marks.push(TimeMark { index, timestamp_ms: command.timestamp_ms, time_ms, is_confirmed });
+        self.marks.push(TimeMark {
+            index,
+            timestamp_ms: command.timestamp_ms,
+            time_ms,
+            is_confirmed,
+            timestamp_lag_ms: 0,
+        });
         if self.marks.len() > MAX_MARK_COUNT {
             self.remove_least_useful_mark(time_ms);
         }
@@ -102,7 +154,9 @@ impl TimeMarks {
         };
         let Some(limit_ms) = time_ms.checked_sub(age_ms) else { return AgeLimit::default() };
         let old_count = self.marks.partition_point(|mark| mark.time_ms <= limit_ms);
-        let first_unconfirmed = self.marks[old_count.saturating_sub(1)..].iter().find(|mark| !mark.is_confirmed);
+        let recent_marks = &self.marks[old_count.saturating_sub(1)..];
+        let limit_ms = limit_ms.saturating_sub(recent_marks.first().map_or(0, |mark| mark.timestamp_lag_ms));
+        let first_unconfirmed = recent_marks.iter().find(|mark| !mark.is_confirmed);
         let timestamp_ms = first_unconfirmed.map_or(limit_ms, |mark| mark.timestamp_ms.min(limit_ms));
         match self.marks[..old_count].last() {
             Some(mark) => AgeLimit { index: mark.index, timestamp_ms: timestamp_ms.max(mark.timestamp_ms) },
@@ -136,9 +190,41 @@ impl TimeMarks {
                 timestamp_ms: decoder.read_varint()?,
                 time_ms: marks.compute_time_ms(decoder.read_varint()?),
                 is_confirmed: decoder.read_u8()? != 0,
+                timestamp_lag_ms: 0,
             });
         }
         Ok(marks)
+    }
+
+    /// Appends the fields of version 6.
+    pub(crate) fn encode_steps(&self, output: &mut Vec<u8>) {
+        self.marks.iter().for_each(|mark| put_varint(output, mark.timestamp_lag_ms));
+        put_signed_varint(output, self.pending_step_ms);
+        put_varint(output, self.age_error_ms);
+        output.push(self.clock_reading.is_some().into());
+        self.clock_reading.inspect(|reading| reading.encode(output));
+    }
+
+    pub(crate) fn decode_steps(&mut self, decoder: &mut Decoder<'_>) -> Result<(), DecodeError> {
+        for mark in &mut self.marks {
+            mark.timestamp_lag_ms = decoder.read_varint()?;
+        }
+        (self.pending_step_ms, self.age_error_ms) = (decoder.read_signed_varint()?, decoder.read_varint()?);
+        self.clock_reading = (decoder.read_u8()? != 0).then(|| ClockReading::decode(decoder)).transpose()?;
+        Ok(())
+    }
+
+    /// Moves all marks by `step_ms`. A step back only undoes earlier steps forward, so it makes no entry older.
+    fn shift_marks(&mut self, step_ms: i64) {
+        if self.marks.is_empty() && step_ms > 0 {
+            // A restore can have entries without any mark. They count as written at the next one.
+            self.marks.push(TimeMark::default());
+        }
+        for mark in &mut self.marks {
+            let lag_ms = mark.timestamp_lag_ms.saturating_add_signed(step_ms);
+            mark.time_ms = mark.time_ms.saturating_add(lag_ms).saturating_sub(mark.timestamp_lag_ms);
+            mark.timestamp_lag_ms = lag_ms;
+        }
     }
 
     fn compute_time_ms(&self, elapsed_ms: u64) -> u64 {
@@ -176,7 +262,49 @@ mod tests {
     const DAY_MS: u64 = 86_400_000;
 
     fn add_mark(marks: &mut TimeMarks, index: u64, timestamp_ms: u64, elapsed_ms: u64, unix_ms: Option<u64>) {
-        marks.apply_command(LogIndex(index), TimeMarkCommand { timestamp_ms, elapsed_ms, confirmed_unix_ms: unix_ms });
+        let command = TimeMarkCommand { timestamp_ms, elapsed_ms, confirmed_unix_ms: unix_ms, clock_reading: None };
+        marks.apply_command(LogIndex(index), command);
+    }
+
+    /// Adds a confirmed mark of version 6 at `time_ms`.
+    fn add_reading(marks: &mut TimeMarks, time_ms: u64, step_ms: i64, age_error_ms: u64) {
+        let last = marks.get_last().unwrap_or_default();
+        let clock_reading = Some(ClockReading { time_ms, step_ms, age_error_ms, has_confirmed_origin: true });
+        let (timestamp_ms, confirmed_unix_ms) = (time_ms.max(last.timestamp_ms + 1), Some(time_ms));
+        let command = TimeMarkCommand { timestamp_ms, elapsed_ms: 0, confirmed_unix_ms, clock_reading };
+        marks.apply_command(LogIndex(last.index.0 + 10), command);
+    }
+
+    /// Returns the first time at which the entry after the first mark, stamped a day after `NOW_MS`, is 90 days old.
+    fn find_expiry_day(marks: &TimeMarks) -> Option<u64> {
+        let get_limit = |day| marks.get_age_limit(90 * DAY_MS, 0, Some(NOW_MS + day * DAY_MS + 1));
+        (0..1000).find(|day| get_limit(*day).covers_entry(LogIndex(11), NOW_MS + DAY_MS))
+    }
+
+    #[test]
+    fn step_forward_is_no_age_and_a_step_back_undoes_it() {
+        let mut marks = TimeMarks::default();
+        add_reading(&mut marks, NOW_MS, 0, 0);
+        add_reading(&mut marks, NOW_MS + 410 * DAY_MS, 400 * DAY_MS as i64, 0);
+        (411..414).for_each(|day| add_reading(&mut marks, NOW_MS + day * DAY_MS, 0, 0));
+        assert_eq!(find_expiry_day(&marks), Some(491));
+        add_reading(&mut marks, NOW_MS + 20 * DAY_MS, -400 * DAY_MS as i64, 0);
+        assert_eq!(find_expiry_day(&marks), Some(91));
+    }
+
+    #[test]
+    fn timestamps_keep_the_error_of_the_setting_that_confirmed_them() {
+        let mut marks = TimeMarks::default();
+        add_reading(&mut marks, NOW_MS, 0, 3 * DAY_MS);
+        add_reading(&mut marks, NOW_MS + 10 * DAY_MS, 0, 0);
+        assert_eq!((find_expiry_day(&marks), marks.get_age_error_ms()), (Some(94), 0));
+    }
+
+    #[test]
+    fn entries_before_the_first_mark_count_as_written_at_its_step() {
+        let mut marks = TimeMarks::default();
+        add_reading(&mut marks, NOW_MS + 400 * DAY_MS, 400 * DAY_MS as i64, 0);
+        assert_eq!(find_expiry_day(&marks), Some(490));
     }
 
     #[test]

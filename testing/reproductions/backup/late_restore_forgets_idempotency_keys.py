@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: restored_idempotency_key_keeps_the_rest_of_its_window
 """A restore that ends over an idempotency window after its snapshot drops the keys at once, so a retry pays twice.
 
 Steps, with 2 nodes and 1 group. A window of 30 s stands for 7 days, and a retention of 5 s for a shorter one:

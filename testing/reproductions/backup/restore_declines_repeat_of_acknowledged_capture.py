@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: restored_hold_keeps_its_remaining_time
 """After a restore, the repeat of an acknowledged capture must apply anew, as step 6 of docs/backup.md#restore says.
 
 1. alice reserves 60 for 8 s. Back the cluster up. The merchant captures the hold in time.

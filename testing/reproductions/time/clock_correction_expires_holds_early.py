@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: hold_lasts_for_its_timeout_while_the_clocks_of_both_racks_step
 """When the wall clocks of both racks are corrected forward, an open hold expires early, and its capture fails.
 
 Steps, on 2 nodes with 1 group and default settings:

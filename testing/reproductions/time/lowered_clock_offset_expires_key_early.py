@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: timestamps_keep_the_error_of_the_setting_that_confirmed_them
 """After `shard.max_clock_offset` is lowered, an idempotency key expires before its window ends, and a retry pays twice.
 
 Steps, on 2 nodes with 1 group and an idempotency window of 10 minutes:

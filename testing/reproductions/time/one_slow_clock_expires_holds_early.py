@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: hold_of_a_leader_that_has_booted_with_a_slow_clock_lasts_for_its_timeout
 """One node that starts with a clock that is behind gives holds early deadlines, although every other clock is right.
 
 Steps for each case, with 2 nodes, 1 group and default settings:

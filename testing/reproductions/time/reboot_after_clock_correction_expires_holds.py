@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: reboot_of_a_solo_leader_whose_timestamps_are_in_the_future_expires_no_hold
 """Long after clocks that were ahead are corrected, a reboot without the peer expires every open hold at once.
 
 Steps, with 2 nodes, 1 group and default settings:

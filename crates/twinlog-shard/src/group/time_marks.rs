@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use twinlog_consensus::CommitMode;
-use twinlog_state_machine::{AgeLimit, AppliedState, TimeMark, TimeMarkCommand};
+use twinlog_core::ClusterVersion;
+use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
 
 use super::Group;
 use crate::context::ShardContext;
-use crate::time::ACCURATE_MARK_INTERVAL_MS;
+use crate::time::{ACCURATE_MARK_INTERVAL_MS, GroupTime};
 
 /// Otherwise marks determine all ages, and the shortest configured age spans this many.
 const MARKS_PER_AGE: u64 = 16;
@@ -16,21 +18,38 @@ impl Group {
     /// Returns the Unix time in ms with which the leader stamps its next entry. It may first log an entry that has no
     /// records.
     pub(crate) fn prepare_timestamp_ms(&mut self, context: &mut ShardContext) -> u64 {
-        if context.clock.get_confirmed_unix_ms(context.now).is_none()
-            && self.get_last_time_mark(context).is_none_or(|mark| mark.is_confirmed())
-        {
+        let last_mark = self.get_last_time_mark(context);
+        let has_lost_confirmation = context.clock.get_confirmed_unix_ms(context.now).is_none()
+            && last_mark.is_none_or(|mark| mark.is_confirmed());
+        // Only from its own mark can a leader measure exactly, and so notice every step.
+        let has_own_mark = self.clock.is_own_mark(last_mark, self.replica.get_epoch().term);
+        let mut time = self.get_group_time(context);
+        if has_lost_confirmation || (logs_clock_readings(context) && (time.needs_mark || !has_own_mark)) {
             self.log_time_mark(context);
+            time = self.get_group_time(context);
         }
-        context.clock.estimate_unix_ms(context.now)
+        select_timestamp_ms(context, time)
+    }
+
+    /// Returns the time by which holds expire. Unlike a timestamp, it follows a confirmed time back.
+    #[inline]
+    pub(crate) fn get_group_time(&self, context: &ShardContext) -> GroupTime {
+        GroupTime::new(
+            self.get_newest_state(context),
+            self.get_time_since_mark_ms(context),
+            &context.clock,
+            context.now,
+        )
     }
 
     /// Returns which entries are certainly older than `age`. Whatever deletes by age must use it instead of a clock.
     pub(crate) fn get_age_limit(&self, context: &ShardContext, age: Duration) -> AgeLimit {
         let age_ms = u64::try_from(age.as_millis()).unwrap_or(u64::MAX);
-        self.get_newest_state(context).get_time_marks().get_age_limit(
-            age_ms.saturating_add(context.clock.get_age_error_ms()),
+        let marks = self.get_newest_state(context).get_time_marks();
+        marks.get_age_limit(
+            age_ms.saturating_add(context.clock.get_age_error_ms().max(marks.get_age_error_ms())),
             self.get_time_since_mark_ms(context),
-            context.clock.get_confirmed_unix_ms(context.now),
+            context.clock.get_confirmed_unix_ms(context.now).filter(|_| self.get_group_time(context).step_ms == 0),
         )
     }
 
@@ -49,11 +68,12 @@ impl Group {
         }
     }
 
-    /// Makes a leader log a mark if the last one is old, or if the time is confirmed again.
+    /// Makes a leader log a mark if the last one is old, or if the time has stepped or is confirmed again.
     pub(crate) fn log_due_time_mark(&mut self, context: &mut ShardContext) {
         let (last_mark, confirmed_unix_ms) =
             (self.get_last_time_mark(context), context.clock.get_confirmed_unix_ms(context.now));
         let mut interval_ms = match (last_mark, confirmed_unix_ms) {
+            _ if logs_clock_readings(context) && self.get_group_time(context).needs_mark => 0,
             (Some(mark), Some(unix_ms)) if mark.has_accurate_timestamps(unix_ms) => ACCURATE_MARK_INTERVAL_MS,
             (Some(mark), _) if mark.is_confirmed() == confirmed_unix_ms.is_some() => {
                 get_shortest_age_ms(context) / MARKS_PER_AGE
@@ -99,16 +119,39 @@ impl Group {
             && log.get_runs().last().is_some_and(|run| run.first_index == log.get_last_index())
     }
 
+    /// Logs the mark with which a restored group continues, so that the outage ages no hold and no entry.
+    pub(super) fn log_restore_mark(&mut self, context: &mut ShardContext) -> Option<()> {
+        if !logs_clock_readings(context) {
+            return Some(());
+        }
+        let time = GroupTime::after_restore(self.get_newest_state(context), &context.clock, context.now);
+        let command = self.encode_time_mark(context, time, 0);
+        self.append_command_unchecked(context, command).map(|_| self.record_own_mark(context))
+    }
+
     fn log_time_mark(&mut self, context: &mut ShardContext) {
+        let command =
+            self.encode_time_mark(context, self.get_group_time(context), self.get_time_since_mark_ms(context));
+        if self.append_command(context, command).is_some() {
+            self.record_own_mark(context);
+        }
+    }
+
+    fn encode_time_mark(&self, context: &mut ShardContext, time: GroupTime, elapsed_ms: u64) -> Bytes {
         let previous_timestamp_ms = self.get_newest_state(context).get_last_timestamp_ms();
-        let command = context.encoder.encode_time_mark(TimeMarkCommand {
-            timestamp_ms: context.clock.estimate_unix_ms(context.now).max(previous_timestamp_ms + 1),
-            elapsed_ms: self.get_time_since_mark_ms(context),
-            confirmed_unix_ms: context.clock.get_confirmed_unix_ms(context.now),
+        let clock_reading = logs_clock_readings(context).then(|| ClockReading {
+            time_ms: time.time_ms,
+            step_ms: time.step_ms,
+            age_error_ms: context.clock.get_age_error_ms(),
+            has_confirmed_origin: context.clock.has_confirmed_origin(),
         });
-        if self.append_command(context, command).is_some()
-            && let Some(mark) = self.get_last_time_mark(context)
-        {
+        let timestamp_ms = select_timestamp_ms(context, time).max(previous_timestamp_ms + 1);
+        let confirmed_unix_ms = context.clock.get_confirmed_unix_ms(context.now);
+        context.encoder.encode_time_mark(TimeMarkCommand { timestamp_ms, elapsed_ms, confirmed_unix_ms, clock_reading })
+    }
+
+    fn record_own_mark(&mut self, context: &ShardContext) {
+        if let Some(mark) = self.get_last_time_mark(context) {
             self.clock.record_own_mark(mark, self.replica.get_epoch().term, context.clock.get_uptime_ms(context.now));
         }
     }
@@ -126,6 +169,15 @@ impl Group {
     fn get_newest_state<'a>(&'a self, context: &'a ShardContext) -> &'a AppliedState {
         self.leader_state.as_ref().map_or_else(|| context.get_log(self.id).get_state(), |leader| &leader.state)
     }
+}
+
+fn logs_clock_readings(context: &ShardContext) -> bool {
+    context.get_format_version() >= ClusterVersion::V6
+}
+
+/// Returns the timestamp for `time`, unless the previous entry has a later one.
+fn select_timestamp_ms(context: &ShardContext, time: GroupTime) -> u64 {
+    if logs_clock_readings(context) { time.time_ms } else { context.clock.estimate_unix_ms(context.now) }
 }
 
 /// Returns the shortest age at which something is deleted.

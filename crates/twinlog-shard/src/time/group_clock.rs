@@ -16,6 +16,8 @@ struct Observation {
 #[derive(Default)]
 pub(crate) struct GroupClock {
     observation: Option<Observation>,
+    /// The last mark that this replica has logged, and its term.
+    own_mark: Option<(TimeMark, Term)>,
 }
 
 impl GroupClock {
@@ -32,6 +34,12 @@ impl GroupClock {
     /// Records that this replica, the leader of `term`, has logged `mark` now.
     pub fn record_own_mark(&mut self, mark: TimeMark, term: Term, uptime_ms: u64) {
         self.observation = Some(Observation { mark, uptime_ms, own_term: Some(term) });
+        self.own_mark = Some((mark, term));
+    }
+
+    /// Returns whether this replica has logged `mark` as the leader of `term`.
+    pub fn is_own_mark(&self, mark: Option<TimeMark>, term: Term) -> bool {
+        mark.is_some_and(|mark| self.own_mark == Some((mark, term)))
     }
 
     /// Records that `mark` is the last committed one, so that a follower has its age when it takes over.

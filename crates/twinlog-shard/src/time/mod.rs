@@ -1,14 +1,16 @@
-//! The time with which entries are stamped, and the age of entries. One rack's wrong clocks change no age.
+//! The time with which entries are stamped, and the age of entries. No step of a clock changes an age or a timeout.
 //!
 //! [`NodeClock`] knows whether the other rack confirms the time. A leader writes that into its log as time marks, from
 //! which any later leader derives ages. docs/reference/guarantees.md has the resulting bounds.
 
 mod group_clock;
+mod group_time;
 mod node_clock;
 
 use twinlog_storage::{RecoveredReplica, Storage};
 
 pub(crate) use self::group_clock::GroupClock;
+pub(crate) use self::group_time::GroupTime;
 pub(crate) use self::node_clock::NodeClock;
 
 /// Returns the median of the groups' last timestamps, which one group with future timestamps does not move.

@@ -32,6 +32,8 @@ struct PeerClock {
 #[derive(Clone, Copy)]
 struct Reading {
     origin_ms: i64,
+    /// The peer's origin can be higher by this much.
+    max_delay_ms: i64,
     received_at_ms: i64,
 }
 
@@ -52,6 +54,10 @@ pub(crate) struct NodeClock {
     is_confirmed: bool,
     /// The origins to which an unconfirmed clock may set the estimate. `None` once a confirmed time is known.
     plausible_origins_ms: Option<RangeInclusive<i64>>,
+    /// The lowest origin that a clock of either rack has had while the time was confirmed.
+    min_confirmed_origin_ms: Option<i64>,
+    /// By how much pauses have advanced the estimate since the time was last confirmed.
+    unconfirmed_pause_ms: i64,
     /// The last origin for which [`Self::take_unsaved_time`] has returned a time.
     saved_origin_ms: Option<i64>,
     /// How far this node's wall clock is ahead of the other evidence.
@@ -71,6 +77,8 @@ impl NodeClock {
             estimated_origin_ms: 0,
             is_confirmed: false,
             plausible_origins_ms: Some(i64::MIN..=i64::MAX),
+            min_confirmed_origin_ms: None,
+            unconfirmed_pause_ms: 0,
             saved_origin_ms: None,
             own_offset_ms: 0,
         };
@@ -108,6 +116,7 @@ impl NodeClock {
     /// Continues from `unix_ms`, the confirmed time of an earlier process plus the monotonic time since.
     pub fn restore_saved_time(&mut self, now: Now, unix_ms: u64) {
         self.estimated_origin_ms = self.compute_origin_ms(now, unix_ms);
+        self.min_confirmed_origin_ms = Some(self.estimated_origin_ms);
         self.plausible_origins_ms = None;
         self.compare_clocks(now);
     }
@@ -125,6 +134,12 @@ impl NodeClock {
     /// Returns the Unix time in ms, if the other rack confirms it.
     pub fn get_confirmed_unix_ms(&self, now: Now) -> Option<u64> {
         self.is_confirmed.then(|| self.estimate_unix_ms(now))
+    }
+
+    /// Returns a time that no clock with a confirmed origin is behind, and that no step forward has entered since the
+    /// first confirmation. So its distance from an earlier reading of such a clock has certainly passed.
+    pub fn get_min_unix_ms(&self, now: Now) -> Option<u64> {
+        Some(self.get_uptime_ms(now).saturating_add_signed(self.min_confirmed_origin_ms?.min(self.own_origin_ms)))
     }
 
     /// Returns whether the estimate is a confirmed time, or continues one.
@@ -169,8 +184,8 @@ impl NodeClock {
         if round_trip_ms > self.max_offset_ms {
             return;
         }
-        let previous_reading = peer.reading.replace(Reading { origin_ms, received_at_ms: uptime_ms as i64 });
-        if previous_reading.is_none() {
+        let reading = Reading { origin_ms, max_delay_ms: round_trip_ms.max(0), received_at_ms: uptime_ms as i64 };
+        if peer.reading.replace(reading).is_none() {
             self.compare_clocks(now);
         }
     }
@@ -202,6 +217,7 @@ impl NodeClock {
         let advance_ms = wall_clock_pause_ms.clamp(0, convert_to_ms(pause));
         self.own_origin_ms += advance_ms;
         self.estimated_origin_ms += advance_ms;
+        self.unconfirmed_pause_ms += advance_ms;
         if let Some(origins_ms) = &mut self.plausible_origins_ms {
             *origins_ms = *origins_ms.start()..=origins_ms.end().saturating_add(advance_ms);
         }
@@ -229,6 +245,7 @@ impl NodeClock {
         let had_disagreement = self.has_disagreement();
         if self.is_confirmed {
             self.estimated_origin_ms = own_origin_ms;
+            self.update_min_confirmed_origin();
             self.plausible_origins_ms = None;
             self.own_offset_ms = 0;
         } else {
@@ -240,6 +257,17 @@ impl NodeClock {
         if self.has_disagreement() != had_disagreement {
             self.log_agreement(peer_origins_ms.len());
         }
+    }
+
+    fn update_min_confirmed_origin(&mut self) {
+        let pause_ms = std::mem::take(&mut self.unconfirmed_pause_ms);
+        let other_rack_peers = self.peers.iter().filter(|(node_id, _)| self.other_rack_node_ids.contains(node_id));
+        let peer_origins_ms = other_rack_peers
+            .filter_map(|(_, peer)| peer.reading)
+            .filter(|reading| (reading.origin_ms - self.own_origin_ms).abs() <= self.max_offset_ms)
+            .map(|reading| reading.origin_ms + reading.max_delay_ms);
+        let previous_origin_ms = self.min_confirmed_origin_ms.map(|origin_ms| origin_ms + pause_ms);
+        self.min_confirmed_origin_ms = peer_origins_ms.chain(previous_origin_ms).chain([self.own_origin_ms]).min();
     }
 
     /// Drops the expired readings, and returns the origins of the other rack's clocks in ascending order.
@@ -359,6 +387,29 @@ mod tests {
             assert_eq!(set_offsets(&mut clock, step_ms, &[]), (0, false));
             assert_eq!(set_offsets(&mut clock, 0, &[step_ms, 0]), (0, true));
         }
+    }
+
+    #[test]
+    fn minimum_time_follows_the_slowest_confirmed_clock_and_no_step_forward() {
+        let (now, mut clock) = (read_clocks(0, 0), create_clock(read_clocks(0, 0), None));
+        assert_eq!(clock.get_min_unix_ms(now), None);
+        for (own_offset_ms, peer_offset_ms, expected_error_ms) in
+            [(0, -400, -400), (DAY_MS, DAY_MS, -400), (0, -DAY_MS, -400), (-DAY_MS, 0, -DAY_MS), (0, 0, -400)]
+        {
+            set_offsets(&mut clock, own_offset_ms, &[peer_offset_ms]);
+            assert_eq!(clock.get_min_unix_ms(now), Some((START_MS + expected_error_ms) as u64));
+        }
+    }
+
+    #[test]
+    fn long_pause_enters_the_minimum_time_once_it_is_confirmed() {
+        let mut clock = create_clock(read_clocks(0, 0), None);
+        set_offsets(&mut clock, 0, &[0]);
+        let now = read_clocks(60_050, 0);
+        clock.handle_own_pause(now, Duration::from_secs(60));
+        assert_eq!(clock.get_min_unix_ms(now), Some(now.unix_ms - 60_000));
+        receive_reading(&mut clock, now, 1, now.unix_ms as i64, 0);
+        assert_eq!(clock.get_min_unix_ms(now), Some(now.unix_ms));
     }
 
     #[test]

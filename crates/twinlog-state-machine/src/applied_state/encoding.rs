@@ -40,6 +40,9 @@ impl AppliedState {
         if self.format_version >= StoredVersion::V2 {
             self.time_marks.encode(&mut output);
         }
+        if self.format_version >= StoredVersion::V6 {
+            self.time_marks.encode_steps(&mut output);
+        }
         if self.cursors.iterate_cursors().next().is_some() {
             output.put_slice(&CURSORS_MARKER);
             self.cursors.encode(&mut output);
@@ -56,7 +59,7 @@ impl AppliedState {
             put_varint(&mut output, self.logical_time);
         }
         if let Some(ledger) = &self.ledger {
-            ledger.encode(&mut output);
+            ledger.encode(self.format_version, &mut output);
         }
         output.into_boxed_slice().into()
     }
@@ -72,6 +75,9 @@ impl AppliedState {
         }
         if state.format_version >= StoredVersion::V2 {
             state.time_marks = TimeMarks::decode(&mut decoder)?;
+        }
+        if state.format_version >= StoredVersion::V6 {
+            state.time_marks.decode_steps(&mut decoder)?;
         }
         if state.format_version >= StoredVersion::V5
             && let Some(remaining) = decoder.remaining.strip_prefix(&CURSORS_MARKER)
@@ -94,7 +100,7 @@ impl AppliedState {
         if state.format_version >= StoredVersion::V5 && !decoder.remaining.is_empty() {
             state.logical_time = decoder.read_varint()?;
             if !decoder.remaining.is_empty() {
-                state.ledger = Some(LedgerState::decode(&mut decoder)?.into());
+                state.ledger = Some(LedgerState::decode(state.format_version, &mut decoder)?.into());
             }
         }
         Ok(state)
@@ -116,6 +122,7 @@ fn read_scalar_fields(decoder: &mut Decoder<'_>) -> Result<AppliedState, DecodeE
         state.format_version = match decoder.read_varint()? {
             2 => StoredVersion::V2,
             5 => StoredVersion::V5,
+            6 => StoredVersion::V6,
             _ => return Err(DecodeError("the format version of a group's state is not supported")),
         };
         state.trim_point.idempotency_start_index = LogIndex(decoder.read_varint()?);

@@ -6,10 +6,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinlog_consensus::{LogIndex, prefetch_address, prefetch_value};
-use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
+use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_varint};
 
+use crate::clock_reading::DeadlineShifts;
 use crate::system_record::read_outbox_prefix;
-use crate::{ChannelPosition, CommandHeader, CreditRef, Record, RecordAttributes, Records, SystemRecord};
+use crate::{ChannelPosition, ClockReading, CommandHeader, CreditRef, Record, RecordAttributes, Records, SystemRecord};
 
 /// Further rejected credits join the last range, so the age of the oldest one can be overstated.
 const MAX_REJECTED_RANGE_COUNT: usize = 64;
@@ -52,7 +53,7 @@ impl OutboxCredit {
     }
 }
 
-/// The timers that have one delay. They are due in the order of their numbers, unless the hold clock steps back.
+/// The timers that have one delay. They are due in the order of their numbers, unless the group time steps.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TimerQueue {
     pub delay_ms: u64,
@@ -63,11 +64,11 @@ pub(crate) struct TimerQueue {
 /// The time by which holds expire. It is the timestamp, except while wrong clocks have left that in the future.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct HoldClock {
-    /// The start of the last timer.
+    /// The start of the last timer, or the time of a later step.
     time_ms: u64,
     /// That of the timer's record.
     timestamp_ms: u64,
-    /// The timers below this offset precede the last step back.
+    /// The timers below this offset precede the last step.
     step_offset: u64,
 }
 
@@ -88,6 +89,8 @@ pub struct LedgerState {
     timer_queues: Vec<TimerQueue>,
     /// The default while there is no timer.
     hold_clock: HoldClock,
+    /// Empty while there is no open hold.
+    deadline_shifts: DeadlineShifts,
     /// Without rejected credits.
     open_hold_count: u64,
     rejected_ranges: Vec<RejectedRange>,
@@ -101,6 +104,7 @@ impl LedgerState {
             outbox_bytes: 0,
             timer_queues: Vec::new(),
             hold_clock: HoldClock { time_ms: 0, timestamp_ms: 0, step_offset: 0 },
+            deadline_shifts: DeadlineShifts::new(),
             open_hold_count: 0,
             rejected_ranges: Vec::new(),
             trim_logical_time: 0,
@@ -154,9 +158,28 @@ impl LedgerState {
         &self.timer_queues
     }
 
-    /// Returns the lowest hold time of an entry at `timestamp_ms` that is no step back.
+    pub(crate) fn get_deadline_shifts(&self) -> &DeadlineShifts {
+        &self.deadline_shifts
+    }
+
+    pub(super) fn get_last_timer_start_ms(&self) -> u64 {
+        self.hold_clock.time_ms
+    }
+
+    /// Returns the lowest hold time of an entry at `timestamp_ms` that is no step back, before version 6.
     pub fn get_min_hold_time_ms(&self, timestamp_ms: u64) -> u64 {
-        if timestamp_ms == self.hold_clock.timestamp_ms { self.hold_clock.time_ms } else { timestamp_ms }
+        let HoldClock { time_ms, timestamp_ms: timer_timestamp_ms, .. } = self.hold_clock;
+        if time_ms < timer_timestamp_ms { time_ms } else { timestamp_ms }
+    }
+
+    /// Moves the deadlines in the records below `end_offset` by the step of `reading`, and makes their timers due.
+    pub(super) fn apply_clock_step(&mut self, end_offset: u64, ClockReading { time_ms, step_ms, .. }: ClockReading) {
+        if step_ms != 0 && self.open_hold_count > 0 {
+            self.deadline_shifts.add_step(end_offset, step_ms);
+        }
+        if step_ms != 0 && !self.timer_queues.is_empty() {
+            self.hold_clock = HoldClock { time_ms, step_offset: end_offset, ..self.hold_clock };
+        }
     }
 
     /// Returns the offset below which timers must be started again at `hold_time_ms`.
@@ -213,7 +236,12 @@ impl LedgerState {
                 }
                 // With a previous record, it only changes the deadline.
                 Ok(SystemRecord::Hold { .. }) => self.open_hold_count += u64::from(record.change.is_none()),
-                Ok(SystemRecord::ClosedHold { .. }) => self.open_hold_count = self.open_hold_count.saturating_sub(1),
+                Ok(SystemRecord::ClosedHold { .. }) => {
+                    self.open_hold_count = self.open_hold_count.saturating_sub(1);
+                    if self.open_hold_count == 0 {
+                        self.deadline_shifts = DeadlineShifts::new();
+                    }
+                }
                 Ok(SystemRecord::Timer { delay_ms, number, timer }) => {
                     self.apply_timer(delay_ms, number, timer.is_some());
                     if let Some(time_ms) = timer.map(|timer| timer.due_ms.saturating_sub(delay_ms)) {
@@ -279,7 +307,7 @@ impl LedgerState {
         self.rejected_ranges.retain(|range| range.credit_count > 0);
     }
 
-    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+    pub(super) fn encode(&self, format_version: StoredVersion, output: &mut Vec<u8>) {
         put_varint(output, self.outbox.len() as u64);
         let mut previous_fields = [0; 4];
         for credit in &self.outbox {
@@ -307,9 +335,12 @@ impl LedgerState {
             let fields = [range.first_offset, range.timestamp_ms, range.credit_count];
             fields.into_iter().for_each(|field| put_varint(output, field));
         }
+        if format_version >= StoredVersion::V6 {
+            self.deadline_shifts.encode(output);
+        }
     }
 
-    pub(super) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+    pub(super) fn decode(format_version: StoredVersion, decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
         let (mut state, mut fields) = (Self::new(), [0_u64; 4]);
         for _ in 0..decoder.read_varint()? {
             for field in &mut fields {
@@ -350,6 +381,9 @@ impl LedgerState {
                 timestamp_ms: decoder.read_varint()?,
                 credit_count: decoder.read_varint()?,
             });
+        }
+        if format_version >= StoredVersion::V6 {
+            state.deadline_shifts = DeadlineShifts::decode(decoder)?;
         }
         Ok(state)
     }

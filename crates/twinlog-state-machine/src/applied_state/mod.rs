@@ -95,12 +95,12 @@ impl AppliedState {
                     self.raise_logical_time(header.get_logical_time());
                 }
                 if header.has_system_records {
-                    self.format_version = StoredVersion::V5;
+                    self.raise_format_version(StoredVersion::V5);
                     self.ledger.get_or_insert_default().apply_records(index, header, *records);
                 }
             }
             Command::RecoveryMark(mark) => {
-                self.format_version = StoredVersion::V5;
+                self.raise_format_version(StoredVersion::V5);
                 self.recovery_mark = Some(Box::new(*mark));
             }
             Command::RestorePhase(state) => self.apply_restore_phase(*state),
@@ -123,18 +123,22 @@ impl AppliedState {
                 self.remove_producers(*producer_ids);
             }
             Command::ExpireIdempotencyKeys { before_index } => {
-                self.format_version = self.format_version.max(StoredVersion::V2);
+                self.raise_format_version(StoredVersion::V2);
                 let start_index = &mut self.trim_point.idempotency_start_index;
                 *start_index = index.min(*before_index).max(*start_index);
             }
             Command::SetCursor { name, cursor } => {
-                self.format_version = StoredVersion::V5;
+                self.raise_format_version(StoredVersion::V5);
                 self.cursors.set_cursor(name, *cursor);
             }
             Command::TimeMark(mark) => {
-                self.format_version = self.format_version.max(StoredVersion::V2);
+                self.raise_format_version(StoredVersion::V2);
                 self.last_timestamp_ms = self.last_timestamp_ms.max(mark.timestamp_ms);
                 self.time_marks.apply_command(index, *mark);
+                if let Some(reading) = mark.clock_reading {
+                    self.raise_format_version(StoredVersion::V6);
+                    self.ledger.iter_mut().for_each(|ledger| ledger.apply_clock_step(self.next_offset, reading));
+                }
             }
         }
     }
@@ -142,7 +146,7 @@ impl AppliedState {
     #[inline]
     fn apply_header(&mut self, index: LogIndex, header: &CommandHeader<'_>, command: &Command<'_>) {
         if header.format_version >= StoredVersion::V2 {
-            self.format_version = self.format_version.max(StoredVersion::V2);
+            self.raise_format_version(StoredVersion::V2);
             self.last_timestamp_ms = self.last_timestamp_ms.max(header.timestamp_ms);
         }
         let Some(tag) = header.get_producer() else { return };
@@ -159,16 +163,20 @@ impl AppliedState {
         };
         let producer = &mut self.producers[position].1;
         producer.record_result(header.timestamp_ms, tag, result);
-        if header.is_producer_timed {
-            self.format_version = StoredVersion::V5;
-        } else {
-            producer.has_untimed_request = true;
-        }
+        producer.has_untimed_request |= !header.is_producer_timed;
         self.producer_bytes += producer.get_memory_bytes();
+        if header.is_producer_timed {
+            self.raise_format_version(StoredVersion::V5);
+        }
+    }
+
+    #[inline]
+    fn raise_format_version(&mut self, format_version: StoredVersion) {
+        self.format_version = self.format_version.max(format_version);
     }
 
     fn raise_logical_time(&mut self, logical_time: u64) {
-        self.format_version = StoredVersion::V5;
+        self.raise_format_version(StoredVersion::V5);
         self.logical_time = self.logical_time.max(logical_time);
     }
 
@@ -217,6 +225,18 @@ impl AppliedState {
     /// Returns the lowest timestamp that the next command may have.
     pub fn get_last_timestamp_ms(&self) -> u64 {
         self.last_timestamp_ms
+    }
+
+    /// Returns the group time at the last time mark or the last start of a timer, whichever is later.
+    pub fn get_last_clock_time_ms(&self) -> u64 {
+        self.time_marks.get_last_time_ms().max(self.get_ledger().get_last_timer_start_ms())
+    }
+
+    /// Returns the highest group time that the entries from the last time mark on show, if that mark has version 6.
+    #[inline]
+    pub fn get_min_group_time_ms(&self) -> u64 {
+        let is_group_time = self.time_marks.is_after_last_mark(self.last_timestamp_ms);
+        self.get_last_clock_time_ms().max(if is_group_time { self.last_timestamp_ms } else { 0 })
     }
 
     /// Returns the lowest logical time that the next command may have.

@@ -99,7 +99,7 @@ impl AppliedState {
 
     #[cold]
     pub(super) fn apply_restore_phase(&mut self, state: RestoreState) {
-        self.format_version = StoredVersion::V5;
+        self.raise_format_version(StoredVersion::V5);
         if state.phase() == RestorePhase::Loading {
             // The marks of the new cluster say nothing about the restored timestamps.
             self.time_marks = TimeMarks::default();
@@ -124,7 +124,7 @@ impl AppliedState {
         base.producers.iter_mut().for_each(|(_, producer)| producer.set_result_indexes(index));
         base.ledger.iter_mut().for_each(|ledger| ledger.set_outbox_indexes(index));
         *self = Self {
-            format_version: StoredVersion::V5,
+            format_version: self.format_version.max(base.format_version),
             next_offset: self.next_offset,
             last_timestamp_ms: self.last_timestamp_ms.max(base.last_timestamp_ms),
             logical_time: self.logical_time.max(base.logical_time),

@@ -151,12 +151,13 @@ impl CommandEncoder {
         self.finish_command()
     }
 
-    /// Encodes a time mark. Needs version 2.
+    /// Encodes a time mark. Needs version 2, or 6 with a clock reading.
     pub fn encode_time_mark(&mut self, mark: TimeMarkCommand) -> Bytes {
         start_command(&mut self.scratch, KIND_TIME_MARK);
         put_varint(&mut self.scratch, mark.timestamp_ms);
         put_varint(&mut self.scratch, mark.elapsed_ms);
         put_varint(&mut self.scratch, mark.confirmed_unix_ms.map_or(0, |unix_ms| unix_ms + 1));
+        mark.clock_reading.inspect(|reading| reading.encode(&mut self.scratch));
         self.finish_command()
     }
 

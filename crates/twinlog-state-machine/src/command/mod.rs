@@ -16,7 +16,7 @@ pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
 pub use self::records::{CreditOrigin, LoggedChange, RecordRef, Records};
 pub(crate) use self::records::{iterate_headers, put_headers, read_group};
 use crate::cursors::read_cursor_name;
-use crate::{Cursor, Fingerprint, TimeMarkCommand};
+use crate::{ClockReading, Cursor, Fingerprint, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
 const KIND_APPEND: u8 = 1;
@@ -253,6 +253,9 @@ impl<'a> Command<'a> {
                 timestamp_ms: decoder.read_varint()?,
                 elapsed_ms: decoder.read_varint()?,
                 confirmed_unix_ms: decoder.read_varint()?.checked_sub(1),
+                clock_reading: (!decoder.remaining.is_empty())
+                    .then(|| ClockReading::decode(&mut decoder))
+                    .transpose()?,
             })),
             KIND_RENEWAL => Ok(Self::Renewal {
                 header: read_header(&mut decoder, StoredVersion::V2, REQUEST_HAS_IDEMPOTENCY_KEY)?,

@@ -81,8 +81,13 @@ fn version_2_has_its_golden_bytes() {
         payment,
         encoder.encode_refusal(keyed_header),
         encoder.encode_idempotency_key_expiry(LogIndex(4)),
-        encoder.encode_time_mark(TimeMarkCommand { timestamp_ms: 301, elapsed_ms: 1, confirmed_unix_ms: None }),
-        encoder.encode_time_mark(TimeMarkCommand { timestamp_ms: 302, elapsed_ms: 2, confirmed_unix_ms: Some(100) }),
+        encoder.encode_time_mark(TimeMarkCommand { timestamp_ms: 301, elapsed_ms: 1, ..Default::default() }),
+        encoder.encode_time_mark(TimeMarkCommand {
+            timestamp_ms: 302,
+            elapsed_ms: 2,
+            confirmed_unix_ms: Some(100),
+            clock_reading: None,
+        }),
     ]);
     let expected_commands = [
         "3bfabf0e80ac0200030602046b7676",
@@ -101,6 +106,21 @@ fn version_2_has_its_golden_bytes() {
         &expected_commands,
         "80000204ae0206020101820205ac020207020103036f7574f100000000000000080300036f7574f100000000000000\
          0209ad0262000aae020201",
+    );
+}
+
+#[test]
+fn time_marks_with_clock_readings_have_their_golden_bytes() {
+    let encode_mark = |(time_ms, step_ms, confirmed_unix_ms)| {
+        let clock_reading = Some(ClockReading { time_ms, step_ms, age_error_ms: 6, has_confirmed_origin: true });
+        let mark = TimeMarkCommand { timestamp_ms: time_ms, elapsed_ms: 1, confirmed_unix_ms, clock_reading };
+        CommandEncoder::default().encode_time_mark(mark)
+    };
+    let commands = [(16, 0, Some(16)), (33, 16, Some(33)), (32, -2, None)].map(encode_mark);
+    assert_golden_bytes(
+        &commands,
+        &["424be9c00710011110000601", "fb8e13d70721012221200601", "e359b5020720010020030601"],
+        "800006002100000000000301102001022101010320010010000003060120030601",
     );
 }
 

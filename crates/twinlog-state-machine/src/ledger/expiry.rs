@@ -144,12 +144,21 @@ impl HoldExpiry {
             Some((_, hold)) if rows.awaits_repair(&RowKey::for_balance(hold.credit.key)) => {
                 transaction.add_rounded_timer(hold_id, hold_offset, REPAIR_DELAY_MS);
             }
+            // Even an overdue one waits for another timer, since its balance may not have been looked up.
+            Some(row @ (_, hold)) if transaction.shift_deadline(row) != hold => {
+                let (offset, hold) = transaction.log_shifted_deadline(hold_id, row);
+                transaction.add_rounded_timer(
+                    hold_id,
+                    offset,
+                    hold.deadline_ms.saturating_sub(transaction.hold_time_ms),
+                );
+            }
             Some(row @ (_, hold)) if hold.has_expired(self.batch_time_ms) => {
                 transaction.close_hold(hold_id, row, 0);
                 transaction.counts.expired_holds += 1;
             }
             Some((mut offset, hold)) => {
-                // A hold that was opened in the future has its deadline from clocks that were ahead.
+                // Before version 6, a hold that was opened in the future has its deadline from clocks that were ahead.
                 let start_ms = due_ms.saturating_sub(delay_ms).min(rows.get_timestamp_ms(&RowKey::for_hold(hold_id)));
                 let lead_ms = start_ms.saturating_sub(transaction.hold_time_ms);
                 let deadline_ms = hold.deadline_ms.saturating_sub(lead_ms).max(1);

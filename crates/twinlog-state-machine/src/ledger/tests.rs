@@ -139,6 +139,7 @@ struct TestLog {
     /// The keys whose latest records the next transaction cannot read.
     unreadable_keys: Vec<RowKey>,
     is_loss_repairable: bool,
+    last_command: Bytes,
 }
 
 impl LogView for TestLog {
@@ -179,6 +180,7 @@ impl TestLog {
         if let Some(command) = transaction.into_command(&mut CommandEncoder::default()) {
             self.state.apply(LogIndex(1), &Command::verify(&command).unwrap());
             self.records.extend(crate::record::iterate_command_records(&command, 0));
+            self.last_command = command;
         }
     }
 
@@ -234,6 +236,36 @@ fn hold_whose_timer_is_lost_expires_once_after_requests_have_found_it() {
     // The key is absent, so each expiry would leave a rejected credit.
     let ledger = log.state.get_ledger();
     assert_eq!((ledger.get_open_hold_count(), ledger.count_rejected_credits()), (0, 1));
+}
+
+#[test]
+fn step_moves_the_deadlines_of_earlier_holds_which_no_history_shows_as_new() {
+    let (mut log, mut expiry) = (TestLog::default(), HoldExpiry::default());
+    log.open_account();
+    let open_hold = |log: &mut TestLog, time_ms, id, timeout_ms| {
+        let hold = NewHold::new(id, 4, Duration::from_millis(timeout_ms));
+        log.log_transaction(time_ms, |transaction| transaction.open_hold(b"k", &hold));
+    };
+    open_hold(&mut log, 100, "short", 50);
+    open_hold(&mut log, 100, "long", 500);
+    let clock_reading = Some(crate::ClockReading { time_ms: 1100, step_ms: 1000, ..Default::default() });
+    let mark = crate::TimeMarkCommand { timestamp_ms: 1100, clock_reading, ..Default::default() };
+    log.state.apply(LogIndex(1), &Command::TimeMark(mark));
+    assert_eq!(AppliedState::decode(&log.state.encode()).as_ref(), Ok(&log.state));
+    open_hold(&mut log, 1100, "later", 50);
+
+    // This entry expires "later", and then logs "long" again.
+    log.expire_holds(&mut expiry, 1150);
+    let payload = twinlog_consensus::EntryPayload::Command(log.last_command.clone());
+    let mut history = crate::KeyHistory::new("k".into(), 0..u64::MAX, 9);
+    history.search_entry(&Entry { index: LogIndex(1), epoch: Default::default(), payload });
+    let changes = history.into_reply(Default::default()).changes;
+    assert_eq!((changes.len(), changes[0].expired_hold.is_some(), &changes[0].new_hold), (1, true, &None));
+    for (time_ms, expected_count) in [(1151, 1), (1599, 1), (1600, 0)] {
+        log.expire_holds(&mut expiry, time_ms);
+        assert_eq!(log.state.get_ledger().get_open_hold_count(), expected_count, "time_ms is {time_ms}");
+    }
+    assert_eq!(log.state.get_ledger(), &Default::default());
 }
 
 #[test]

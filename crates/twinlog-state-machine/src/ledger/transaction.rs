@@ -8,6 +8,7 @@ use twinlog_proto::v1 as api;
 use super::delivery::Rejection;
 use super::rows::Rows;
 use crate::applied_state::TimerQueue;
+use crate::clock_reading::DeadlineShifts;
 use crate::conditions::{KeyState, apply_change};
 use crate::system_record::get_hold_id;
 use crate::{
@@ -36,6 +37,7 @@ pub struct Transaction<'a> {
     /// The time by which holds expire.
     pub(super) hold_time_ms: u64,
     pub(super) timer_queues: &'a [TimerQueue],
+    deadline_shifts: &'a DeadlineShifts,
     key_states: SmallVec<[Option<KeyState>; 4]>,
     /// The delay of each timer that the transaction has started.
     new_timer_delays_ms: SmallVec<[u64; 2]>,
@@ -55,6 +57,7 @@ impl<'a> Transaction<'a> {
             header,
             hold_time_ms: header.timestamp_ms,
             timer_queues: state.get_ledger().get_timer_queues(),
+            deadline_shifts: state.get_ledger().get_deadline_shifts(),
             key_states: rows.list_key_states(),
             new_timer_delays_ms: SmallVec::new(),
             closed_hold_offsets: SmallVec::new(),
@@ -238,6 +241,17 @@ impl<'a> Transaction<'a> {
         self.add_system_record_with(SystemRecord::Hold { id, hold }, RecordRef { change, ..RecordRef::default() });
         self.closed_hold_offsets.push(hold_offset);
         self.next_offset - 1
+    }
+
+    /// Returns the hold whose record is at `hold_offset`, with its deadline after the later steps of the group time.
+    pub(super) fn shift_deadline<'b>(&self, (hold_offset, hold): (u64, HoldRef<'b>)) -> HoldRef<'b> {
+        HoldRef { deadline_ms: self.deadline_shifts.shift_deadline(hold_offset, hold.deadline_ms), ..hold }
+    }
+
+    /// Logs the hold of `row` again if a step has moved its deadline, and returns its current row.
+    pub(super) fn log_shifted_deadline<'b>(&mut self, id: &[u8], row: (u64, HoldRef<'b>)) -> (u64, HoldRef<'b>) {
+        let hold = self.shift_deadline(row);
+        if hold.deadline_ms == row.1.deadline_ms { row } else { (self.replace_hold(id, row.0, hold), hold) }
     }
 
     /// Logs a timer whose delay is the largest power of two up to `remaining_ms`.

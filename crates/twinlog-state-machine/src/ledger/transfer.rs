@@ -83,9 +83,10 @@ impl<'a> Transfer<'a> {
     }
 
     /// Returns the ID of the transfer's hold if that is still open although its timer should have ended it.
-    pub fn find_overdue_hold(&self, rows: &Rows, hold_time_ms: u64) -> Option<&[u8]> {
+    pub fn find_overdue_hold(&self, transaction: &Transaction<'_>) -> Option<&'a [u8]> {
         let Some(Funding::HoldId(hold_id)) = &self.request.funding else { return None };
-        rows.find_hold(hold_id)?.1.has_expired(hold_time_ms).then_some(&hold_id[..])
+        let hold = transaction.shift_deadline(transaction.rows.find_hold(hold_id)?);
+        hold.has_expired(transaction.hold_time_ms).then_some(&hold_id[..])
     }
 
     /// Fails if the transfer's hold belongs to a key outside its `hold_key_prefixes`.
@@ -122,8 +123,8 @@ impl<'a> Transfer<'a> {
                 &payer.key[..]
             }
             Funding::HoldId(hold_id) => {
-                let hold_time_ms = transaction.hold_time_ms;
-                let row = rows.find_hold(hold_id).filter(|(_, hold)| !hold.has_expired(hold_time_ms));
+                let row = rows.find_hold(hold_id).map(|row| transaction.log_shifted_deadline(hold_id, row));
+                let row = row.filter(|(_, hold)| !hold.has_expired(transaction.hold_time_ms));
                 let row @ (_, hold) = row.ok_or(Refusal::HoldNotOpen)?;
                 if debit > hold.credit.amount {
                     return Err(Refusal::HoldExceeded);

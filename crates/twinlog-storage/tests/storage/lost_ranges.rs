@@ -578,7 +578,8 @@ fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
         pair.nodes.each_ref().map(|node| node.storage.get_log(GROUP).unwrap().get_retention_offset(limits))
     };
     assert_eq!(get_offsets(&pair, 1001)[1], None, "a snapshot of format version 1 has no last timestamp");
-    let mark = TimeMarkCommand { timestamp_ms: 1000, elapsed_ms: 0, confirmed_unix_ms: Some(1000) };
+    let mark =
+        TimeMarkCommand { timestamp_ms: 1000, elapsed_ms: 0, confirmed_unix_ms: Some(1000), clock_reading: None };
     let entry = pair.log.push_command(CommandEncoder::default().encode_time_mark(mark));
     pair.commit_on_both(entry);
     assert_eq!(get_offsets(&pair, 1000), [None; 2]);
@@ -648,7 +649,8 @@ fn unknown_idempotency_keys_of_a_lost_range_expire_without_a_later_key() {
     let node = &mut pair.nodes[0];
     node.put_keys(GROUP, &mut pair.log, 0..50);
     // A restart must not raise the timestamp from which the window counts.
-    let mark = TimeMarkCommand { timestamp_ms: 1000, elapsed_ms: 0, confirmed_unix_ms: Some(1000) };
+    let mark =
+        TimeMarkCommand { timestamp_ms: 1000, elapsed_ms: 0, confirmed_unix_ms: Some(1000), clock_reading: None };
     node.commit_entry(GROUP, pair.log.push_command(CommandEncoder::default().encode_time_mark(mark)));
     node.run_checkpoint();
     *node = TestNode::open(&pair.disks[0]);

@@ -151,7 +151,12 @@ fn time_mark_caps_a_future_timestamp_of_format_version_1_in_its_segment() {
     let mut encoder = twinlog_state_machine::CommandEncoder::default();
     let future_header = crate::model::create_header(1 << 50, None);
     let append = log.push_command(encoder.encode_append(future_header, 0, [Default::default()].into_iter()));
-    let mark = twinlog_state_machine::TimeMarkCommand { timestamp_ms: 1, elapsed_ms: 0, confirmed_unix_ms: Some(1) };
+    let mark = twinlog_state_machine::TimeMarkCommand {
+        timestamp_ms: 1,
+        elapsed_ms: 0,
+        confirmed_unix_ms: Some(1),
+        clock_reading: None,
+    };
     let mark = log.push_command(encoder.encode_time_mark(mark));
     node.storage.append_entries(GROUP, &[append, mark]).unwrap();
     node.put_keys(GROUP, &mut log, 0..1000);

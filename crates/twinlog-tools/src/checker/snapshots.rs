@@ -25,7 +25,7 @@ pub(super) fn find_group_error(
     let (end_offset, digest) = snapshot.groups.get(group as usize).copied().unwrap_or_default();
     let describe_error =
         |problem: String| format!("the snapshot at {logical_time} ends at offset {end_offset}, {problem}");
-    let mut expected_digest = 0_u64;
+    let (mut expected_digest, mut hold_digests) = (0_u64, std::collections::HashMap::new());
     for (record_index, record) in index.history.groups[group as usize].ledger.iter().enumerate() {
         if (record.offset < end_offset) != (record.logical_time <= logical_time) {
             return Some(describe_error(format!("which contradicts {record:?}")));
@@ -36,7 +36,10 @@ pub(super) fn find_group_error(
             _ if record.offset >= end_offset => 0,
             LedgerEvent::Change { account, delta, .. } => compute_change_digest(account, delta),
             LedgerEvent::Outbox(credit) if !is_applied() => credit.compute_digest(record.offset),
-            LedgerEvent::Opened(hold) => hold.compute_digest(),
+            // A second record of a hold has moved its deadline.
+            LedgerEvent::Opened(hold) => {
+                hold.compute_digest().wrapping_sub(hold_digests.insert(hold.id, hold.compute_digest()).unwrap_or(0))
+            }
             LedgerEvent::Closed(hold) | LedgerEvent::Expired(hold) => hold.compute_digest().wrapping_neg(),
             LedgerEvent::Outbox(_) | LedgerEvent::Receipt(_) => 0,
         });

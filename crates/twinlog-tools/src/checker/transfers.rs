@@ -3,7 +3,7 @@
 //! Money is conserved if each append has exactly the effects of its call, each debited credit is applied once, and each
 //! hold is resolved once. `group.rs` checks that each call is in the log once, as it does for any append.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::{SmallVec, smallvec};
 
 use super::{HistoryIndex, OperationRef, ViolationKind};
@@ -44,6 +44,8 @@ struct Replay<'a> {
     group: u32,
     accounts: HashMap<u32, AccountState>,
     open_holds: HashMap<RecordId, HoldSummary>,
+    /// The records that only give an open hold a later deadline.
+    extension_offsets: HashSet<u64>,
     violations: Vec<(ViolationKind, String)>,
 }
 
@@ -54,8 +56,14 @@ pub(super) fn check_transfers<'a>(
     operations: &[OperationRef<'a>],
 ) -> Vec<(ViolationKind, String)> {
     let ledger = &index.history.groups[group as usize].ledger;
-    let mut replay =
-        Replay { index, group, accounts: HashMap::default(), open_holds: HashMap::default(), violations: Vec::new() };
+    let mut replay = Replay {
+        index,
+        group,
+        accounts: HashMap::default(),
+        open_holds: HashMap::default(),
+        extension_offsets: HashSet::default(),
+        violations: Vec::new(),
+    };
     ledger.iter().enumerate().for_each(|(record_index, record)| replay.apply_record(record_index, record));
     ledger.split_inclusive(|record| record.ends_append).for_each(|append| replay.check_append(append));
     for hold in std::mem::take(&mut replay.open_holds).into_values() {
@@ -110,15 +118,18 @@ impl Replay<'_> {
                 let is_ordered = credit.is_none_or(|credit| credit.logical_time >= record.logical_time);
                 self.require(is_ordered, WrongSnapshot, record, "was applied at a lower logical time");
             }
+            // The clocks are right, so only time that no replica has measured can move a deadline.
+            LedgerEvent::Opened(hold) if let Some(previous) = self.open_holds.get_mut(&hold.id) => {
+                let is_extended = previous.deadline_ms < hold.deadline_ms
+                    && hold == HoldSummary { deadline_ms: hold.deadline_ms, ..*previous };
+                *previous = hold;
+                self.extension_offsets.insert(record.offset);
+                self.require(is_extended, WrongHold, record, "replaces an open hold, and does not only extend it");
+            }
             LedgerEvent::Opened(hold) => {
-                let is_new = self.open_holds.insert(hold.id, hold).is_none();
+                self.open_holds.insert(hold.id, hold);
                 let has_timeout = hold.deadline_ms == record.timestamp_ms + HOLD_TIMEOUT.as_millis() as u64;
-                self.require(
-                    is_new && has_timeout,
-                    WrongHold,
-                    record,
-                    "replaces an open hold, or has a wrong deadline",
-                );
+                self.require(has_timeout, WrongHold, record, "has a wrong deadline");
             }
             LedgerEvent::Closed(hold) | LedgerEvent::Expired(hold) => {
                 let was_open = self.open_holds.remove(&hold.id) == Some(hold);
@@ -141,6 +152,7 @@ impl Replay<'_> {
                 LedgerEvent::Change { source: Some((source_group, _)), .. } if source_group != self.group => {}
                 LedgerEvent::Change { account, delta, .. } => actual.push(Movement::Change { account, delta }),
                 LedgerEvent::Outbox(credit) => actual.push(create_credit(credit.account, credit.amount)),
+                LedgerEvent::Opened(_) if self.extension_offsets.contains(&record.offset) => {}
                 LedgerEvent::Opened(HoldSummary { id, account, amount, .. }) => {
                     actual.push(Movement::Opening { id, account, amount })
                 }

@@ -90,10 +90,16 @@ fn check_log(group: u32, records: &[LedgerRecord], report: &mut Report) {
                 *delta
             }
             Change::Outbox(credit) => credit.amount,
-            Change::OpenedHold(hold) => {
-                require(open_holds.insert(&hold.id, hold).is_none(), Check::Holds, "a hold replaces an open one");
-                hold.amount
-            }
+            Change::OpenedHold(hold) => match open_holds.insert(&hold.id, hold) {
+                None => hold.amount,
+                // The clocks are right, so only time that no replica has measured can move a deadline.
+                Some(previous) => {
+                    let is_extended = (1..hold.deadline_ms).contains(&previous.deadline_ms)
+                        && (&previous.key, previous.amount) == (&hold.key, hold.amount);
+                    require(is_extended, Check::Holds, "a hold replaces an open one, and does not only extend it");
+                    0
+                }
+            },
             Change::ClosedHold { hold, has_expired } => {
                 require(open_holds.remove(&hold.id) == Some(hold), Check::Holds, "a hold ends that is not open");
                 let is_due = (1..=record.timestamp).contains(&hold.deadline_ms);

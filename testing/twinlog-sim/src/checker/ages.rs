@@ -1,16 +1,19 @@
-//! Checks by the true time that no committed entry deletes anything before its age, whatever the clocks showed.
+//! Checks by the true time that no committed entry deletes anything or expires a hold before its age, whatever the clocks showed.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::call::Request;
-use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, get_command};
+use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, Records, SystemRecord, get_command};
 
 use super::{Checker, Proposal, history::History};
 use crate::{SimulationConfig, Statistics, Violation, violation::require};
 
 /// No simulated node within its budget has a smaller share of memory for the producers of a group.
 const MIN_PRODUCER_LIMIT_BYTES: usize = 16 << 10;
+
+/// The largest step of the group time that a leader ignores.
+const MAX_IGNORED_STEP: Duration = Duration::from_millis(50);
 
 /// Replays one history.
 struct AgeChecker<'a> {
@@ -24,6 +27,8 @@ struct AgeChecker<'a> {
     appends: BTreeMap<u64, Duration>,
     producers: BTreeMap<ProducerId, Duration>,
     idempotency_keys: BTreeMap<LogIndex, Duration>,
+    /// The time of opening and the timeout of each open hold of format version 6, by ID.
+    holds: BTreeMap<Vec<u8>, (Duration, Duration)>,
 }
 
 impl Checker {
@@ -41,7 +46,7 @@ impl Checker {
                 let lost_trim_offsets =
                     earlier_histories.map(|earlier| earlier.start_offset.min(find_shared_end_offset(earlier, history)));
                 let lost_trim_offset = lost_trim_offsets.max().unwrap_or(0);
-                let (state, appends, producers, idempotency_keys) = Default::default();
+                let (state, appends, producers, idempotency_keys, holds) = Default::default();
                 let mut checker = AgeChecker {
                     config,
                     requested_trims,
@@ -50,6 +55,7 @@ impl Checker {
                     appends,
                     producers,
                     idempotency_keys,
+                    holds,
                 };
                 for entry_id in &history.entry_ids {
                     checker.check_entry(&group.proposals[entry_id], statistics).map_err(|violation| Violation {
@@ -67,6 +73,9 @@ impl AgeChecker<'_> {
     fn check_entry(&mut self, proposal: &Proposal, statistics: &mut Statistics) -> Result<(), Violation> {
         let (index, append_time) = (proposal.entry.index, proposal.append_time);
         let Some(command) = get_command(&proposal.entry) else { return Ok(()) };
+        if let Command::Append { records, .. } = command {
+            self.check_holds(records, append_time)?;
+        }
         match command {
             Command::Append { header, .. } | Command::Refusal { header } | Command::Renewal { header, .. } => {
                 self.record_request(index, &header, append_time)
@@ -94,6 +103,31 @@ impl AgeChecker<'_> {
             _ => {}
         }
         self.state.apply(index, &command);
+        Ok(())
+    }
+
+    fn check_holds(&mut self, records: Records<'_>, append_time: Duration) -> Result<(), Violation> {
+        let mut new_hold = None;
+        for (_, record) in records.filter(|(_, record)| record.is_system) {
+            match SystemRecord::parse(record.key, record.value, record.is_tombstone) {
+                Ok(SystemRecord::Hold { id, hold }) if record.change.is_none() && hold.deadline_ms > 0 => {
+                    new_hold = self.state.get_time_marks().get_clock_reading().map(|_| (id, hold.deadline_ms));
+                }
+                Ok(SystemRecord::Timer { delay_ms, timer: Some(timer), .. }) => {
+                    if let Some((id, deadline_ms)) = new_hold.take() {
+                        let timeout = Duration::from_millis(deadline_ms + delay_ms - timer.due_ms);
+                        self.holds.insert(id.to_vec(), (append_time, timeout));
+                    }
+                }
+                Ok(SystemRecord::ClosedHold { id, has_expired, .. }) => {
+                    if let Some((start_time, timeout)) = self.holds.remove(id).filter(|_| has_expired) {
+                        let min_age = timeout.saturating_sub(MAX_IGNORED_STEP);
+                        require_age("a hold", [&start_time].into_iter(), append_time, min_age)?;
+                    }
+                }
+                _ => {}
+            }
+        }
         Ok(())
     }
 

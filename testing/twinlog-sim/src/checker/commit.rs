@@ -21,6 +21,10 @@ use crate::{
     violation::{require, violation},
 };
 
+/// Before format version 6, the hold time steps back by over three times the lowest `max_clock_offset` of a seed, of
+/// which the leader's clock may be behind by one.
+const MIN_STEP_BACK_MS: u64 = 40;
+
 /// What the checker has seen of the logs of one process.
 #[derive(Default)]
 pub(crate) struct NodeView {
@@ -203,8 +207,10 @@ impl GroupModel {
             history.entry_ids.push(id);
             if let EntryPayload::Command(bytes) = &entry.payload {
                 let command = Command::verify(bytes).map_err(|error| violation!(CommitOrder, "{id:?}: {error}"))?;
-                let is_in_future =
-                    |timestamp_ms: &u64| *timestamp_ms > convert_to_unix_ms(self.proposals[&id].append_time) + 1000;
+                // From format version 6 on, the time marks name these timestamps.
+                let max_timestamp_ms = convert_to_unix_ms(self.proposals[&id].append_time) + MIN_STEP_BACK_MS;
+                let has_clock_readings = !history.ledger.clock_steps.is_empty();
+                let is_in_future = |timestamp_ms: &u64| !has_clock_readings && *timestamp_ms > max_timestamp_ms;
                 history
                     .ledger
                     .future_timestamps_ms
@@ -312,11 +318,12 @@ fn check_append(
     if history.ledger.future_timestamps_ms.contains(&hold_time_ms) {
         let timeout_ms =
             request.transfer.as_ref().and_then(|transfer| transfer.new_hold.as_ref()).map_or(0, |hold| hold.timeout_ms);
-        let deadlines_ms =
-            iterate_records(entry, offset).filter_map(|record| Some(get_open_hold(&record.into())?.deadline_ms));
+        let records = iterate_records(entry, offset).filter(|record| record.attributes.change.is_none());
+        let deadlines_ms = records.filter_map(|record| Some(get_open_hold(&record.into())?.deadline_ms));
         hold_time_ms = hold_time_ms.min(deadlines_ms.max().unwrap_or(0).saturating_sub(timeout_ms));
     }
-    let mut expected = history.evaluate_with_transfer(request, history.get_state_before(offset), hold_time_ms);
+    let mut expected =
+        history.evaluate_with_transfer(request, history.get_state_before(offset), header.timestamp_ms, hold_time_ms);
     for record in expected.iter_mut().flatten() {
         (record.timestamp, record.logical_time) = (header.timestamp_ms, header.get_logical_time());
     }

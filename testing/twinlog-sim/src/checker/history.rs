@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, LogSummary};
 use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, condition::Kind};
-use twinlog_state_machine::{Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, iterate_records};
+use twinlog_state_machine::{
+    Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, TimeMarkCommand, iterate_records,
+};
 
 use super::idempotency::KeyBindings;
 use super::transfer_model::{ExpectedRecords, LedgerIndex, SystemKey};
@@ -179,20 +181,25 @@ impl History {
         Ok(records)
     }
 
-    /// Like [`Self::evaluate_append`], with the records of the request's transfer at `timestamp_ms`.
+    /// Like [`Self::evaluate_append`], with the records of the request's transfer at `timestamp_ms`, whose group
+    /// time is `time_ms`.
     pub fn evaluate_with_transfer(
         &self,
         request: &AppendRequest,
         state: LogState,
         timestamp_ms: u64,
+        time_ms: u64,
     ) -> Result<Vec<Record>, Refusal> {
         let (records, group) = (self.evaluate_append(request, state)?, request.group());
         let find_earlier_record = &|key: &[u8]| self.find_live_record(key, state).cloned();
         let leadership = self.entry_ids.last().map_or((0, 0), |id| (id.generation.0, id.epoch.term.0));
         let mut expected =
             ExpectedRecords { group, leadership, first_offset: state.end_offset, find_earlier_record, records };
-        let open_holds = self.ledger.list_open_holds(&self.records, state.end_offset);
-        expected.add_transfer(request, &open_holds, timestamp_ms).map_err(|code| match code {
+        let find_hold = |id: &Bytes| {
+            let record = self.ledger.find_record(&self.records, &SystemKey::Hold(id.clone()), state.end_offset)?;
+            Some((record, self.ledger.compute_deadline_ms(record, timestamp_ms)))
+        };
+        expected.add_transfer(request, find_hold, time_ms).map_err(|code| match code {
             ErrorCode::Overdraft => Refusal::Overdraft(0),
             code => Refusal::Hold(code),
         })?;
@@ -237,6 +244,11 @@ impl History {
             }
             Command::Renewal { header, outcome_index, .. } => {
                 self.idempotency_keys.renew_key(index, &header, outcome_index)?
+            }
+            Command::TimeMark(TimeMarkCommand { timestamp_ms, clock_reading: Some(reading), .. }) => {
+                self.ledger.clock_steps.push((state.end_offset, timestamp_ms, reading.step_ms));
+                // A mark alone raises the timestamp by 1 ms.
+                self.ledger.future_timestamps_ms.extend(Some(timestamp_ms).filter(|ms| *ms > reading.time_ms + 1));
             }
             Command::TimeMark(_) | Command::RecoveryMark(_) | Command::Seal { .. } => {}
             Command::SetCursor { name, cursor } => match cursor.filter(|cursor| cursor.is_holding) {

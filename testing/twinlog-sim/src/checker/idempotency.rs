@@ -137,7 +137,10 @@ impl History {
                         ]
                         .into_iter()
                         .flatten()
-                        .any(|time_ms| self.evaluate_with_transfer(request, binding.state, time_ms) == Err(refusal))
+                        .any(|time_ms| {
+                            self.evaluate_with_transfer(request, binding.state, binding.timestamp_ms, time_ms)
+                                == Err(refusal)
+                        })
                 }),
                 None => !error.logged,
             },

@@ -36,8 +36,10 @@ pub(crate) struct LedgerIndex {
     pub outcomes: BTreeMap<u32, Vec<u64>>,
     /// The offset of the record that reverses an outcome, by that of the outcome.
     pub reversals: BTreeMap<u64, u64>,
-    /// The timestamps that were over a second ahead of the true time. Holds then expire by an earlier time.
+    /// The timestamps that a step back has left ahead of the group time. Holds then expire by an earlier time.
     pub future_timestamps_ms: BTreeSet<u64>,
+    /// The next offset, the timestamp and the step of each time mark that has a clock reading.
+    pub clock_steps: Vec<(u64, u64, i64)>,
 }
 
 impl LedgerIndex {
@@ -63,6 +65,14 @@ impl LedgerIndex {
         let offset = self.offsets_by_key.get(key)?.iter().rfind(|offset| **offset < end_offset)?;
         Some(&records[*offset as usize])
             .filter(|record| matches!(record.get_system_row(), Some(Row::Hold(_) | Row::Received(_) | Row::Settled(_))))
+    }
+
+    /// Returns the deadline of the hold in `record` for an entry at `timestamp_ms`, after the steps between the two.
+    pub fn compute_deadline_ms(&self, record: &Record, timestamp_ms: u64) -> u64 {
+        let steps =
+            self.clock_steps.iter().filter(|(offset, mark_ms, _)| *offset > record.offset && *mark_ms <= timestamp_ms);
+        let deadline_ms = get_open_hold(record).map_or(0, |hold| hold.deadline_ms);
+        if deadline_ms == 0 { 0 } else { deadline_ms.saturating_add_signed(steps.map(|step| step.2).sum()).max(1) }
     }
 
     pub fn list_open_holds<'a>(&self, records: &'a [Record], end_offset: u64) -> Vec<&'a Hold> {
@@ -149,15 +159,15 @@ impl ExpectedRecords<'_> {
         }
     }
 
-    /// Adds the records of the request's transfer, or returns the code of its rejection.
-    pub fn add_transfer(
+    /// Adds the records of the request's transfer, or returns the code of its rejection. `find_hold` returns the record
+    /// of an open hold, and its current deadline.
+    pub fn add_transfer<'a>(
         &mut self,
         request: &AppendRequest,
-        open_holds: &[&Hold],
-        timestamp_ms: u64,
+        find_hold: impl Fn(&Bytes) -> Option<(&'a Record, u64)>,
+        time_ms: u64,
     ) -> Result<(), ErrorCode> {
         let Some(transfer) = &request.transfer else { return Ok(()) };
-        let find_hold = |id: &Bytes| open_holds.iter().copied().find(|hold| hold.id == id);
         if let Some(new_hold) = &transfer.new_hold
             && find_hold(&new_hold.id).is_some()
             && transfer.funding != Some(Funding::HoldId(new_hold.id.clone()))
@@ -175,15 +185,20 @@ impl ExpectedRecords<'_> {
                 payer.key.clone()
             }
             Funding::HoldId(id) => {
-                let hold = find_hold(id).filter(|hold| hold.deadline_ms == 0 || timestamp_ms < hold.deadline_ms);
-                let hold = hold.ok_or(ErrorCode::HoldNotOpen)?;
+                let row = find_hold(id).filter(|(_, deadline_ms)| *deadline_ms == 0 || time_ms < *deadline_ms);
+                let (record, deadline_ms) = row.ok_or(ErrorCode::HoldNotOpen)?;
+                let logged_hold = get_open_hold(record).expect("the record has an open hold");
+                let hold = &Hold { deadline_ms, ..logged_hold.clone() };
+                if hold != logged_hold {
+                    self.add_row(Some(Row::Hold(hold.clone())), Record::default());
+                }
                 self.add_row(Some(Row::ClosedHold(hold.clone())), Record::default());
                 self.add_remainder(hold, hold.amount.checked_sub(debit).ok_or(ErrorCode::HoldExceeded)?, false);
                 hold.key.clone()
             }
         };
         if let Some(new_hold) = &transfer.new_hold {
-            let (id, amount, deadline_ms) = (new_hold.id.clone(), new_hold.amount, timestamp_ms + new_hold.timeout_ms);
+            let (id, amount, deadline_ms) = (new_hold.id.clone(), new_hold.amount, time_ms + new_hold.timeout_ms);
             self.add_row(
                 Some(Row::Hold(Hold { id, key, amount, deadline_ms, headers: Vec::new() })),
                 Record::default(),

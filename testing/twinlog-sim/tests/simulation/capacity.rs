@@ -203,10 +203,15 @@ fn idle_group_logs_no_time_marks_on_a_full_disk_and_its_records_still_expire() {
 fn disks_that_fill_together_cause_no_further_election_or_fence() {
     run_on_small_disks(6, &[Some(700 << 10); 4], |simulation| {
         wait_until_full(simulation, &[0, 1, 2, 3])?;
-        // The status also counts a node that only refuses snapshots. That one may still take a group from a full peer.
+        // The status also counts a node that only refuses snapshots. That one may still take a group from a full peer,
+        // unless it has refused those of all its groups. It then gets no write that could fill its disk.
         simulation.run_until("every node refuses appends", FILL_TIMEOUT, |simulation| {
             let reports = simulation.collect_reports()?;
-            Ok(reports.values().flatten().all(|status| status.disk_space.is_some_and(|space| space.full)))
+            Ok(reports.iter().all(|(&node_id, status)| {
+                let replica_count = (0..6).filter_map(|group| simulation.get_replica(node_id, group)).count();
+                let mut spaces = status.iter().map(|status| status.disk_space.unwrap_or_default());
+                spaces.all(|space| space.full || space.refused_replica_count as usize == replica_count)
+            }))
         })?;
         let count_changes = |simulation: &mut Simulation| {
             Ok::<_, Violation>(simulation.sum_metric("elections_won")? + simulation.sum_metric("fences_started")?)

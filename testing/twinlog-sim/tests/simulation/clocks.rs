@@ -1,8 +1,8 @@
-//! Retention by age through long outages. `finish` checks by the true time that nothing was deleted early.
+//! Retention by age and holds through long outages and steps of clocks. `finish` checks by the true time that nothing was deleted early.
 
 use std::time::Duration;
 
-use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
+use twinlog_proto::v1::{AppendRequest, NewHold, NewRecord, Payer, call::Request, call_reply::Result as CallResult};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
@@ -92,6 +92,101 @@ fn records_with_future_timestamps_still_age() -> TestResult {
         simulation.run_for(SECOND * 3)?;
     }
     simulation.run_for(MAX_AGE - SECOND * 8)?;
+    assert_eq!(simulation.get_start_offset(0), 0);
+    simulation.run_for(SECOND * 8)?;
+    assert!(simulation.get_start_offset(0) > 0);
+    simulation.finish()
+}
+
+const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn start_with_transfers() -> Result<Simulation, Violation> {
+    let config = SimulationConfig { request_rate: 0.0, transfer_share: 1.0, ..SimulationConfig::new(1, 2, 1) };
+    start_cluster(config)
+}
+
+fn open_hold(simulation: &mut Simulation, id: &'static str) -> TestResult {
+    let request = AppendRequest::new_transfer(Payer::new_external("account-external"), []);
+    let request = request.with_hold(NewHold::new(id, 5, HOLD_TIMEOUT)).with_idempotency_key(id);
+    let request = AppendRequest { group: Some(0), records: vec![NewRecord::put("", "")], ..request };
+    let result = simulation.execute_request(0, Request::Append(request))?;
+    assert!(matches!(result, Some(CallResult::Append(_))), "the result is {result:?}");
+    Ok(())
+}
+
+/// Requires that no hold expires within `min_duration`, and that `hold_count` holds do in the 5 s after that.
+fn expect_expiries(simulation: &mut Simulation, min_duration: Duration, hold_count: u64) -> TestResult {
+    simulation.run_for(min_duration)?;
+    assert_eq!(simulation.sum_metric("expired_holds")?, 0);
+    simulation.run_for(SECOND * 5)?;
+    assert_eq!(simulation.sum_metric("expired_holds")?, hold_count);
+    simulation.finish()
+}
+
+fn set_clocks(simulation: &mut Simulation, error_ms: i64) -> TestResult {
+    for node_id in [NODE_A, NODE_B] {
+        simulation.start_fault(Fault::WrongClock { node_id, error_ms });
+    }
+    simulation.run_for(SECOND)
+}
+
+#[test]
+fn hold_lasts_for_its_timeout_while_the_clocks_of_both_racks_step() -> TestResult {
+    for errors_ms in [[-3_600_000, 0, 0], [0, YEAR_MS, 0], [YEAR_MS, -YEAR_MS, 60_000]] {
+        let mut simulation = start_with_transfers()?;
+        set_clocks(&mut simulation, errors_ms[0])?;
+        open_hold(&mut simulation, "order")?;
+        errors_ms[1..].iter().try_for_each(|error_ms| set_clocks(&mut simulation, *error_ms))?;
+        expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 3, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn follower_keeps_a_hold_through_a_step_that_its_leader_has_not_logged() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    open_hold(&mut simulation, "order")?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_A });
+    simulation.inject_fault(Fault::Kill { node_id: NODE_B }, SECOND);
+    set_clocks(&mut simulation, YEAR_MS)?;
+    simulation.end_all_faults();
+    set_clocks(&mut simulation, YEAR_MS)?;
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 3, 1)
+}
+
+#[test]
+fn hold_of_a_leader_that_has_booted_with_a_slow_clock_lasts_for_its_timeout() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    let downtime = HOLD_TIMEOUT * 2;
+    simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, downtime);
+    let fault = simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: -(downtime.as_millis() as i64) });
+    simulation.run_for(downtime + SECOND * 20)?;
+    assert_eq!(simulation.find_pair(0), Some([NODE_A, NODE_B]));
+    open_hold(&mut simulation, "order")?;
+    simulation.end_fault(fault);
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND, 1)
+}
+
+#[test]
+fn reboot_of_a_solo_leader_whose_timestamps_are_in_the_future_expires_no_hold() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    set_clocks(&mut simulation, YEAR_MS)?;
+    fill_segments(&mut simulation)?;
+    set_clocks(&mut simulation, 0)?;
+    open_hold(&mut simulation, "order")?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    simulation.run_for(SECOND * 7)?;
+    fill_segments(&mut simulation)?;
+    simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND);
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 7, 1)
+}
+
+#[test]
+fn step_of_both_racks_deletes_nothing_early() -> TestResult {
+    let mut simulation = start_with_retention()?;
+    fill_segments(&mut simulation)?;
+    set_clocks(&mut simulation, YEAR_MS)?;
+    simulation.run_for(MAX_AGE - SECOND * 3)?;
     assert_eq!(simulation.get_start_offset(0), 0);
     simulation.run_for(SECOND * 8)?;
     assert!(simulation.get_start_offset(0) > 0);

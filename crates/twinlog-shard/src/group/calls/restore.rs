@@ -93,6 +93,7 @@ impl Group {
                 let command = context.encoder.encode_recovery_mark(&mark);
                 self.log_restore_command(context, command)?;
             }
+            self.log_restore_mark(context).ok_or_else(|| self.create_lost_leadership_error(context))?;
             let command = context.encoder.encode_seal(request.min_logical_time);
             self.log_restore_command(context, command)?;
         }
@@ -108,10 +109,13 @@ impl Group {
     }
 
     fn log_restore_command(&mut self, context: &mut ShardContext, command: Bytes) -> Result<(), api::Error> {
-        if self.append_command_unchecked(context, command).is_some() {
-            return Ok(());
-        }
+        self.append_command_unchecked(context, command)
+            .map(drop)
+            .ok_or_else(|| self.create_lost_leadership_error(context))
+    }
+
+    fn create_lost_leadership_error(&self, context: &ShardContext) -> api::Error {
         let error = self.create_leader_error(context, ErrorCode::Unavailable, "no longer leads");
-        Err(api::Error { outcome: api::Outcome::Unknown.into(), ..error })
+        api::Error { outcome: api::Outcome::Unknown.into(), ..error }
     }
 }

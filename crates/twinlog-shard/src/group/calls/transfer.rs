@@ -43,13 +43,13 @@ impl Group {
         evaluation: Evaluation,
     ) -> (Bytes, Result<api::AppendReply, api::Error>) {
         let header = self.prepare_command_header(context);
-        let hold_time_ms = context.get_hold_time_ms(self.get_leader_state());
-        if let Some(hold_id) = transfer.find_overdue_hold(rows, hold_time_ms) {
+        let mut transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
+        transaction.set_hold_time(self.get_group_time(context).time_ms);
+        let overdue_hold_id = transfer.find_overdue_hold(&transaction);
+        let (command, result) = append.encode_transfer(&mut context.encoder, transaction, evaluation, transfer);
+        if let Some(hold_id) = overdue_hold_id {
             self.report_overdue_hold(hold_id);
         }
-        let mut transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
-        transaction.set_hold_time(hold_time_ms);
-        let (command, result) = append.encode_transfer(&mut context.encoder, transaction, evaluation, transfer);
         let reply = result.map(|(reply, counts)| {
             context.add_transaction_counts(counts);
             reply

@@ -2,8 +2,6 @@
 
 use std::task::Poll;
 
-use twinlog_state_machine::AppliedState;
-
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -14,12 +12,18 @@ impl Group {
             return;
         }
         let can_log = self.can_serve_calls(context);
+        // Open holds get their new deadlines without waiting for the next maintenance.
+        let has_holds =
+            self.leader_state.as_ref().is_some_and(|leader| leader.state.get_ledger().get_open_hold_count() > 0);
+        if can_log && has_holds && self.get_group_time(context).step_ms != 0 {
+            self.log_due_time_mark(context);
+        }
+        let hold_time_ms = self.get_group_time(context).get_time_before_step_ms();
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else { return };
         if !can_log {
             return ledger.expiry_lookup.cancel_lookup();
         }
         if !ledger.expiry_lookup.is_started() {
-            let hold_time_ms = context.get_hold_time_ms(&leader.state);
             ledger.is_expiry_due = ledger.expiry.is_due(leader.state.get_ledger(), hold_time_ms);
             if !ledger.is_expiry_due || ledger.timer_index > self.replica.get_commit_index() {
                 return;
@@ -52,15 +56,5 @@ impl Group {
         if let Some(ledger) = &mut self.ledger {
             ledger.timer_index = self.replica.get_log().get_last_index();
         }
-    }
-}
-
-impl ShardContext {
-    /// Returns the time by which the holds of `state` expire. Unlike a timestamp, it follows a confirmed time back.
-    pub(in crate::group) fn get_hold_time_ms(&self, state: &AppliedState) -> u64 {
-        let unix_ms = self.clock.estimate_unix_ms(self.now);
-        let min_time_ms = state.get_ledger().get_min_hold_time_ms(state.get_last_timestamp_ms());
-        let is_step_back = self.clock.has_confirmed_origin() && unix_ms + self.clock.get_age_error_ms() < min_time_ms;
-        if is_step_back { unix_ms } else { unix_ms.max(min_time_ms) }
     }
 }

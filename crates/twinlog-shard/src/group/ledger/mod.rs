@@ -198,7 +198,7 @@ impl Group {
         let header = self.prepare_command_header(context);
         let state = &self.leader_state.as_ref()?.state;
         let mut transaction = Transaction::new(self.id.0, state, rows, header);
-        transaction.set_hold_time(context.get_hold_time_ms(state));
+        transaction.set_hold_time(self.get_group_time(context).time_ms);
         let result = fill_transaction(self.ledger.as_mut()?, state.get_ledger(), &mut transaction);
         let counts = transaction.get_counts();
         let Some(command) = transaction.into_command(&mut context.encoder) else { return Some(result) };

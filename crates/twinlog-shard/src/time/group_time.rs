@@ -1,0 +1,60 @@
+//! Derives a group's time from its log and the node's clock, and finds its steps.
+
+use twinlog_state_machine::AppliedState;
+
+use super::NodeClock;
+use crate::interface::Now;
+
+/// A smaller difference is the noise of synchronized clocks. Each step makes the leader log all open holds again.
+const MAX_IGNORED_STEP_MS: u64 = 50;
+
+/// The time by which a leader stamps entries, expires holds and measures ages.
+#[derive(Clone, Copy)]
+pub(crate) struct GroupTime {
+    pub time_ms: u64,
+    /// The part of `time_ms` that is not known to have passed, and that the log does not have yet.
+    pub step_ms: i64,
+    /// Whether the last time mark does not describe this time. At version 6, another must then precede its use.
+    pub needs_mark: bool,
+}
+
+impl GroupTime {
+    /// `state` is the end of the log, whose last time mark is at least `elapsed_ms` old.
+    #[inline]
+    pub fn new(state: &AppliedState, elapsed_ms: u64, clock: &NodeClock, now: Now) -> Self {
+        let (unix_ms, has_confirmed_origin) = (clock.estimate_unix_ms(now), clock.has_confirmed_origin());
+        let Some(reading) = state.get_time_marks().get_clock_reading() else {
+            // Marks before version 6 have no steps. The timers then detect a step back themselves.
+            let min_time_ms = state.get_ledger().get_min_hold_time_ms(state.get_last_timestamp_ms());
+            let is_step_back = has_confirmed_origin && unix_ms + clock.get_age_error_ms() < min_time_ms;
+            let time_ms = if is_step_back { unix_ms } else { unix_ms.max(min_time_ms) };
+            return Self { time_ms, step_ms: 0, needs_mark: true };
+        };
+        // The node's clock also covers the time before this process saw the mark.
+        let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin);
+        let min_time_ms = state.get_min_group_time_ms();
+        let expected_ms = reading.time_ms.saturating_add(elapsed_ms).max(min_unix_ms.unwrap_or(0)).max(min_time_ms);
+        // An unconfirmed clock that is behind the log is no evidence against it.
+        let time_ms = if has_confirmed_origin { unix_ms } else { unix_ms.max(expected_ms) };
+        let needs_mark =
+            reading.age_error_ms != clock.get_age_error_ms() || reading.has_confirmed_origin != has_confirmed_origin;
+        if time_ms.abs_diff(expected_ms) > MAX_IGNORED_STEP_MS {
+            return Self { time_ms, step_ms: time_ms.wrapping_sub(expected_ms).cast_signed(), needs_mark: true };
+        }
+        // The time equals the next timestamp, unless wrong clocks have left that in the future.
+        let timestamp_ms =
+            Some(state.get_last_timestamp_ms()).filter(|last_ms| *last_ms <= time_ms + MAX_IGNORED_STEP_MS);
+        Self { time_ms: time_ms.max(timestamp_ms.unwrap_or(min_time_ms)), step_ms: 0, needs_mark }
+    }
+
+    /// Returns the time at which a restore opens the group with `state`. None of the time since its backup counts.
+    pub fn after_restore(state: &AppliedState, clock: &NodeClock, now: Now) -> Self {
+        let time_ms = clock.estimate_unix_ms(now);
+        Self { time_ms, step_ms: time_ms.wrapping_sub(state.get_last_clock_time_ms()).cast_signed(), needs_mark: true }
+    }
+
+    /// Returns the time without its step, which the deadlines in the log do not include yet.
+    pub fn get_time_before_step_ms(&self) -> u64 {
+        self.time_ms.saturating_sub_signed(self.step_ms)
+    }
+}

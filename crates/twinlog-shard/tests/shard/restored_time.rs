@@ -1,0 +1,81 @@
+//! The time between a backup and its restore ages no hold and no idempotency key.
+
+use twinlog_proto::v1::{AppendRequest, Credit, NewHold, NewRecord, Payer, RestoreRequest, RestoreStep};
+use twinlog_state_machine::{CommandEncoder, RestoreStream};
+use twinlog_storage::StorageConfig;
+
+use crate::*;
+
+const WINDOW: Duration = Duration::from_secs(40);
+const OUTAGE_MS: u64 = 30 * 86_400_000;
+
+fn start_pair(clock_error_ms: u64) -> ShardPair {
+    let config = StorageConfig { checkpoint_bytes: 8 << 10, ..StorageConfig::default() };
+    let mut pair = ShardPair::new(1, Duration::ZERO, &config, |metadata| {
+        metadata.retention.get_or_insert_default().idempotency_window_ms = WINDOW.as_millis() as u64;
+    });
+    pair.clock_error_ms = clock_error_ms;
+    pair.run_for(Duration::from_secs(2));
+    pair
+}
+
+/// Returns a pair that has restored the log of `source` after [`OUTAGE_MS`].
+fn restore_after_outage(source: &mut ShardPair) -> ShardPair {
+    let call_id = source.start_call(LEADER, api::ReadEntriesRequest { max_bytes: 1 << 20, ..Default::default() });
+    let Some(Reply::ReadEntries(page)) = source.find_reply(call_id) else { panic!("the read of entries has failed") };
+    let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
+    for (index, command) in page.indexes.iter().zip(&page.commands) {
+        stream.add_entry(encoder, *index, command).unwrap();
+    }
+    stream.finish_entries(encoder).unwrap();
+    let [begin, open] =
+        [RestoreStep::Begin, RestoreStep::Open].map(|step| RestoreRequest { step: step.into(), ..Default::default() });
+    let source = Some(api::RestoreSource { logical_time: page.logical_time, generation: 2, ..Default::default() });
+    let mut target = start_pair(OUTAGE_MS);
+    for request in [begin].into_iter().chain(std::iter::from_fn(|| stream.pop_request())).chain([open]) {
+        let call_id = target.start_call(LEADER, Request::Restore(RestoreRequest { source, ..request }));
+        let reply = target.find_reply(call_id);
+        assert!(matches!(reply, Some(Reply::Restore(_))), "the reply is {reply:?}");
+    }
+    target
+}
+
+#[test]
+fn restored_hold_keeps_its_remaining_time() {
+    let mut source = start_pair(0);
+    for id in ["first", "second", "expired"] {
+        let request = AppendRequest::new_transfer(Payer::new_external("alice"), []).with_idempotency_key(id);
+        source.start_call(LEADER, request.with_hold(NewHold::new(id, 60, Duration::from_secs(10))));
+    }
+    let mut target = restore_after_outage(&mut source);
+    for (id, delay_s, is_open) in [("first", 0, true), ("second", 9, true), ("expired", 1, false)] {
+        target.run_for(Duration::from_secs(delay_s));
+        let capture = AppendRequest::new_capture(0, id, [Credit::new("shop", 60)]);
+        let call_id = target.start_call(LEADER, capture.with_idempotency_key(format!("capture-{id}")));
+        if is_open {
+            assert_eq!(
+                target.get_append_reply(call_id).credit_states().collect::<Vec<_>>(),
+                [api::CreditState::Applied]
+            );
+        } else {
+            assert_eq!(target.get_error(call_id).code(), api::ErrorCode::HoldNotOpen);
+        }
+    }
+}
+
+#[test]
+fn restored_idempotency_key_keeps_the_rest_of_its_window() {
+    let mut source = start_pair(0);
+    for key in ["repeated", "expired"] {
+        source.start_call(LEADER, create_payment(key, 1));
+    }
+    let mut target = restore_after_outage(&mut source);
+    let call_id = target.start_call(LEADER, AppendRequest::new([NewRecord::put("filler", vec![0; 20 << 10])]));
+    let before_offset = target.get_append_reply(call_id).first_offset + 1;
+    target.start_call(LEADER, api::TrimRequest { before_offset, generation: 2, ..Default::default() });
+    for (key, delay, is_known) in [("repeated", WINDOW * 7 / 8, true), ("expired", WINDOW / 2, false)] {
+        target.run_for(delay);
+        let call_id = target.start_call(LEADER, create_payment(key, 1));
+        assert_eq!(target.get_append_reply(call_id).deduplicated, is_known, "the key is {key}");
+    }
+}
