@@ -212,19 +212,34 @@ fn export_damaged_tail(disk: SimulatedFileSystem) -> (Vec<u64>, String) {
     (indexes, result.unwrap_err().to_string())
 }
 
+/// Writes each of the entries 11 to 14 of [`KEY`] into a file of its own, and removes the files of `lost_indexes`.
+fn create_disk_without_files(lost_indexes: &[u64]) -> SimulatedFileSystem {
+    let disk = SimulatedFileSystem::default();
+    for index in 11..=14 {
+        let mut node = TestNode::open(&disk);
+        append_to_tail(&mut node, KEY, index..=index);
+        node.run_checkpoint();
+    }
+    for &index in lost_indexes {
+        disk.remove_file(&find_bytes(&disk, ".data", format_command(KEY, index).as_bytes()).0).unwrap();
+    }
+    disk
+}
+
 #[test]
 fn missing_file_hides_no_other_file_of_its_tail() {
     for lost_index in 11..=14 {
-        let disk = SimulatedFileSystem::default();
-        for index in 11..=14 {
-            let mut node = TestNode::open(&disk);
-            append_to_tail(&mut node, KEY, index..=index);
-            node.run_checkpoint();
-        }
-        disk.remove_file(&find_bytes(&disk, ".data", format_command(KEY, lost_index).as_bytes()).0).unwrap();
+        let disk = create_disk_without_files(&[lost_index]);
         assert_eq!(read_tail(&mut TestNode::open(&disk), KEY), Err((lost_index, TailReadError::Corrupt)));
         assert_eq!(export_damaged_tail(disk).0, Vec::from_iter((11..=14).filter(|index| *index != lost_index)));
     }
+}
+
+/// Expected failure: a link names only its two predecessors.
+#[test]
+#[should_panic(expected = "an intact file is hidden")]
+fn two_consecutive_missing_files_hide_no_other_file_of_their_tail() {
+    assert_eq!(export_damaged_tail(create_disk_without_files(&[12, 13])).0, [11, 14], "an intact file is hidden");
 }
 
 #[test]
@@ -235,8 +250,9 @@ fn replay_of_the_copy_of_a_deleted_tail_makes_no_later_tail_old() {
     let mut node = TestNode::open(&disk);
     append_to_tail(&mut node, KEY, 11..=200);
     node.run_checkpoint();
-    // This poll fixes the start of the WAL, and the next one captures the tails.
     node.storage.request_checkpoint();
+    node.run_jobs();
+    // This poll fixes the start of the WAL, and the next one captures the tails.
     node.now = node.now + Duration::from_secs(2);
     node.storage.poll_jobs(node.now, &mut node.jobs);
     node.storage.write_tail(TailWrite::Copy { key: copy_key, source_id: KEY.tail_id, state: STATE });
