@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: cursor_that_a_forced_recovery_has_lost_stops_its_consumer
 """A forced recovery that loses the first commit of a cursor gives its consumer no GENERATION_MISMATCH.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1:

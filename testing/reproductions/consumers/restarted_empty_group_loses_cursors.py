@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: cursor_that_a_forced_recovery_has_lost_stops_its_consumer
 """After a group has restarted empty, a consumer with a cursor gets no error, although its processed records are lost.
 
 Steps, on 2 nodes with 1 group and default settings:

@@ -261,6 +261,15 @@ impl ConsumerState {
                 GroupPosition { group, offset: cursor.offset, generation: cursor.generation },
                 format!("; `twinlog cursor set {} --to stored` accepts that", cursor.name),
             ),
+            // The group cannot tell a new cursor from one that a forced recovery or a restore has lost.
+            (None, None) if generation > 1 && !self.request.cursor.is_empty() => {
+                let name = &self.request.cursor;
+                let message = format!(
+                    "the cursor {name} does not exist, but the group is in generation {generation}, which may have lost it \
+                     and records that were delivered; `twinlog cursor set {name} --to stored` starts it at the oldest record"
+                );
+                return Err(Error::not_applied(ErrorCode::GenerationMismatch, message).with_header(header));
+            }
             (None, None) => match state.initial_end {
                 // The records since the consumer's start are not optional, unlike the `last_records` before it.
                 InitialEnd::Known(end) if end.generation != generation || end.offset < status.start_offset => {

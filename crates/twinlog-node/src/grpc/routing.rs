@@ -357,10 +357,8 @@ impl RoutedCall<'_> {
     fn create_redirection(&self, mut error: Error, node_id: u32) -> CallResult {
         let address = self.metadata.find_node(node_id).map(|node| node.client_address.clone()).unwrap_or_default();
         let (own_node_id, group) = (self.caller.get_backend().metadata.get_node_id(), self.group);
-        error.message = format!(
-            "node {own_node_id} reaches no leader of group {group}, try node {node_id} at {address}: {}",
-            error.message
-        );
+        error.message =
+            format!("node {own_node_id} reaches no leader of group {group}, try node {node_id}: {}", error.message);
         error.set_code(ErrorCode::Unavailable);
         CallResult::Error(Error { leader_node_id: Some(node_id), leader_address: address, ..error })
     }

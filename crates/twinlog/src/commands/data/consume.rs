@@ -10,7 +10,7 @@ use tokio::time::MissedTickBehavior;
 use twinlog_client::{Client, ConsumeRequest, CursorCommitter, ErrorCode, GroupPosition, ReadReply};
 
 use super::record_format::{
-    RecordSource, warn_of_partial_end, warn_of_partial_start, write_json_line, write_text_line,
+    RecordSource, warn_of_partial_end, warn_of_partial_start, write_export_line, write_text_line,
 };
 use crate::output::{convert_stdout_error, count_unread_stdout_bytes, open_buffered_stdout, sync_stdout};
 
@@ -40,9 +40,11 @@ impl PagePrinter {
         if let Some(first) = records.first().filter(|_| page.starts_inside_append) {
             warn_of_partial_start(first.offset);
         }
+        let mut starts_append = !page.starts_inside_append;
         let result = records.iter().try_for_each(|record| {
             if self.is_json {
-                return write_json_line(stdout, &source, record);
+                let is_first_in_append = std::mem::replace(&mut starts_append, record.last_in_append);
+                return write_export_line(stdout, &source, record, is_first_in_append, None);
             } else if self.shows_group {
                 write!(stdout, "{}\t", position.group)?;
             }

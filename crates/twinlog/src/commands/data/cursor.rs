@@ -33,7 +33,7 @@ enum Command {
     Set {
         #[command(flatten)]
         cursor: CursorArguments,
-        /// The next offset to consume. An offset needs --group. `stored` keeps the offset, and accepts a forced recovery
+        /// The next offset to consume. An offset needs --group. `stored` keeps the offset, and accepts a forced recovery. It creates a cursor that a recovered group lacks
         #[arg(long, value_name = "start|end|stored|OFFSET", value_parser = parse_position)]
         to: Position,
     },
@@ -209,16 +209,17 @@ async fn set_cursor(client: &Client, cursor: &CursorArguments, position: Positio
     ensure!(groups.group.is_some() || !matches!(position, Position::Offset(_)), "--to with an offset needs --group");
     let commit = async |client: Client, group| {
         let state = list_cursors(&client, group, name).await?;
+        let generation = state.header.unwrap_or_default().generation;
         let offset = match position {
             Position::Start => state.start_offset,
             Position::End => state.end_offset,
             Position::Stored => match state.cursors.first() {
                 Some(cursor) => cursor.offset,
+                None if generation > 1 => state.start_offset,
                 None => return Ok(false),
             },
             Position::Offset(offset) => offset,
         };
-        let generation = state.header.unwrap_or_default().generation;
         let request = CommitCursorRequest { group, name: name.clone(), offset, generation, ..Default::default() };
         let rewind = !matches!(position, Position::Stored);
         client.commit_cursor(CommitCursorRequest { holding: *holding, rewind, ..request }).await.map(|_| true)

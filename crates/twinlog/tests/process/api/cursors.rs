@@ -215,3 +215,20 @@ async fn tail_commits_no_record_that_remains_in_its_pipe() {
     assert_eq!(shell.get_text(tail).lines().count(), 10);
     assert_eq!(describe_cursors(&client).await, ["billing=10@1"]);
 }
+
+#[tokio::test]
+async fn cursor_that_a_forced_recovery_has_lost_stops_its_consumer() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    append_records(&client, 1).await;
+    shell.cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    shell.cluster.inject("kill --target node:1").await;
+    append_records(&client, 1).await;
+    client.commit_cursor(create_commit("billing", 2)).await.unwrap();
+    shell.recover_group_from_node_1().await;
+
+    let tail = "tail --group 0 --cursor billing --count 1 --timeout 2m";
+    shell.assert_fails(tail, "GENERATION_MISMATCH");
+    shell.get_text("cursor set billing --to stored --group 0");
+    assert_eq!(shell.get_json(tail)["offset"], 0);
+}

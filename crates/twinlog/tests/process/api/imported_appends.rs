@@ -277,3 +277,15 @@ async fn largest_append_with_a_transfer_is_imported_whole() {
     write_records_file(&shell, &shell.get_text("export --group 0"));
     assert_eq!(shell.get_json(&format!("{IMPORT_FILE} 1"))["record_count"], 4);
 }
+
+#[tokio::test]
+async fn output_of_tail_that_starts_inside_an_append_is_refused() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    client.append(create_append(["a", "b", "c"].map(|key| NewRecord::put(key, "1")))).await.unwrap();
+    write_records_file(&shell, &shell.get_text("tail --group 0 --json --last 2 --count 2"));
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "the first record of an append is missing");
+    write_records_file(&shell, &shell.get_text("tail --group 0 --json --last 3 --count 3"));
+    shell.get_text(&format!("{IMPORT_FILE} 1"));
+    assert_whole_transfers(&client, 1, 3).await;
+}
