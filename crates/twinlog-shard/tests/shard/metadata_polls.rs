@@ -109,3 +109,15 @@ fn leader_applies_no_retention_limit_while_its_peer_has_newer_metadata() {
         assert_eq!((results, start_offset == 0), (vec![Ok(2); 100], is_limit_raised));
     }
 }
+
+#[test]
+fn full_leader_that_cannot_hand_over_without_the_witness_reports_its_full_disk() {
+    let mut pair = start_witness_outage(Some(FOLLOWER));
+    // After a fence without a reply, only the witness can show that the register still names both replicas.
+    assert!(append_large_records(&mut pair, 300).0.contains(&Err(api::ErrorCode::DiskFull)));
+    pair.nodes[FOLLOWER].file_system.set_capacity(None);
+    let file_system = &pair.nodes[LEADER].file_system;
+    file_system.set_capacity(Some(file_system.get_used_bytes() + (10 << 20)));
+    let results = append_large_records(&mut pair, 100).0;
+    assert_eq!(results[80..], [Err(api::ErrorCode::DiskFull); 20]);
+}

@@ -8,7 +8,7 @@
 //! | The leader | is retried on the follower, to which the leadership moves. |
 //! | Both | is refused. |
 
-use twinlog_consensus::{CommitMode, MonotonicTime, NodeId, ReplicaId};
+use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, NodeId, ReplicaId};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use crate::context::ShardContext;
@@ -137,7 +137,11 @@ impl Group {
 
     fn has_successor_with_space(&self, context: &ShardContext, expects_append: bool) -> bool {
         let Some((peer, placement)) = self.get_paired_peer().zip(context.get_placement(self.id)) else { return false };
-        !context.peers.is_disk_full(peer)
+        // A transfer starts only once the register names both replicas.
+        let can_start_transfer = self.replica.get_status().group_state == GroupState::Paired
+            || context.witness.get_registers().is_store_answering(context.now.monotonic, context.config.link_timeout);
+        can_start_transfer
+            && !context.peers.is_disk_full(peer)
             && matches!(self.choose_leader(context, placement, peer, expects_append),
                 LeaderChoice::Peer(reason) if self.can_peer_take_over(context, placement, peer, reason))
     }
