@@ -28,3 +28,8 @@ The evidence needs two clocks or a confirmed time, since one slow clock would ot
 ## The manifest
 
 Postcard has no optional fields. A second footer key in protobuf keeps format version 1, so both releases read the files of both.
+
+## Restores in the simulator
+
+The two files that were never compiled made the checker continue one cluster's history in another, which needed changes in most of its parts. Now the real backup is restored into a second cluster
+without clients. The checker there covers only the order and the copies of commits, and the restored log, records and keys are compared with the original log. Retries of clients after a restore are left to the process tests.

@@ -209,11 +209,15 @@ impl Catalog {
         groups.map(|group| group.bases.extract_if(.., needs_file).count()).sum::<usize>() > 0
     }
 
-    /// Returns those of [`Self::get_restorable_times`] whose snapshots the cluster had at that real time.
+    /// Returns those of [`Self::get_restorable_times`] whose snapshots the cluster had at that real time, and
+    /// the latest, which is the default of a restore.
     pub fn get_selectable_times(&self) -> Vec<RangeInclusive<u64>> {
         let skipped_times =
             self.partitions.iter().flat_map(|state| state.log.manifest.extension.iterate_skipped_times());
-        skipped_times.fold(self.get_restorable_times(), |ranges, times| subtract_range(ranges, &times))
+        let ranges = self.get_restorable_times();
+        let latest_time = ranges.last().map_or(0, |range| *range.end());
+        let skipped_times = skipped_times.map(|times| times.start..times.end.min(latest_time));
+        skipped_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
     }
 
     /// Returns metadata with the cluster's hash ranges, and with the longest limits and all access lists that it has had

@@ -13,6 +13,9 @@ pub(crate) struct ManifestExtension {
     /// Their snapshots are consistent, but lack changes that the cluster had at that real time. They do not overlap.
     #[prost(message, repeated, tag = "2")]
     skipped_times: Vec<TimeRange>,
+    /// The bases that lack keys, because damage had destroyed their entries on both replicas.
+    #[prost(message, repeated, tag = "3")]
+    incomplete_bases: Vec<BaseId>,
 }
 
 /// What one change of the cluster's settings has replaced.
@@ -34,7 +37,25 @@ struct TimeRange {
     end: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+struct BaseId {
+    #[prost(uint32, tag = "1")]
+    group: u32,
+    #[prost(uint64, tag = "2")]
+    first_file: u64,
+}
+
 impl ManifestExtension {
+    pub fn is_base_incomplete(&self, group: u32, first_file: u64) -> bool {
+        self.incomplete_bases.contains(&BaseId { group, first_file })
+    }
+
+    pub fn add_incomplete_base(&mut self, group: u32, first_file: u64) {
+        if !self.is_base_incomplete(group, first_file) {
+            self.incomplete_bases.push(BaseId { group, first_file });
+        }
+    }
+
     pub fn iterate_skipped_times(&self) -> impl Iterator<Item = Range<u64>> {
         self.skipped_times.iter().map(|range| range.start..range.end)
     }

@@ -34,6 +34,8 @@ pub struct GroupPlan {
     /// The highest generation that the backup has seen, also after the snapshot.
     pub max_generation: u64,
     pub base: Option<Base>,
+    /// Set if the base lacks keys, because damage had destroyed their entries on both replicas.
+    pub has_lost_keys: bool,
     /// An upper bound of the size of the items.
     pub byte_count: u64,
     /// The idempotency keys of the entries below this index have expired in the snapshot.
@@ -50,7 +52,14 @@ impl GroupPlan {
     /// Uses the newest base that allows `logical_time`. Returns `None` if `series` lacks that snapshot.
     pub(crate) fn select_base(series: Series, bases: &[Base], logical_time: u64) -> Option<Self> {
         let base = series.select_bases(bases).rfind(|base| base.logical_time <= logical_time);
-        let plan = Self { max_generation: series.generation, base, byte_count: 0, idempotency_start_index: 0, series };
+        let plan = Self {
+            max_generation: series.generation,
+            base,
+            has_lost_keys: false,
+            byte_count: 0,
+            idempotency_start_index: 0,
+            series,
+        };
         series.get_restorable_times(bases)?.contains(&logical_time).then_some(plan)
     }
 
@@ -143,7 +152,9 @@ impl Backup {
             let plan = series.iter().find_map(|series| GroupPlan::select_base(*series, bases, logical_time));
             let plan = plan.expect("the time is restorable in every group");
             let max_generation = series.iter().map(|series| series.generation).fold(0, u64::max);
-            groups.insert(group, GroupPlan { max_generation, ..plan });
+            let extension = &state.bases.manifest.extension;
+            let has_lost_keys = plan.base.is_some_and(|base| extension.is_base_incomplete(group, base.first_file));
+            groups.insert(group, GroupPlan { max_generation, has_lost_keys, ..plan });
             let numbers = plan.base.into_iter().flat_map(|base| base.first_file..=base.last_file);
             files.extend(numbers.map(|number| FileId { kind: ChainKind::Base, partition, number }));
         }

@@ -1,10 +1,10 @@
-# Covered by: base_is_readable_once_a_lost_range_is_trimmed_and_its_keys_are_rewritten
+# Covered by: backup_continues_after_a_trim_past_lost_records_and_reports_their_keys
 """A backup whose next entries are lost on both copies does not continue after a trim past them.
 
 Steps. The group is on nodes 0 and 1:
 1. Back up one record. Append 100 more, cause a checkpoint, corrupt it on node 0, and replace node 1.
 2. The backup must fail. Write the lost keys again, delete the backup's cursor, and trim past the loss.
-3. Back up again, and restore into a new cluster.
+3. Back up again, and restore into a new cluster. That needs --allow-lost-keys, since an idempotency key stays lost.
 
 Expected: the restored cluster has the latest value of all 101 keys. Duration: about 55 s. --control corrupts nothing.
 """
@@ -56,7 +56,10 @@ with tempfile.TemporaryDirectory() as url, StorageCluster(node_count=4) as clust
     outcome = result.stderr
     if result.returncode == 0:
         with create_run(2, 2, group_count=1) as target:
-            target.run_json_command(f"backup restore --from {url}")
+            if not IS_CONTROL:
+                refusal = target.run_command(f"backup restore --from {url}")
+                assert refusal.returncode != 0 and "--allow-lost-keys" in refusal.stderr, refusal
+            target.run_json_command(f"backup restore --from {url}{'' if IS_CONTROL else ' --allow-lost-keys'}")
             outcome = f"{target.run_command('scan --group 0').stdout.count('rewritten-')} keys"
 
 report_result("101 keys", outcome, outcome == "101 keys")

@@ -17,6 +17,7 @@ use twinlog_witness::{ProbeConfig, RecordSchedule, SchedulerConfig};
 
 use crate::{
     Fault, Simulation, Target, Violation,
+    backup::RESTORE_CLIENT_ID,
     checker::{Attempt, Contact, NodeView, OperationId},
     clock::convert_to_unix_ms,
     consumers::CONSUMER_CLIENT_ID,
@@ -397,6 +398,12 @@ impl Simulation {
             }
             Output::Replies { client_id: CONSUMER_CLIENT_ID, replies } => {
                 replies.into_iter().for_each(|reply| self.consumers.record_reply(reply))
+            }
+            Output::ReadReply { client_id: RESTORE_CLIENT_ID, call_id, reply } => {
+                self.restore_calls.record_reply(reply.build_call_reply(call_id))
+            }
+            Output::Replies { client_id: RESTORE_CLIENT_ID, replies } => {
+                replies.into_iter().for_each(|reply| self.restore_calls.record_reply(reply))
             }
             Output::ReadReply { call_id, reply, .. } => self.send_reply(key, reply.build_call_reply(call_id))?,
             Output::Replies { client_id: CHANNEL_CLIENT_ID, replies } => check_delivery_replies(&replies)?,

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Fault, FaultId, SimulationConfig, Target, Violation,
-    backup::SimulatedBackup,
+    backup::{RestoreCalls, SimulatedBackup},
     checker::Checker,
     client::Clients,
     consumers::Consumers,
@@ -45,6 +45,7 @@ pub struct Simulation {
     pub(crate) consumers: Consumers,
     pub(crate) operator: Operator,
     pub(crate) backup: Option<Box<SimulatedBackup>>,
+    pub(crate) restore_calls: RestoreCalls,
     pub(crate) checker: Checker,
     /// Every version of the metadata. A node's disk holds only the number of its version.
     pub(crate) metadata_versions: BTreeMap<u64, Arc<ClusterMetadata>>,
@@ -83,8 +84,12 @@ impl Statistics {
 impl Simulation {
     /// Formats the disks, initializes the cluster, and starts the nodes and the load.
     pub fn start(config: SimulationConfig) -> Result<Self, Violation> {
+        Self::start_at(config, Duration::ZERO)
+    }
+
+    pub(crate) fn start_at(config: SimulationConfig, now: Duration) -> Result<Self, Violation> {
         let mut simulation = Self {
-            now: Duration::ZERO,
+            now,
             random: SmallRng::seed_from_u64(config.seed),
             events: EventQueue::default(),
             nodes: (0..config.node_count).map(|_| Node::default()).collect(),
@@ -96,6 +101,7 @@ impl Simulation {
             consumers: Consumers::default(),
             operator: Operator::default(),
             backup: None,
+            restore_calls: RestoreCalls::default(),
             checker: Checker::new(config.group_count as usize),
             metadata_versions: BTreeMap::new(),
             faults: BTreeMap::new(),

@@ -43,6 +43,10 @@ pub(super) struct BasePart {
     /// The state after `items`.
     pub base: Base,
     pub items: Vec<Item>,
+    /// Set if the series has no snapshot without the base. Otherwise its log files have what damage has destroyed.
+    pub allows_lost_keys: bool,
+    /// Set if `items` lack such keys.
+    pub has_lost_keys: bool,
 }
 
 impl BasePart {
@@ -55,7 +59,7 @@ impl BasePart {
         while self.base.state_index == 0 && !budget.is_exhausted() {
             let needs_entries = self.base.last_index < self.base.target_index;
             let page = match needs_entries {
-                true => client.read_page(self.base.last_index).await?,
+                true => client.read_page(self.base.last_index, self.allows_lost_keys).await?,
                 false => client.read_state_page(0).await?,
             };
             if !self.is_same_log(&page) {
@@ -73,6 +77,7 @@ impl BasePart {
     fn accept_entries(&mut self, page: ReadEntriesReply) -> Result<Vec<Item>> {
         let last_index = page.last_index.min(self.base.target_index);
         ensure!(last_index > self.base.last_index, "its entries after {last_index} have only one copy");
+        self.has_lost_keys |= page.has_lost_keys && self.base.last_index < page.compacted_index;
         let entries = page.indexes.into_iter().zip(page.commands).take_while(|(index, _)| *index <= last_index);
         let items = entries.map(|(index, command)| {
             let logical_time = get_logical_time(&Command::verify(&command)?);

@@ -12,7 +12,7 @@ use super::file_budget::FileBudget;
 use super::progress::RoundResult;
 use crate::chain::Chain;
 use crate::item::{GroupItems, Item};
-use crate::manifest::{ChainKind, GroupManifest, Series};
+use crate::manifest::{Base, ChainKind, GroupManifest, Series};
 
 const CONCURRENT_GROUP_COUNT: usize = 4;
 
@@ -37,6 +37,8 @@ struct GroupRound<'a> {
     manifest: &'a mut GroupManifest,
     skipped_time: &'a mut u64,
     items: Vec<Item>,
+    /// The base of `items`, if those lack lost keys.
+    incomplete_base: Option<Base>,
     failure: Option<Error>,
 }
 
@@ -66,6 +68,7 @@ impl BaseWriter {
                 manifest,
                 skipped_time,
                 items: Vec::new(),
+                incomplete_base: None,
                 failure: None,
             });
         }
@@ -76,6 +79,10 @@ impl BaseWriter {
         for round in groups {
             if *is_single_run && !round.items.is_empty() {
                 *round.skipped_time = u64::MAX;
+            }
+            if let Some(base) = round.incomplete_base {
+                tracing::warn!(group = round.group, "the base lacks lost keys, so its restore needs --allow-lost-keys");
+                manifest.extension.add_incomplete_base(round.group, base.first_file);
             }
             result.has_backlog |= !round.items.is_empty();
             result.failures.extend(round.failure.map(|error| (round.group, error.context("cannot copy its base"))));
@@ -116,7 +123,7 @@ impl GroupRound<'_> {
             }
         }
         let Some(base) = self.manifest.pending_base.take_if(|base| base.state_index == 0) else { return Ok(()) };
-        let mut part = BasePart { base, items: Vec::new() };
+        let mut part = BasePart { base, items: Vec::new(), allows_lost_keys: is_required, has_lost_keys: false };
         let result = part.read_pages(&client, budget).await;
         // No retry reads lost records, and the log files have them. A base succeeds again once they are trimmed.
         if let Err(error) = &result
@@ -131,6 +138,7 @@ impl GroupRound<'_> {
             if !part.items.is_empty() {
                 part.base.last_file = file_number;
             }
+            self.incomplete_base = part.has_lost_keys.then_some(part.base);
             (self.manifest.pending_base, self.items) = (Some(part.base), part.items);
         }
         result.map(drop)

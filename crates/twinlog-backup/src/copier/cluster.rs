@@ -57,9 +57,10 @@ impl GroupClient {
         self.send_request(ReadEntriesRequest { group: self.group, after_index, ..Default::default() }).await
     }
 
-    pub async fn read_page(&self, after_index: u64) -> Result<ReadEntriesReply, Error> {
-        let max_bytes = self.page_bytes;
-        self.send_request(ReadEntriesRequest { group: self.group, after_index, max_bytes, ..Default::default() }).await
+    pub async fn read_page(&self, after_index: u64, allow_lost_keys: bool) -> Result<ReadEntriesReply, Error> {
+        let (group, max_bytes) = (self.group, self.page_bytes);
+        self.send_request(ReadEntriesRequest { group, after_index, max_bytes, allow_lost_keys, ..Default::default() })
+            .await
     }
 
     pub async fn read_state_page(&self, position: usize) -> Result<ReadEntriesReply, Error> {

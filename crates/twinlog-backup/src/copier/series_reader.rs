@@ -49,7 +49,8 @@ impl SeriesPart {
         let (mut series, mut lost_times, mut leads, mut generation_time) = (self.series, Vec::new(), Vec::new(), None);
         // The first leader after a forced recovery can fail before it logs the mark.
         let [previous_generation, generation] =
-            [page.previous_epoch, page.last_epoch].map(|epoch| epoch.map_or(1, |epoch| epoch.generation));
+            [page.previous_epoch.map(convert_epoch).or(series.last_epoch), page.last_epoch.map(convert_epoch)]
+                .map(|epoch| epoch.map_or(1, |[generation, ..]| generation));
         series.is_at_recovery |= generation > previous_generation;
         // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
         series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
@@ -151,7 +152,7 @@ impl SeriesReader {
     /// Extends `part` within `budget`. What precedes a failure is kept.
     pub async fn read_pages(&self, part: &mut SeriesPart, budget: &FileBudget) -> Result<()> {
         while part.has_backlog() && !budget.is_exhausted() {
-            let page = self.client.read_page(part.series.last_index).await?;
+            let page = self.client.read_page(part.series.last_index, false).await?;
             let is_unchanged = get_generation(&page) == part.series.generation && continues_series(&part.series, &page);
             ensure!(is_unchanged, "a forced recovery or a trim has interrupted the copy");
             part.end_index = part.end_index.min(page.protected_index);
@@ -203,4 +204,25 @@ fn continues_series(series: &Series, page: &ReadEntriesReply) -> bool {
     (get_generation(page) == series.generation || has_last_entry)
         && series.last_index <= page.commit_index
         && page.compacted_index <= series.last_index
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_state_machine::CommandEncoder;
+
+    use super::*;
+
+    #[test]
+    fn new_generation_without_a_mark_has_lost_times() {
+        let series = Series { last_index: 5, logical_time: 100, ..Series::default() };
+        let mut part = SeriesPart::new(series, ReadEntriesReply::default());
+        for (index, generations, logical_time) in [(6, [1, 1], 150), (8, [1, 7], 200), (9, [7, 7], 300)] {
+            let [previous_epoch, last_epoch] =
+                generations.map(|generation| Some(EntryEpoch { generation, ..Default::default() }));
+            let (indexes, commands) = (vec![index], vec![CommandEncoder::default().encode_seal(logical_time)]);
+            let page = ReadEntriesReply { indexes, commands, previous_epoch, last_epoch, ..Default::default() };
+            part.add_page(ReadEntriesReply { last_index: index, ..page }).unwrap();
+        }
+        assert_eq!(part.lost_times, [Range { start: 150, end: 200 }]);
+    }
 }

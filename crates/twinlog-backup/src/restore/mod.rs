@@ -34,6 +34,8 @@ pub struct RestoreOptions {
     pub group_timeout: Duration,
     /// Needed if the cluster has space only for what the backed-up trims leave.
     pub skips_disk_check: bool,
+    /// Needed if the snapshot lacks keys that both replicas had lost.
+    pub allows_lost_keys: bool,
 }
 
 /// What a finished restore has produced.

@@ -10,7 +10,7 @@ use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, RetentionPolicy};
 
 use crate::settings::has_access_list;
-use crate::{Catalog, Descriptor, RestorePlan, format_logical_time, format_time_ranges};
+use crate::{Catalog, Descriptor, GroupPlan, RestorePlan, format_logical_time, format_time_ranges};
 
 /// Segments and the key index add up to this percentage to the commands of payments.
 const STORAGE_OVERHEAD_PERCENT: u64 = 50;
@@ -40,6 +40,17 @@ pub(super) fn check_requested_time(catalog: &Catalog, logical_time: u64) -> Resu
         "the backup has no snapshot at {}: a wrong clock or a seal had moved the logical time ahead. It can restore {}",
         format_logical_time(logical_time),
         format_time_ranges(&times)
+    );
+    Ok(())
+}
+
+/// Fails if one of `groups` would answer for keys that the backed-up cluster reported as damaged.
+pub(super) fn check_lost_keys<'a>(groups: impl IntoIterator<Item = (&'a u32, &'a GroupPlan)>) -> Result<()> {
+    let groups = Vec::from_iter(groups.into_iter().filter(|(_, plan)| plan.has_lost_keys).map(|(group, _)| group));
+    ensure!(
+        groups.is_empty(),
+        "damage had destroyed entries of the groups {groups:?} before the backup had them. Their keys can be absent or \
+         outdated, and a repeat of their requests applies again. Choose an earlier time, or pass --allow-lost-keys"
     );
     Ok(())
 }
@@ -136,6 +147,15 @@ mod tests {
         let mut reset = backed_up.clone();
         reset.access_lists.values_mut().for_each(|list| *list = AccessList { removed: true, ..Default::default() });
         assert_eq!(check_access_lists(&reset, &backed_up).unwrap_err().to_string(), message);
+    }
+
+    #[test]
+    fn group_with_lost_keys_is_rejected() {
+        let plan =
+            GroupPlan::select_base(crate::manifest::Series { logical_time: 2, ..Default::default() }, &[], 1).unwrap();
+        check_lost_keys([(&0, &plan)]).unwrap();
+        let error = check_lost_keys([(&0, &plan), (&7, &GroupPlan { has_lost_keys: true, ..plan })]).unwrap_err();
+        assert!(error.to_string().contains("the groups [7]"), "{error}");
     }
 
     #[test]

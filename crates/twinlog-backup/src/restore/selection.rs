@@ -22,6 +22,9 @@ impl Backup {
             preconditions::check_requested_time(&catalog, requested_time)?;
         }
         let plan = self.select_intact_bases(target, catalog, plan, !options.skips_disk_check).await?;
+        if !options.allows_lost_keys {
+            preconditions::check_lost_keys(plan.partitions.iter().flat_map(|partition| &partition.groups))?;
+        }
         if options.until.is_some() {
             self.check_first_record(&plan).await?;
         }

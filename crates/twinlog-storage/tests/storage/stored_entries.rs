@@ -82,11 +82,11 @@ fn holding_cursor_keeps_later_entries_on_a_full_disk() {
 }
 
 #[test]
-fn base_is_readable_once_a_lost_range_is_trimmed_and_its_keys_are_rewritten() {
+fn base_is_readable_once_a_lost_range_is_trimmed() {
     let mut pair = NodePair::new(10, StorageConfig::new_for_simulation());
     pair.nodes[0].trim_group(GROUP, &mut pair.log, 10);
-    // The lost entry deletes key 3, writes key 20, and has an idempotency key that outlives the trim.
-    let records = [(format_key(3), None), (format_key(20), Some(format_value(GROUP, 11)))];
+    // The lost entry deletes key 3, replaces key 5, and has an idempotency key that outlives the trim.
+    let records = [(format_key(3), None), (format_key(5), Some(format_value(GROUP, 11)))];
     pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, Some(create_idempotent_result(b"order"))));
     pair.nodes[0].run_checkpoint();
     pair.damage_record(0, 11);
@@ -94,12 +94,10 @@ fn base_is_readable_once_a_lost_range_is_trimmed_and_its_keys_are_rewritten() {
     let (node, log) = (&mut pair.nodes[0], &mut pair.log);
     assert!(matches!(&node.storage.list_lost_offsets(GROUP)[..], [offsets] if offsets.end == 12));
     node.put_keys(GROUP, log, 30..60);
+    assert!(read_stored_entries(node, LogIndex(1)).is_err(), "the lost records are not trimmed");
     node.trim_group(GROUP, log, 12);
-    assert!(read_stored_entries(node, LogIndex(1)).is_err(), "key 20 is lost");
-    node.put_keys(GROUP, log, [20]);
-    node.run_checkpoint();
     let entries = read_stored_entries(node, LogIndex(1)).unwrap();
     let offsets =
         Vec::from_iter(entries.iter().flat_map(|entry| iterate_records(entry, 0)).map(|record| record.offset));
-    assert_eq!(offsets, Vec::from_iter((0..3).chain(4..10).chain(12..43)));
+    assert_eq!(offsets, Vec::from_iter([0, 1, 2, 4].into_iter().chain(6..10).chain(12..42)));
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod replay;
+mod restore;
 mod script;
 mod store;
 
@@ -20,6 +21,7 @@ use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
 };
 
+pub(crate) use self::restore::{RESTORE_CLIENT_ID, RestoreCalls};
 use self::{check::BackupCheck, store::FaultyStore};
 use crate::clock::convert_to_unix_ms;
 use crate::{Simulation, Target, Violation, checker::OperationId, config::choose, event::Event, violation::violation};
@@ -196,8 +198,12 @@ impl Simulation {
             }
             state.start_or_kill_copiers();
             if state.random.random_ratio(1, 500) {
-                let mut check =
-                    BackupCheck { backup: &state.backup, checker: &self.checker, statistics: &mut self.statistics };
+                let mut check = BackupCheck {
+                    backup: &state.backup,
+                    checker: &self.checker,
+                    allows_lost_records: self.config.allows_lost_records,
+                    statistics: &mut self.statistics,
+                };
                 state
                     .runtime
                     .block_on(check.check_snapshots(&mut state.restorable_times, &mut state.random))
@@ -270,7 +276,8 @@ impl Simulation {
         self.backup.as_ref().expect("a backup is never removed").runtime.block_on(task).map_err(convert_error)
     }
 
-    /// Like [`Self::finish`], and requires that a single run then succeeds, and that its snapshot has everything.
+    /// Like [`Self::finish`], and requires that a single run then succeeds, that its snapshot has everything, and
+    /// that a new cluster can be restored from the backup.
     pub fn finish_with_backup(&mut self) -> Result<(), Violation> {
         self.end_backup_faults()?;
         self.finish()?;
@@ -286,8 +293,14 @@ impl Simulation {
             }
             result => result.map_err(convert_error)?,
         };
-        let state = self.backup.as_ref().expect("a backup is never removed");
-        let mut check = BackupCheck { backup: &state.backup, checker: &self.checker, statistics: &mut self.statistics };
-        state.runtime.block_on(check.check_completeness(&offsets)).map_err(convert_error)
+        let state = self.backup.as_mut().expect("a backup is never removed");
+        let mut check = BackupCheck {
+            backup: &state.backup,
+            checker: &self.checker,
+            allows_lost_records: self.config.allows_lost_records,
+            statistics: &mut self.statistics,
+        };
+        let restore = state.runtime.block_on(check.check_completeness(&offsets, &mut state.random));
+        restore.map_err(convert_error)?.run_in_new_cluster(self)
     }
 }

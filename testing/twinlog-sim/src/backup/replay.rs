@@ -100,6 +100,17 @@ impl ReplayedGroup {
         &self.state
     }
 
+    pub fn iterate_retained_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.range(self.state.get_start_offset()..).map(|(_, record)| record)
+    }
+
+    /// Returns each key that a client has written, and its record unless it is deleted.
+    pub fn list_client_keys(&self) -> BTreeMap<&Bytes, Option<&Record>> {
+        let records = self.records.values().filter(|record| !record.key.is_empty() && !record.attributes.is_system);
+        let start_offset = self.state.get_start_offset();
+        records.map(|record| (&record.key, (!record.deletes_key(start_offset)).then_some(record))).collect()
+    }
+
     /// Returns the state with constants as its indexes and as the time of its last trim, which a restore does not keep.
     fn normalize_state(&self) -> AppliedState {
         let (mut state, part) = (AppliedState::default(), &self.state.encode());
@@ -136,7 +147,8 @@ impl ReplayedGroup {
     }
 
     /// Names the first difference of this restored group from `expected`. It may remember expired idempotency keys.
-    pub fn find_difference(&self, expected: &Self) -> Option<&'static str> {
+    /// With `has_lost_keys`, the operator has accepted that trimmed keys are missing.
+    pub fn find_difference(&self, expected: &Self, has_lost_keys: bool) -> Option<&'static str> {
         let (state, expected_state) = (self.normalize_state(), expected.normalize_state());
         let start_offset = self.state.get_start_offset();
         let checks = [
@@ -148,8 +160,8 @@ impl ReplayedGroup {
             ("forgotten producers", state.get_forgotten_attempt_ms() == expected_state.get_forgotten_attempt_ms()),
             ("expired producers", state.get_expired_producer_count() == expected_state.get_expired_producer_count()),
             ("records", self.records.range(start_offset..).eq(expected.records.range(start_offset..))),
-            ("live keys", self.list_live_keys() == expected.list_live_keys()),
-            ("missing idempotency keys", expected.has_bindings_in(self)),
+            ("live keys", has_lost_keys || self.list_live_keys() == expected.list_live_keys()),
+            ("missing idempotency keys", has_lost_keys || expected.has_bindings_in(self)),
             ("later idempotency keys", self.bindings.keys().all(|key| expected.bindings.contains_key(key))),
         ];
         checks.into_iter().find(|(_, is_equal)| !is_equal).map(|(name, _)| name)

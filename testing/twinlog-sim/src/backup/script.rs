@@ -3,7 +3,7 @@
 use twinlog_backup::Catalog;
 use twinlog_state_machine::AppliedState;
 
-use super::{BackupCheck, SimulatedBackup, convert_error};
+use super::{BackupCheck, SimulatedBackup, convert_error, replay::ReplayedGroup};
 use crate::{Simulation, Violation, clock::convert_to_unix_ms};
 
 impl Simulation {
@@ -41,9 +41,16 @@ impl Simulation {
         let catalog = self.load_backup_catalog()?;
         let latest_time = catalog.get_restorable_times().last().map_or(0, |range| *range.end());
         let SimulatedBackup { runtime, backup, .. } = self.backup.as_deref().expect("the backup has started");
-        let mut check = BackupCheck { backup, checker: &self.checker, statistics: &mut self.statistics };
+        let mut check = BackupCheck {
+            backup,
+            checker: &self.checker,
+            allows_lost_records: self.config.allows_lost_records,
+            statistics: &mut self.statistics,
+        };
         let snapshot = check.check_snapshot(&catalog, logical_time.unwrap_or(latest_time), logical_time.is_none());
-        Ok(runtime.block_on(snapshot).map_err(convert_error)?.iter().map(|group| group.get_state().clone()).collect())
+        let groups = runtime.block_on(snapshot).map_err(convert_error)?.groups;
+        let restore_group = |(backup, _): &_| Ok(ReplayedGroup::from_backup(backup)?.get_state().clone());
+        groups.iter().map(restore_group).collect::<anyhow::Result<_>>().map_err(convert_error)
     }
 
     fn get_backup(&self) -> &SimulatedBackup {

@@ -205,7 +205,9 @@ impl GroupModel {
         );
         for (id, entry) in new_entries.into_iter().rev() {
             history.entry_ids.push(id);
-            if let EntryPayload::Command(bytes) = &entry.payload {
+            if let EntryPayload::Command(bytes) = &entry.payload
+                && self.checks_commands
+            {
                 let command = Command::verify(bytes).map_err(|error| violation!(CommitOrder, "{id:?}: {error}"))?;
                 // From format version 6 on, the time marks name these timestamps.
                 let max_timestamp_ms = convert_to_unix_ms(self.proposals[&id].append_time) + MIN_STEP_BACK_MS;
@@ -243,7 +245,7 @@ impl GroupModel {
 
     fn check_applied_state(&self, entry_id: EntryId, log: &GroupLog) -> Result<(), Violation> {
         let next_offset = log.get_state().get_next_offset();
-        for history in self.histories.values().filter(|history| history.contains(entry_id)) {
+        for history in self.histories.values().filter(|history| self.checks_commands && history.contains(entry_id)) {
             let is_next_applied = history.append_indexes.get(&next_offset).map(|index| *index <= entry_id.index);
             let last_index = history.append_indexes.range(..next_offset).next_back().map(|(_, index)| *index);
             require!(

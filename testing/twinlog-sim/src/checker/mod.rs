@@ -50,6 +50,8 @@ struct GroupModel {
     retained_tail_ends: BTreeMap<(NodeId, TailId), LogIndex>,
     /// The generations that an operator has requested (R12) are those up to this one.
     max_allowed_generation: Generation,
+    /// False in a restored group, whose commands are the outcomes of another cluster's requests.
+    checks_commands: bool,
 }
 
 struct Proposal {
@@ -113,6 +115,7 @@ impl Checker {
             durable_tail_ends: BTreeMap::new(),
             retained_tail_ends: BTreeMap::new(),
             max_allowed_generation: Generation(1),
+            checks_commands: true,
         };
         Self {
             groups: (0..group_count).map(create_group).collect(),
@@ -120,6 +123,11 @@ impl Checker {
             acknowledged_offsets: BTreeMap::new(),
             ledger: Default::default(),
         }
+    }
+
+    /// Limits the checks of commits to their order and their copies.
+    pub fn ignore_commands(&mut self) {
+        self.groups.iter_mut().for_each(|group| group.checks_commands = false);
     }
 
     /// Returns the newest generation in which the group has committed, and its history.

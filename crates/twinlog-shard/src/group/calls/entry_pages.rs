@@ -28,6 +28,11 @@ impl Group {
         }
         let (first_index, max_bytes) =
             (LogIndex(request.after_index + 1), MAX_PAGE_BYTES.min(request.max_bytes as usize));
+        if reply.has_lost_keys && first_index.0 <= reply.compacted_index && !request.allow_lost_keys {
+            let offsets = context.storage.list_lost_offsets(self.id).into_iter().next().unwrap_or_default();
+            let error = convert_storage_error(StorageError::Lost { group_id: self.id, offsets });
+            return context.refuse_call(caller, api::Error { header: reply.header, ..error });
+        }
         let call = Call { caller, request: reply };
         match context.storage.read_stored_entries(self.id, first_index, max_bytes) {
             Ok(Lookup::Pending(read_id)) => context.calls.add_disk_read(read_id, self.id, DiskRead::Entries(call)),
@@ -58,6 +63,7 @@ impl Group {
             logical_time: log.get_state().get_logical_time(),
             min_snapshot_time: self.leader_state.as_ref().map_or(0, |leader| leader.state.get_min_snapshot_time()),
             unix_ms: context.clock.estimate_unix_ms(context.now),
+            has_lost_keys: context.storage.get_lost_entries(self.id).is_some(),
             ..Default::default()
         })
     }
@@ -72,6 +78,11 @@ impl Group {
         // Only a description from after the read covers each compaction that the read has seen.
         let mut reply = self.describe_log(context, LogIndex(before.last_index));
         let [old_term, term] = [&before, &reply].map(|page| page.header.map(|header| (header.generation, header.term)));
+        if reply.has_lost_keys && !before.has_lost_keys {
+            let error = self.create_leader_error(context, ErrorCode::Unavailable, "has lost entries during a read of");
+            return context.refuse_call(caller, error);
+        }
+        reply.has_lost_keys |= before.has_lost_keys;
         if old_term != term || !self.replica.is_leader() {
             let error = self.create_leader_error(context, ErrorCode::Unavailable, "has changed its term in");
             return context.refuse_call(caller, error);

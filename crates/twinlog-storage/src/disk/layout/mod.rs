@@ -189,7 +189,7 @@ impl Layout {
         }
     }
 
-    /// Fails before a lost range, unless compaction has passed it, and would have kept none of its records.
+    /// Fails before a lost range, unless compaction has passed it. The entries then lack its keys.
     pub fn read_entries(
         &self,
         disk: &Disk,
@@ -197,17 +197,15 @@ impl Layout {
         max_bytes: usize,
     ) -> Result<Vec<Entry>, ReadFailure> {
         let has_losses = first_index <= self.compacted_index && !self.losses.is_empty();
-        let range = self.losses.find_range_from_index(first_index);
-        if (has_losses || range.is_some()) && !self.losses.has_only_obsolete_records(self.compacted_index) {
-            let offsets = range.or(self.losses.get_ranges().first()).map(|range| range.offsets.clone());
-            return Err(LostOffsets(offsets.unwrap_or_default()).into());
+        if let Some(range) = self.losses.find_range_from_index(first_index.max(self.compacted_index.get_next())) {
+            return Err(LostOffsets(range.offsets.clone()).into());
         }
         let (mut entries, mut encoder) = (Vec::new(), CommandEncoder::default());
         let mut collector = EntryCollector::new(&mut entries, max_bytes);
         let scan = Scan { expected_bytes: max_bytes as u64, ..Scan::new_from_index(first_index) };
         scan.visit_entries::<ReadError>(disk, &self.segments, |entry| {
             let is_affected = has_losses && entry.index <= self.compacted_index;
-            let entry = if is_affected { self.losses.omit_deleted_records(entry, &mut encoder) } else { Some(entry) };
+            let entry = if is_affected { self.losses.omit_replaced_records(entry, &mut encoder) } else { Some(entry) };
             Ok(entry.map_or(ControlFlow::Continue(()), |entry| collector.push_entry(&entry)))
         })?;
         Ok(entries)

@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Start although the disks cannot hold every backed-up record, because the backed-up trims free enough
     #[arg(long)]
     skip_disk_check: bool,
+    /// Restore a snapshot that lacks the keys which damage had destroyed on both replicas
+    #[arg(long)]
+    allow_lost_keys: bool,
     #[command(flatten)]
     store: StoreArguments,
     #[command(flatten)]
@@ -55,7 +58,7 @@ struct Report {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from, until, timeout, skip_disk_check, store, output, cluster } = arguments;
+    let Arguments { from, until, timeout, skip_disk_check, allow_lost_keys, store, output, cluster } = arguments;
     let (start_time, progress) = (Instant::now(), Arc::<RestoreProgress>::default());
     let (backup, client) = (store.open_backup(&from).await?, cluster.connect_client(CONNECT_TIMEOUT).await?);
     if !client.get_metadata().created_for_restore {
@@ -64,7 +67,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
              as an empty ledger, and declines the retry of a paid transfer"
         );
     }
-    let options = RestoreOptions { until, group_timeout: timeout, skips_disk_check: skip_disk_check };
+    let options = RestoreOptions {
+        until,
+        group_timeout: timeout,
+        skips_disk_check: skip_disk_check,
+        allows_lost_keys: allow_lost_keys,
+    };
     let summary = tokio::select! {
         result = backup.restore_cluster(&client, options, progress.clone()) => result?,
         never = print_progress(&progress) => match never {},

@@ -64,7 +64,12 @@ async fn restore_has_only_the_surviving_history_and_continues_its_repair() {
     let client = cluster.connect_client().await;
     assert_failure(backup.start_restore(&cluster, &["--until", &outage_time]), "has no snapshot at").await;
     // The library leaves the state of a command that is killed before its first correction.
-    let options = RestoreOptions { until: None, group_timeout: CONDITION_TIMEOUT, skips_disk_check: false };
+    let options = RestoreOptions {
+        until: None,
+        group_timeout: CONDITION_TIMEOUT,
+        skips_disk_check: false,
+        allows_lost_keys: false,
+    };
     let stored_backup = Backup::open(BackupStore::open(&backup.url, Default::default()).unwrap()).await.unwrap();
     stored_backup.restore_cluster(&client, options, Default::default()).await.unwrap();
     for (group, expected) in client.read_snapshot("").await.unwrap().groups.iter().zip(&expected_snapshot.groups) {

@@ -163,7 +163,9 @@ fn times_that_a_clock_jump_has_skipped_cannot_be_selected() -> TestResult {
         append_record(&mut simulation)?;
         let later_time = take_quiet_time(&mut simulation)?;
         simulation.run_backup_once()?;
-        let ranges = simulation.load_backup_catalog()?.get_selectable_times();
+        let catalog = simulation.load_backup_catalog()?;
+        let ranges = catalog.get_selectable_times();
+        assert_eq!(ranges.last().unwrap().end(), catalog.get_restorable_times().last().unwrap().end());
         let are_selectable = [earlier_time, jump_time, later_time].map(|time| contains_time(ranges.clone(), time));
         assert_eq!(are_selectable, [true, false, false], "runs_during_jump is {runs_during_jump}");
         simulation.restore_states(None)?;
@@ -198,5 +200,32 @@ fn running_backup_undoes_a_late_rewind_of_its_cursor() -> TestResult {
     simulation.run_for(SECOND * 5)?;
     simulation.trim_all_groups()?;
     assert!(simulation.get_start_offset(0) > 0, "the cursor still holds every record");
+    Ok(())
+}
+
+#[test]
+fn backup_continues_after_a_trim_past_lost_records_and_reports_their_keys() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig {
+        has_client_trims: false,
+        cold_key_count: 3000,
+        ..SimulationConfig::new(1, 2, 1)
+    })?;
+    simulation.allow_lost_records();
+    simulation.run_backup_once()?;
+    let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_B });
+    simulation.run_for(SECOND * 5)?;
+    for _ in 0..20 {
+        simulation.start_fault(Fault::FlipBit { node_id: NODE_A, file_name_part: ".data" });
+    }
+    simulation.end_fault(wipe);
+    simulation.set_request_rate(0.0);
+    wait_until_paired(&mut simulation)?;
+    let violation = simulation.run_backup_once().expect_err("the backup lacks no lost record");
+    assert!(violation.message.contains("damage has destroyed"), "{violation}");
+    simulation.release_backup_cursors()?;
+    simulation.trim_all_groups()?;
+    simulation.run_backup_once()?;
+    simulation.restore_states(None)?;
+    assert_eq!(simulation.take_statistics().get_count("backup_restored_lost_keys"), 1);
     Ok(())
 }

@@ -233,21 +233,13 @@ impl Losses {
         self.ranges.iter().find(has_keys).map(LostRange::describe).or_else(find_unconfirmed)
     }
 
-    /// Returns whether every range is compacted up to `compacted_index`, and none has the latest record of a key.
-    pub(super) fn has_only_obsolete_records(&self, compacted_index: LogIndex) -> bool {
-        let trim_point = TrimPoint { start_offset: u64::MAX, ..TrimPoint::default() };
-        self.get_last_index() <= compacted_index
-            && !self.has_unknown_rows()
-            && self.find_lost_keys(trim_point).is_none()
-    }
-
-    /// Returns `entry` without the records that a lost tombstone, or a lost record that has expired, deletes.
-    pub(super) fn omit_deleted_records(&self, entry: Entry, encoder: &mut CommandEncoder) -> Option<Entry> {
-        let is_deleted = |record: &Record| {
+    /// Returns `entry` without the records that a lost record or tombstone is known to replace.
+    pub(super) fn omit_replaced_records(&self, entry: Entry, encoder: &mut CommandEncoder) -> Option<Entry> {
+        let is_replaced = |record: &Record| {
             let key = self.hash_key(record.get_index_key());
             self.iterate_rows(&key).any(|row| row.get_target().get_offset() > Some(record.offset))
         };
-        let offsets = Vec::from_iter(iterate_records(&entry, 0).filter(is_deleted).map(|record| record.offset));
+        let offsets = Vec::from_iter(iterate_records(&entry, 0).filter(is_replaced).map(|record| record.offset));
         if offsets.is_empty() {
             return Some(entry);
         }
