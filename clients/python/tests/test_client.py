@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 from local_cluster import ENDPOINTS, OPTIONS, run_local_command, start_cluster
-from twinlog_client import AppendReply, AsyncClient, Client, Condition, NewRecord, TwinlogError
+from twinlog_client import AppendReply, AsyncClient, Client, Condition, NewRecord, ReadReply, TwinlogError
 from twinlog_client._native import CompletionQueue, Request
 
 GREENLET_PROGRAM = """
@@ -167,6 +167,21 @@ class ClientTest(unittest.TestCase):
                 self.assertEqual((await anext(subscription)).records[0].offset, start_offset + 2)
 
         asyncio.run(check_subscription())
+
+    def test_reply_of_an_interrupted_event_loop_is_repeated_while_its_task_exists(self) -> None:
+        async def receive_reply(tasks: list[object]) -> ReadReply:
+            tasks.append(asyncio.current_task())
+            return await anext(subscription)
+
+        client = asyncio.run(AsyncClient.connect(ENDPOINTS, **OPTIONS))
+        self.addCleanup(client.close)
+        start_offset = self.client.append([NewRecord.put("", "")], group=11).first_offset
+        subscription = client.subscribe(11, start_offset)
+        tasks: list[object] = []  # Like the traceback of a KeyboardInterrupt, this keeps the task and its result.
+        asyncio.run(receive_reply(tasks))
+        self.client.append([NewRecord.put("", "")], group=11)
+        stored_replies = [asyncio.run(receive_reply([])) for _ in range(2)]
+        self.assertEqual([reply.records[0].offset for reply in stored_replies], [start_offset, start_offset + 1])
 
     def test_skipped_reply_is_not_repeated(self) -> None:
         self.client.append([NewRecord.put("key", "")], group=11)

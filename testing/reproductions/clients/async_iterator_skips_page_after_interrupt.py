@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """Ctrl-C during the wait of an `AsyncClient` iterator can drop a page, and the iterator continues behind it.
 
 Steps, with default settings and no fault:

@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """`Client.close` of the Java client fails a pending `commitPositions` with NotApplied, although the cursor moves.
 
 Steps:

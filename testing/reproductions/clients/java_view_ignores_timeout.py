@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """`Client.withTimeout` of the Java client has no effect on four methods.
 
 Steps:

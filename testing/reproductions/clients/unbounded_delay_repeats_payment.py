@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: append_with_an_idempotency_key_is_refused_after_a_pause_beyond_any_timeout
 """A paused node forwards a payment long after its timeout and after its key has expired, so the payment applies twice.
 
 Steps, on 4 nodes with 1 group and an idempotency window of 5 s, which scales the case down:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: client_adopts_the_metadata_that_its_subscription_has_fetched
 """A client whose consumer follows the replacement of all nodes cannot make any other call afterwards.
 
 Steps, with 2 nodes and default settings:

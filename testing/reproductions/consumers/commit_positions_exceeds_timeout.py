@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: unavailable_groups_neither_extend_the_timeout_nor_exclude_others
 """`commit_positions` takes one whole timeout for every 256 unavailable groups.
 
 Steps, with 2 nodes, 2,048 groups and a client whose timeout is 2 s:

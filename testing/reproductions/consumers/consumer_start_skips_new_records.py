@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: late_status_does_not_skip_the_records_since_the_start
 """A running `tail --all` skips records that are appended after its start, if their group was unavailable at that time.
 
 Steps, with 4 nodes, 16 groups and default settings:

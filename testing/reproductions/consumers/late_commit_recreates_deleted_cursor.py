@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: cursor_change_without_a_version_is_refused_after_a_pause_beyond_its_timeout
 """A late commit of a stopped consumer recreates its deleted holding cursor, which then blocks every trim.
 
 Steps, on 4 nodes with 1 group and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: late_attempt_undoes_no_later_call
 """A late attempt of an acknowledged commit must not undo a later rewind.
 
 Steps, on 2 nodes with default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: late_attempt_undoes_no_later_call
 """A late attempt of an acknowledged deletion must not delete a cursor that was created afterwards.
 
 Steps, on 2 nodes with default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: change_of_several_groups_is_not_applied_only_if_none_has_changed
 """An error of `commit_positions` may say "not applied" only if no cursor has moved.
 
 Steps, on 4 nodes with 4 groups and default settings:

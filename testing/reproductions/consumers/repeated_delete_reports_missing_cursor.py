@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: repeated_deletion_reports_that_the_cursor_existed
 """`delete_cursor` must return true if the cursor existed at the call, also after a retry of the client.
 
 Steps, on 2 nodes with default settings:

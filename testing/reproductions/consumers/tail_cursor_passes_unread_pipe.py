@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: tail_commits_no_record_that_remains_in_its_pipe
 """After an interruption of `twinlog tail --cursor NAME | PROGRAM`, the next run must skip no record.
 
 Steps, with default settings and no fault of the cluster:

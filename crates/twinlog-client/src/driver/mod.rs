@@ -76,14 +76,23 @@ impl Driver {
         self.metadata_requested.notify_one();
     }
 
-    /// Starts a driver for the same cluster on the same runtime, with connections of its own.
+    /// Starts a driver for the same cluster on the same runtime, with connections of its own. They share metadata.
     pub fn start_copy(self: &Arc<Self>) -> Arc<Self> {
         let _guard = self.runtime.enter();
-        Self::start(
-            self.update_dispatcher(|dispatcher| dispatcher.get_metadata()),
-            self.endpoints.clone(),
-            self.config.clone(),
-        )
+        let metadata = self.update_dispatcher(|dispatcher| dispatcher.get_metadata());
+        let copy = Self::start(metadata, self.endpoints.clone(), self.config.clone());
+        self.spawn_task(self.clone().forward_metadata(copy.clone()));
+        copy.spawn_task(copy.clone().forward_metadata(self.clone()));
+        copy
+    }
+
+    async fn forward_metadata(self: Arc<Self>, recipient: Arc<Self>) {
+        let mut changes = self.metadata_changed.subscribe();
+        changes.mark_changed();
+        while changes.changed().await.is_ok() {
+            let metadata = self.update_dispatcher(|dispatcher| dispatcher.get_metadata());
+            recipient.update_dispatcher(|dispatcher| dispatcher.update_metadata(metadata));
+        }
     }
 
     /// Submits a call. The permits return to `capacity` when it completes.

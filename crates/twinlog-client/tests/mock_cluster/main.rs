@@ -126,6 +126,22 @@ async fn client_follows_the_leader_to_a_node_that_was_added_later() {
 }
 
 #[tokio::test]
+async fn client_adopts_the_metadata_that_its_subscription_has_fetched() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.connect_client(ClientConfig { hedge_delay: LONG_TIMEOUT, ..create_config() }).await;
+    append_numbers(&client, 0..1).await;
+    cluster.add_node().await;
+    cluster.lock_state().leader_node_id = 2;
+    client.subscribe(SubscribeRequest::default()).receive_records().await.unwrap().unwrap();
+    let wait_for_new_node = async {
+        while client.get_metadata().nodes.len() < 3 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, wait_for_new_node).await.unwrap();
+}
+
+#[tokio::test]
 async fn subscription_crosses_a_silent_failover_and_ends_at_a_new_generation() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect_client(create_config()).await;
