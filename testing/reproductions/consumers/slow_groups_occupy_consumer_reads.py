@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: reads_at_a_slow_leader_do_not_delay_a_group_of_another
 """Groups on one slow disk occupy all reads of a consumer, so a healthy group's backlog is not delivered.
 
 Steps, with 2 nodes, 40 groups and `storage.checkpoint_mb=1`, which moves records to the data files sooner:

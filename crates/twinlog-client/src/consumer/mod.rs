@@ -5,6 +5,7 @@
 //! Only these two linearizable calls can end the consumer with an error.
 
 mod feed;
+mod read_queue;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use twinlog_proto::limits::{DEFAULT_READ_BYTES, MAX_FETCH_BYTES, MAX_READ_RECORD
 use twinlog_proto::v1::{FetchReply, FetchRequest};
 
 use self::feed::{Feed, FetchId};
+use self::read_queue::ReadQueue;
 use crate::{
     CallResult, ClusterMetadata, ConsumeRequest, Error, ErrorCode, GroupPosition, ListCursorsReply, ListCursorsRequest,
     ReadReply, ReadRequest, Request,
@@ -86,9 +88,7 @@ pub struct ConsumerState {
     given_positions: HashMap<u32, GroupPosition>,
     groups: HashMap<u32, GroupState>,
     failures: BTreeMap<u32, Error>,
-    /// The groups that wait for a `Read`.
-    read_queue: VecDeque<u32>,
-    unused_read_count: usize,
+    read_queue: ReadQueue,
     read_timeout: Duration,
     feeds: BTreeMap<u32, Feed>,
     changed_node_ids: BTreeSet<u32>,
@@ -116,8 +116,7 @@ impl ConsumerState {
             given_positions: request.positions.iter().map(|position| (position.group, *position)).collect(),
             groups: groups.iter().map(|group| (*group, GroupState::default())).collect(),
             failures: BTreeMap::new(),
-            read_queue: VecDeque::new(),
-            unused_read_count: max_concurrent_reads,
+            read_queue: ReadQueue::new(max_concurrent_reads),
             read_timeout: MIN_READ_TIMEOUT,
             feeds: BTreeMap::new(),
             changed_node_ids: BTreeSet::new(),
@@ -154,10 +153,7 @@ impl ConsumerState {
 
     /// Returns the calls that the results so far have made due.
     pub fn take_calls(&mut self) -> Vec<ConsumerCall> {
-        while self.unused_read_count > 0
-            && let Some(group) = self.read_queue.pop_front()
-        {
-            self.unused_read_count -= 1;
+        while let Some(group) = self.read_queue.start_read() {
             let GroupPosition { offset: from_offset, generation, .. } = self.groups[&group].position;
             // Neither this limit nor the default of `max_bytes` cuts an append.
             let max_records = MAX_READ_RECORDS as u32 / 4;
@@ -201,7 +197,7 @@ impl ConsumerState {
             }
             CallId::Status { group } => (group, result.try_into().and_then(|reply| self.handle_status(group, reply))),
             CallId::Page { group } => {
-                self.unused_read_count += 1;
+                self.read_queue.finish_read(group);
                 (group, result.try_into().map(|page| self.handle_read_page(group, page)))
             }
         };
@@ -220,7 +216,7 @@ impl ConsumerState {
             if id == (CallId::Page { group }) && error.code() == ErrorCode::DeadlineExceeded {
                 self.read_timeout = (state.read_timeout * 2).clamp(self.read_timeout, MAX_READ_TIMEOUT);
                 // The queued groups may be unavailable too, and each would then occupy a read until its timeout.
-                let queued_groups = std::mem::take(&mut self.read_queue);
+                let queued_groups = self.read_queue.take_queued_groups();
                 self.request_statuses(queued_groups);
             }
             self.failures.insert(group, error);
@@ -301,7 +297,7 @@ impl ConsumerState {
         self.groups.entry(group).or_default().position = position;
         let is_time_search = matches!(self.groups[&group].initial_end, InitialEnd::AtTime(_));
         if required_position.is_none() && (position.offset < end_offset || is_time_search) {
-            self.read_queue.push_back(group);
+            self.read_queue.queue_read(group, header.unwrap_or_default().leader_node_id);
             return Ok(());
         }
         let next_offset = position.offset;
@@ -344,7 +340,7 @@ impl ConsumerState {
         self.read_timeout = MIN_READ_TIMEOUT.max(self.read_timeout - self.read_timeout / 256);
         let leader_node_id = page.header.unwrap_or_default().leader_node_id;
         if self.queue_page(page) {
-            self.read_queue.push_back(group);
+            self.read_queue.queue_read(group, leader_node_id);
         } else {
             self.watch_group(group, leader_node_id, false);
         }
@@ -372,7 +368,7 @@ impl ConsumerState {
             return;
         }
         if has_more {
-            self.read_queue.push_back(group);
+            self.read_queue.queue_read(group, leader_node_id);
         } else {
             self.request_status(group, RETRY_DELAY.max(POLL_SPACING * self.groups.len() as u32));
         }
@@ -392,7 +388,7 @@ impl ConsumerState {
             self.queue_page(page);
         }
         self.request_statuses(lost_groups);
-        self.read_queue.extend(lagging_groups);
+        lagging_groups.into_iter().for_each(|group| self.read_queue.queue_read(group, id.node_id));
     }
 }
 

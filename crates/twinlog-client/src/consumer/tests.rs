@@ -81,3 +81,20 @@ fn failed_first_read_keeps_the_start_until_a_trim_passes_new_records() {
     }
     assert_eq!(report_offsets(&mut state, 51..1050).unwrap_err().code(), ErrorCode::OffsetOutOfRange);
 }
+
+#[test]
+fn reads_at_a_slow_leader_do_not_delay_a_group_of_another() {
+    let metadata = ClusterMetadata { groups: vec![Default::default(); 21], ..Default::default() };
+    let mut state = ConsumerState::new(ConsumeRequest::default(), &metadata, 4, 0).unwrap();
+    (0..20).for_each(|group| answer_status(&mut state, group));
+    state.take_calls();
+    let header = Some(ReplyHeader { group: 20, generation: 1, leader_node_id: 1, ..Default::default() });
+    let status = ListCursorsReply { header, end_offset: 100, ..Default::default() };
+    state.handle_result(CallId::Status { group: 20 }, CallResult::ListCursors(status.into())).unwrap();
+    for next_offset in 1..10 {
+        let id = CallId::Page { group: 20 };
+        assert_eq!(Vec::from_iter(state.take_calls().iter().map(|call| call.id)), [id]);
+        let page = ReadReply { header, next_offset, end_offset: 100, ..Default::default() };
+        state.handle_result(id, CallResult::Read(page)).unwrap();
+    }
+}
