@@ -201,13 +201,14 @@ async fn records_stamped_91_days_in_the_past_stay_for_90_days() {
     test.wait_until_node_0_leads_a_pair().await;
     test.assert_nothing_is_trimmed().await;
 
-    // Two racks that agree are right, so this is the passing of time.
-    (0..2).for_each(|node_id| test.set_clock(node_id, 89 * DAY_S));
-    let expected_ms = read_true_time_ms() + 88 * DAY_S as u64 * 1000;
+    // A step of both racks enters the timestamps, and is no age either.
+    (0..2).for_each(|node_id| test.set_clock(node_id, 91 * DAY_S));
+    let expected_ms = read_true_time_ms() + 90 * DAY_S as u64 * 1000;
     let has_jumped = async || test.stamp_record().await > expected_ms;
     wait_until("the confirmed time to jump", CONDITION_TIMEOUT, has_jumped).await.unwrap();
     test.assert_nothing_is_trimmed().await;
-    (0..2).for_each(|node_id| test.set_clock(node_id, 91 * DAY_S));
+    let output = test.cluster.run_command(&["cluster", "retention", "--retention-age", "3s", "--yes"]);
+    assert!(output.status.success(), "{output:?}");
     test.wait_until_trimmed(offset).await;
 }
 

@@ -1,7 +1,7 @@
 //! Loses a cluster under a load of transfers and holds, and restores it from a directory or from MinIO.
 
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use twinlog_client::{
@@ -110,6 +110,7 @@ async fn lost_ledger_is_restored_from_minio() {
 }
 
 async fn rehearse_restore([backup, second_backup]: [TestBackup; 2]) {
+    let start_time = Instant::now();
     let cluster = TestCluster::start(4, GROUP_COUNT).await;
     let (client, outcomes) = (cluster.connect_client().await, RefCell::new(Vec::new()));
     let wait_for_transfers = async |count| {
@@ -183,6 +184,12 @@ async fn rehearse_restore([backup, second_backup]: [TestBackup; 2]) {
     let client = cluster.connect_client().await;
     assert_repeats(&client, &outcomes).await;
     for (group, expected) in wait_until_settled(&client).await.groups.iter().zip(&expected_snapshot.groups) {
-        assert_eq!((&group.records, &group.holds), (&expected.records, &expected.holds));
+        assert_eq!((&group.records, group.holds.len()), (&expected.records, expected.holds.len()));
+        // Each of the two outages extends the holds.
+        let max_extension_ms = 2 * start_time.elapsed().as_millis() as u64;
+        for (hold, expected) in group.holds.iter().zip(&expected.holds) {
+            let deadline_ms = hold.deadline_ms.clamp(expected.deadline_ms, expected.deadline_ms + max_extension_ms);
+            assert_eq!(*hold, twinlog_proto::v1::Hold { deadline_ms, ..expected.clone() });
+        }
     }
 }
