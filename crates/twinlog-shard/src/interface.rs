@@ -101,6 +101,8 @@ pub enum Input {
     WitnessTime {
         unix_ms: u64,
     },
+    /// The witness has answered, but has not told its time.
+    WitnessTimeMissing,
     /// Answered by one [`Output::AdminReply`].
     Admin {
         request_id: u64,

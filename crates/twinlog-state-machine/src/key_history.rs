@@ -123,8 +123,9 @@ fn build_change(command: &Bytes, offset: u64) -> api::Change {
     let previous = records.next_if(|record| record.offset < offset);
     let record = api::Record::from(records.next().expect("the command has a record at the offset"));
     let mut change = api::Change::default();
-    if record.delta.is_some() && record.source_group.is_none() {
-        let previous = previous.filter(|record| record.attributes.is_system).map(api::Record::from);
+    // The records of a request precede those of its transfer, so a tombstone after a system record is that of a hold.
+    let previous = previous.filter(|record| record.attributes.is_system).map(api::Record::from);
+    if (record.delta.is_some() && record.source_group.is_none()) || (record.tombstone && previous.is_some()) {
         match previous.and_then(|record| record.system?.row) {
             Some(Row::ClosedHold(hold)) => change.closed_hold = Some(hold),
             Some(Row::ExpiredHold(hold)) => change.expired_hold = Some(hold),

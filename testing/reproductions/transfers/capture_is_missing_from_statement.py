@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: statement_of_a_closed_account_has_the_ends_of_its_holds
 """The statement of a closed account shows a hold, but neither its capture nor its payee.
 
 Steps, on 2 nodes with 1 group and default settings:

@@ -104,6 +104,7 @@ impl Shard {
             Input::Metadata(metadata) => self.handle_metadata(metadata),
             Input::Admin { request_id, request } => self.handle_admin_request(request_id, request),
             Input::MetadataPolled(status) => self.maintenance.metadata_poll = status,
+            Input::WitnessTimeMissing => self.context.clock.record_missing_store_time(),
             Input::WitnessTime { unix_ms } => self.context.clock.record_store_time(now, unix_ms),
             Input::BeginShutdown => self.begin_shutdown(),
         }

@@ -58,6 +58,9 @@ pub(crate) struct NodeClock {
     min_confirmed_origin_ms: Option<i64>,
     /// By how much pauses have advanced the estimate since the time was last confirmed.
     unconfirmed_pause_ms: i64,
+    /// Whether any wall clock has been within `plausible_origins_ms`.
+    has_plausible_clock: bool,
+    is_store_time_missing: bool,
     /// The last origin for which [`Self::take_unsaved_time`] has returned a time.
     saved_origin_ms: Option<i64>,
     /// How far this node's wall clock is ahead of the other evidence.
@@ -79,6 +82,8 @@ impl NodeClock {
             plausible_origins_ms: Some(i64::MIN..=i64::MAX),
             min_confirmed_origin_ms: None,
             unconfirmed_pause_ms: 0,
+            has_plausible_clock: false,
+            is_store_time_missing: false,
             saved_origin_ms: None,
             own_offset_ms: 0,
         };
@@ -193,12 +198,25 @@ impl NodeClock {
     /// Compares the own clock with the store's, which shows at most `unix_ms`, while no confirmed time is known. The time
     /// that both have reached is plausible after any downtime. It confirms nothing, so no age depends on it.
     pub fn record_store_time(&mut self, now: Now, unix_ms: u64) {
+        self.is_store_time_missing = false;
         let store_origin_ms = self.compute_origin_ms(now, unix_ms);
         let origin_ms = self.compute_origin_ms(now, now.unix_ms).min(store_origin_ms + self.max_offset_ms);
         let Some(origins_ms) = &mut self.plausible_origins_ms else { return };
         *origins_ms = *origins_ms.start()..=origin_ms.max(*origins_ms.end());
         self.adopt_plausible_origin(origin_ms);
         self.compare_clocks(now);
+    }
+
+    /// Records that the store answers without its time.
+    pub fn record_missing_store_time(&mut self) {
+        self.is_store_time_missing = true;
+    }
+
+    /// Returns whether this node's clock is far ahead of its logs, and nothing tells a long downtime from a wrong clock.
+    pub fn is_time_unknown(&self) -> bool {
+        self.is_store_time_missing
+            && !self.has_plausible_clock
+            && self.plausible_origins_ms.as_ref().is_some_and(|origins_ms| self.own_origin_ms > *origins_ms.end())
     }
 
     /// Stops echoing an uptime that may be of an earlier process of `node_id`.
@@ -292,6 +310,7 @@ impl NodeClock {
         {
             *origins_ms = *origins_ms.start()..=origin_ms;
             self.estimated_origin_ms = origin_ms;
+            self.has_plausible_clock = true;
         }
     }
 
@@ -410,6 +429,25 @@ mod tests {
         assert_eq!(clock.get_min_unix_ms(now), Some(now.unix_ms - 60_000));
         receive_reading(&mut clock, now, 1, now.unix_ms as i64, 0);
         assert_eq!(clock.get_min_unix_ms(now), Some(now.unix_ms));
+    }
+
+    #[test]
+    fn time_after_a_long_downtime_is_unknown_until_the_store_or_the_other_rack_tells_it() {
+        let now = read_clocks(0, 0);
+        let reboot_after = |downtime_ms| {
+            let mut clock = create_clock(now, Some(downtime_ms));
+            clock.record_missing_store_time();
+            clock
+        };
+        assert!(!reboot_after(MAX_UNCONFIRMED_ADVANCE_MS).is_time_unknown());
+        let mut clocks = [(); 2].map(|()| reboot_after(3 * DAY_MS));
+        assert!(clocks[0].is_time_unknown());
+        clocks[0].record_store_time(now, now.unix_ms);
+        set_offsets(&mut clocks[1], 0, &[0]);
+        assert_eq!(
+            clocks.map(|clock| (clock.is_time_unknown(), clock.estimate_unix_ms(now))),
+            [(false, now.unix_ms); 2]
+        );
     }
 
     #[test]

@@ -288,6 +288,10 @@ impl<'a> Transaction<'a> {
     /// Deletes a hold, and returns all but `captured_amount` to its key (X18).
     pub(super) fn close_hold(&mut self, id: &[u8], row @ (_, hold): (u64, HoldRef<'_>), captured_amount: i64) {
         self.delete_hold(id, row, None);
+        if hold.deadline_ms > 0 && !self.has_key(hold.credit.key) {
+            // Another tombstone puts the end of the hold into the history of a closed account, and does not reopen it.
+            self.add_record(RecordRef { key: hold.credit.key, is_tombstone: true, ..RecordRef::default() });
+        }
         if captured_amount < hold.credit.amount {
             self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None, 0);
         } else if hold.deadline_ms > 0 && self.has_key(hold.credit.key) {

@@ -152,6 +152,9 @@ impl ExpectedRecords<'_> {
         let require_existing = hold.headers.first().is_none_or(|header| header.key == "true");
         let credit =
             Credit { require_existing, headers: hold.headers.clone(), ..Credit::new(hold.key.clone(), amount) };
+        if hold.deadline_ms > 0 && !is_key_lost && self.find_latest_record(&hold.key).is_none() {
+            self.add_record(Record { key: hold.key.clone(), tombstone: true, ..Record::default() });
+        }
         if amount > 0 {
             self.add_credit(&credit, None, is_key_lost);
         } else if hold.deadline_ms > 0 && self.find_latest_record(&hold.key).is_some() {

@@ -96,6 +96,11 @@ impl Group {
         if let Some(error) = reads.lookup_error.take() {
             return Err(self.answer_with_error(context, *error));
         }
+        if context.clock.is_time_unknown() {
+            let cause = "has a clock that is hours ahead of its logs, and gets no time from the other rack or the witness \
+                         store (with etcd, set witness.etcd_http_urls), so it has no timestamp for";
+            return Err(EarlyExit::Refuse(self.create_leader_error(context, api::ErrorCode::Unavailable, cause)));
+        }
         self.request_capacity(context, self.get_capacity(context, request.min_copies)).map_err(EarlyExit::Refuse)?;
         if let Some((transfer, rows)) = &transfer {
             transfer.check_hold_key(rows).map_err(|error| self.answer_with_error(context, error))?;

@@ -165,3 +165,26 @@ async fn statements_under_load_have_every_acknowledged_change_through_the_loss_o
         _ = futures::future::join_all((0..16).map(|_| write_payments())) => unreachable!("the writers never end"),
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_of_a_closed_account_has_the_ends_of_its_holds() {
+    let shell = Shell::new(start_without_failover(2, 1, &[]).await);
+    let client = shell.cluster.connect_client().await;
+    client.append(create_put("alice", 100)).await.unwrap();
+    for id in ["h1", "h2"] {
+        shell.get_text(&format!("hold create {id} --from alice --amount 50 --expires-in 1h --idempotency-key {id}"));
+    }
+    client.append(create_append([NewRecord::delete("alice")])).await.unwrap();
+    shell.get_text("hold capture h1 --from alice --to shop --amount 50 --idempotency-key capture");
+    shell.get_text("hold void h2 --from alice --idempotency-key void");
+
+    let changes = client.get_history(HistoryRequest::new("alice")).await.unwrap().changes;
+    let [void, capture, deletion, ..] = &changes[..] else { panic!("{changes:?}") };
+    assert_eq!((&void.closed_hold.as_ref().unwrap().id[..], void.new_hold.as_ref().unwrap().amount), (&b"h2"[..], 50));
+    assert_eq!(
+        (&capture.closed_hold.as_ref().unwrap().id[..], &capture.credits[0].key[..]),
+        (&b"h1"[..], &b"shop"[..])
+    );
+    assert_eq!((&deletion.closed_hold, changes.len()), (&None, 6));
+    assert_eq!(get_key(&client, "alice").await, None);
+}
