@@ -6,12 +6,12 @@ Credits flow during a rack cut, on copies in one rack. If that rack is lost befo
 some have credits without debits, others debits without credits. One such loss made 64 of the 132 channels of 12 groups disagree. The repair was manual and per channel,
 a mistake applied a credit twice, and nothing noticed an idle channel.
 
-## The disagreement cannot be prevented
+## In a cut, the disagreement cannot be prevented
 
 Let a debit in group S and its credit in group D both commit during a cut, and let S and D have their other replicas on different nodes. If D's node returns and S's does not,
 either D's replica takes the credit, or it waits. If it takes it, the loss of the first rack leaves a credit without a debit. If it waits, one node that is down keeps every group
 that has ever had a credit from its groups on one copy, which is soon all groups. So a design either stops credits in a cut (`tail_disk_percent = 0`), or lets one node block all pairing,
-or corrects afterwards.
+or corrects afterwards. Outside a cut, [a holder in the other rack](holder-in-the-other-rack.md) prevents it.
 
 ## Options
 

@@ -61,6 +61,13 @@ impl NewHold {
 }
 
 impl Hold {
+    /// Returns the credit that pays this hold of `group`, with its headers, to `payee_key`. The hold's own account is in
+    /// `group`, and any other in the group that its key selects.
+    pub fn create_refund(&self, group: u32, payee_key: impl Into<Bytes>) -> Credit {
+        let credit = Credit::new(payee_key, self.amount);
+        Credit { group: (credit.key == self.key).then_some(group), headers: self.headers.clone(), ..credit }
+    }
+
     /// Returns whether this is a credit that its account has rejected.
     pub fn is_rejected_credit(&self) -> bool {
         self.id.starts_with(REJECTED_CREDIT_PREFIX.as_bytes())

@@ -87,7 +87,8 @@ def trim_to_cursors(source):
 
 def lose_rack(run):
     """Returns a time between the loss and its repair."""
-    run.run_step("local fault kill --target node:1", 3)
+    run.run_step("local fault kill --target node:1", 1)
+    run.run_step("local fault cut --from node:0 --to rack-b", 3)
     run.run_step("local fault wipe --target rack-a", 1)
     outage_time = get_unix_ms()
     run.run_step("local heal", 3)

@@ -11,6 +11,20 @@ from support import TWINLOG, LocalCluster, append_with_retries, create_stub, grp
 NO_MINIMUM = -(2**63)
 
 
+def kill_node_and_isolate_peer(cluster, node_id=1):
+    """Kills node_id of rack-b, and cuts its peer off from that rack, so that the tail of their group is in rack-a.
+
+    The other groups get leaders in rack-a, which the credits of that peer still reach.
+    """
+    other_ids = [other_id for other_id in range(1, len(cluster.endpoints), 2) if other_id != node_id]
+    for other_id in other_ids:
+        cluster.inject_fault("cut", "--from", f"node:{node_id - 1}", "--to", f"node:{other_id}")
+    cluster.inject_fault("kill", "--target", f"node:{node_id}")
+    for other_id in other_ids:
+        cluster.run_command("cluster", "move-leader", other_id // 2, "--to", other_id - 1, check=False)
+    time.sleep(3)
+
+
 class LedgerCluster(LocalCluster):
     """With is_restore_target, the cluster has 2 nodes and is created with --for-restore."""
 
@@ -84,9 +98,7 @@ class LedgerCluster(LocalCluster):
         return int(summary.split()[-1])
 
     def kill_node(self, node_id):
-        """Kills node_id, and waits until a tail protects its groups."""
-        self.inject_fault("kill", "--target", f"node:{node_id}")
-        time.sleep(3)
+        kill_node_and_isolate_peer(self, node_id)
 
     def lose_rack_a(self):
         """Erases the disks of rack-a, and starts all nodes."""
@@ -146,11 +158,6 @@ class TwoGroupCluster(LocalCluster):
     def start_fault(self, *arguments):
         """Injects a fault, and returns its ID."""
         return json.loads(self.inject_fault(*arguments, "--json"))["id"]
-
-    def stop_follower(self):
-        """Kills the follower of group 0, and waits until the tail in rack a protects that group."""
-        self.follower_fault_id = self.start_fault("kill", "--target", "node:1")
-        time.sleep(3)
 
     def read_trial_balance(self):
         return int(self.run_step("scan --all --summary --timeout 60s").stdout.split()[-1])

@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 
+from ledger_support import kill_node_and_isolate_peer
 from support import TWINLOG, LocalCluster, append_with_retries, create_stub, log_pb2, report_result, wait_until
 
 REPAIR_COUNT = 1 if "--control" in sys.argv else 2
@@ -37,8 +38,7 @@ with LocalCluster(4, 2) as cluster:
     for group, node_id in ((0, 0), (0, 1), (1, 2), (1, 3)):
         cluster.run_command("cluster", "move-group", group, "--to", node_id)
     cluster.wait_until_paired()
-    cluster.inject_fault("kill", "--target", "node:1")
-    time.sleep(3)
+    kill_node_and_isolate_peer(cluster)
     append_with_retries(stubs, create_payment(b"lost"))
     assert wait_until(lambda: not cluster.run_command("credits", "pending"), 10), "the credit is pending after 10 s"
     cluster.inject_fault("wipe", "--target", "rack-a")

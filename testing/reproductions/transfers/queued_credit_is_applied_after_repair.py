@@ -2,15 +2,17 @@
 """A credit that waits for a disk read during a forced recovery of its source is applied after the repair.
 
 Steps, with 4 nodes and 2 groups. `storage.checkpoint_mb` only shortens the setup:
-1. Bob's balance in group 1 is on disk, and not cached. The reads of that group's leader, node 3, then take 20 s.
+1. Bob's balance in group 1 is on disk, and not cached. The reads of that group's leader then take 20 s.
    With --control, they are not delayed.
-2. Node 1 is down. Alice in group 0 pays 30 to Bob. The delivery waits at node 3 for Bob's balance.
-3. Rack a loses its disks. `cluster recover` keeps node 1, which lacks the debit, and repairs the channels.
+2. Node 1 is down. Alice in group 0 pays 30 to Bob. The delivery waits at that leader for Bob's balance.
+3. Node 0 and its holder lose their disks.
+   `cluster recover` keeps node 1, which lacks the debit, and repairs the channels.
 4. The read ends.
 
 Expected: the trial balance is 0, or the status asks for a repair. Duration: about 50 s.
 """
 
+import json
 import sys
 import time
 
@@ -27,18 +29,26 @@ with TwoGroupCluster(["storage.checkpoint_mb=4"]) as cluster:
         records = [log_pb2.NewRecord(value=bytes(1 << 20))]
         cluster.send_append(log_pb2.AppendRequest(group=1, idempotency_key=b"filler/%d" % index, records=records))
     time.sleep(3)
-    cluster.inject_fault("stop", "--target", "node:3")
-    cluster.run_command("local", "heal")
+    for node_id in (2, 3):
+        cluster.inject_fault("stop", "--target", f"node:{node_id}")
+        cluster.run_command("local", "heal")
+        cluster.wait_until_paired()
     cluster.place_groups()
     cluster.send_transfer(b"order-2", b"carol", 5)
     time.sleep(2)
 
-    cluster.stop_follower()
+    fault_ids = [cluster.start_fault("kill", "--target", "node:1")]
+    time.sleep(3)
+    [group] = json.loads(cluster.run_command("cluster", "status", "--json", check=False))["single_copy_groups"]
+    holder_id = group["holder_node_id"]
+    [leader_id] = {2, 3} - {holder_id}
+    cluster.run_command("cluster", "move-leader", 1, "--to", leader_id)
     if not IS_CONTROL:
-        cluster.inject_fault("slow_disk", "--target", "node:3", "--data-files", "--delay-ms", READ_DELAY_S * 1000)
+        delay_ms = READ_DELAY_S * 1000
+        cluster.inject_fault("slow_disk", "--target", f"node:{leader_id}", "--data-files", "--delay-ms", delay_ms)
     read_end_time = time.monotonic() + READ_DELAY_S
     print("order-3:", cluster.send_transfer(b"order-3", b"bob", 30, credit_wait_ms=500))
-    fault_ids = [cluster.follower_fault_id, cluster.start_fault("wipe", "--target", "rack-a")]
+    fault_ids += [cluster.start_fault("wipe", "--target", f"node:{node_id}") for node_id in (0, holder_id)]
     for fault_id in fault_ids:
         cluster.run_command("local", "heal", "--id", fault_id)
     time.sleep(4)

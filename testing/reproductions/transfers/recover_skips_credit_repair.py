@@ -2,7 +2,7 @@
 """`cluster recover` exits with 0 without its repair while an unrelated group has no leader, and nothing runs the repair later.
 
 Steps, on 6 nodes with default settings. Group N is on nodes 2N and 2N + 1:
-1. Kill node 1. Pay 100 from group 0 to `shop` in group 1.
+1. Kill node 1, and cut node 0 off from rack b. Pay 100 from group 0 to `shop` in group 1.
 2. Rack a loses its disks. Start all nodes.
 3. Kill nodes 4 and 5 of group 2, which has no transfer. --control omits this. Recover group 0 from node 1.
 4. Start nodes 4 and 5. Group 2 resumes by itself. Wait for 20 s.
@@ -10,16 +10,13 @@ Steps, on 6 nodes with default settings. Group N is on nodes 2N and 2N + 1:
 Expected: `cluster recover` fails, or the trial balance is 0. Duration: about 55 s.
 """
 
-import time
-
 from ledger_support import NO_MINIMUM, FundedLedgerCluster
 from support import IS_CONTROL, log_pb2, report_result, wait_until
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
 
 with FundedLedgerCluster(3) as cluster:
-    cluster.inject_fault("kill", "--target", "node:1")
-    time.sleep(3)
+    cluster.kill_node(1)
     reply = cluster.send_transfer(b"order-1", BANK, SHOP, 100, NO_MINIMUM)
     print(f"payment: tail_protected={reply.tail_protected}, {log_pb2.CreditState.Name(reply.credit_states[0])}")
     cluster.lose_rack_a()

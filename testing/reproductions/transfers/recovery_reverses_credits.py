@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credits_flow_beside_a_dead_node_and_survive_the_loss_of_the_other_rack
 """A forced recovery takes back a credit that was reported as APPLIED and has been spent, which overdraws the payee.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

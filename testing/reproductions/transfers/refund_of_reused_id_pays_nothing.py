@@ -2,7 +2,8 @@
 """`credits refund` reports success and pays nothing, or always fails, if a forced recovery has reused the credit's ID.
 
 Steps, with 4 nodes, 2 groups and default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Node 1 is down. Alice and Carol in group 0 each pay a closed account of group 1, which rejects both credits.
+1. Node 1 is down, and node 0 is cut off from rack b.
+   Alice and Carol in group 0 each pay a closed account of group 1, which rejects both credits.
 2. Refund both with `twinlog credits refund`. With --control, this step is left out.
 3. Rack a loses its disks. Recover the groups from rack b, which repairs the channels.
 4. Repeat Alice's lost transfer, as the documentation instructs. Carol makes another payment. Both are rejected again.
@@ -16,6 +17,7 @@ import subprocess
 import sys
 import time
 
+from ledger_support import kill_node_and_isolate_peer
 from support import TWINLOG, LocalCluster, report_result, wait_until
 
 IS_CONTROL = "--control" in sys.argv
@@ -61,8 +63,7 @@ with LocalCluster(4, 2) as cluster:
             f"transfer --from bank --group 0 --external --to {account} --amount 100 --idempotency-key {account}"
         )
     cluster.wait_until_paired()
-    run_command("local fault kill --target node:1")
-    time.sleep(3)
+    kill_node_and_isolate_peer(cluster)
     pay_closed_account("order-1", alice, 30)
     pay_closed_account("order-2", carol, 40)
     assert wait_until(lambda: len(list_rejected_credits()) == 2, 20), "the credits are not rejected after 20 s"

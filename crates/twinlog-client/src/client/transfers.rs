@@ -116,14 +116,15 @@ impl Client {
     }
 
     /// Pays a rejected credit of `group`, with its headers, to the account `payee_key`. Its ID is the idempotency key.
+    /// [`Hold::create_refund`] gives the group of that account.
     pub async fn refund_rejected_credit(
         &self,
         group: u32,
         rejected_credit: &Hold,
         payee_key: impl Into<Bytes>,
     ) -> Result<AppendReply, Error> {
-        let Hold { id, amount, headers, .. } = rejected_credit.clone();
-        self.capture_hold(id.clone(), group, id, [Credit { headers, ..Credit::new(payee_key, amount) }]).await
+        let (id, credit) = (rejected_credit.id.clone(), rejected_credit.create_refund(group, payee_key));
+        self.capture_hold(id.clone(), group, id, [credit]).await
     }
 
     /// Returns all pages of the pending credits that `group` has debited as one, with the `end_offset` of the first
@@ -165,6 +166,12 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refund_to_the_account_of_the_credit_stays_in_its_group() {
+        let hold = Hold { key: "bob".into(), amount: 5, ..Default::default() };
+        assert_eq!(["bob", "alice"].map(|key| hold.create_refund(7, key).group), [Some(7), None]);
+    }
 
     #[test]
     fn merged_credit_pages_have_the_first_end_offset_and_the_highest_logical_time() {

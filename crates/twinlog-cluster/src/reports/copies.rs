@@ -15,7 +15,8 @@ pub(crate) struct GroupCopies {
     /// The present and former holders whose tails may have writes that a replica lacks or cannot read.
     pub holder_node_ids: BTreeSet<u32>,
     /// The unreachable or inactive nodes in the rack of a replica that may be lost. Only that replica's log and each
-    /// holder itself know the former holders, so any of these nodes may be one.
+    /// holder itself know the former holders, so any of these nodes may be one. With transfers, so may that replica's
+    /// candidates in the other rack.
     pub unknown_node_ids: Vec<u32>,
 }
 
@@ -32,6 +33,7 @@ pub(crate) struct CopyIndex<'a> {
     reports: &'a NodeReports,
     holders_by_group: BTreeMap<u32, Vec<u32>>,
     unavailable_nodes_by_rack: BTreeMap<&'a str, Vec<u32>>,
+    has_transfers: bool,
 }
 
 /// Returns the status of `node_id` if the node can send its tails. An inactive process answers no seal, because its disk
@@ -54,7 +56,9 @@ impl<'a> CopyIndex<'a> {
                 unavailable_nodes_by_rack.entry(node.rack.as_str()).or_default().push(node.node_id);
             }
         }
-        Self { metadata, reports, holders_by_group, unavailable_nodes_by_rack }
+        let mut transfers = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
+        let has_transfers = transfers.any(|status| status.ledger_group_count > 0);
+        Self { metadata, reports, holders_by_group, unavailable_nodes_by_rack, has_transfers }
     }
 
     /// Returns the copies of `group`, whose reported replicas are `replicas`.
@@ -77,7 +81,12 @@ impl<'a> CopyIndex<'a> {
         // The rack of a removed node is unknown.
         let has_lost_node = |rack: &str| lost_nodes.iter().any(|node| node.is_none_or(|node| node.rack == rack));
         let racks = self.unavailable_nodes_by_rack.iter().filter(|(rack, _)| has_lost_node(rack));
-        let unknown_node_ids = racks.flat_map(|(_, node_ids)| node_ids).copied().collect();
+        let mut unknown_node_ids = BTreeSet::from_iter(racks.flat_map(|(_, node_ids)| node_ids).copied());
+        for node in lost_nodes.iter().flatten().filter(|_| self.has_transfers) {
+            let candidate_ids = self.metadata.list_remote_holder_candidates(node.node_id);
+            unknown_node_ids.extend(candidate_ids.into_iter().filter(is_unavailable));
+        }
+        let unknown_node_ids = unknown_node_ids.into_iter().collect();
         GroupCopies { replica_node_ids, holder_node_ids, unknown_node_ids }
     }
 
@@ -163,6 +172,14 @@ mod tests {
         }
         let copies = locate_copies(&metadata, &reports);
         assert_eq!((copies.holder_node_ids, copies.unknown_node_ids), ([1].into(), vec![0, 3]));
+    }
+
+    #[test]
+    fn silent_candidates_in_the_other_rack_count_as_holders_in_a_cluster_with_transfers() {
+        let (metadata, mut reports) = create_lost_survivor();
+        reports.insert(5, Err("timeout".to_owned()));
+        get_node(&mut reports, 4).transfers.get_or_insert_default().ledger_group_count = 1;
+        assert_eq!(locate_copies(&metadata, &reports).unknown_node_ids, [0, 5]);
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl Group {
         create_replica: impl FnOnce(&mut Context) -> Replica,
     ) -> Self {
         let mut outputs = Vec::new();
-        let mut replica = create_replica(&mut create_context(context, &mut outputs));
+        let mut replica = create_replica(&mut create_context(context, None, &mut outputs));
         if context.config.tail_takeover {
             replica.set_tail_use(consensus::TailUse::Takeover);
         }
@@ -120,7 +120,8 @@ impl Group {
         call: impl FnOnce(&mut Replica, &mut Context) -> T,
     ) -> T {
         let mut outputs = mem::take(&mut context.replica_outputs);
-        let result = call(&mut self.replica, &mut create_context(context, &mut outputs));
+        let holder = self.choose_holder(context);
+        let result = call(&mut self.replica, &mut create_context(context, holder, &mut outputs));
         self.perform_outputs(context, &mut outputs);
         context.replica_outputs = outputs;
         if self.leader_state.is_some() {
@@ -288,12 +289,16 @@ impl Group {
     }
 }
 
-fn create_context<'a>(context: &mut ShardContext, outputs: &'a mut Vec<consensus::Output>) -> Context<'a> {
+fn create_context<'a>(
+    context: &mut ShardContext,
+    holder: Option<consensus::ProcessId>,
+    outputs: &'a mut Vec<consensus::Output>,
+) -> Context<'a> {
     Context {
         now: context.now.monotonic,
         witness_round_trip: context.witness.get_registers().get_round_trip(),
         random: context.random.next_u64(),
-        holder: context.holder_candidates.get_chosen_holder(),
+        holder,
         may_restore_pair: context.get_format_version() >= twinlog_proto::format::ClusterVersion::V5,
         outputs,
     }

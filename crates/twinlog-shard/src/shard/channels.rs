@@ -15,7 +15,7 @@ use crate::context::ShardContext;
 use crate::group::table::GroupTable;
 use crate::interface::Output;
 
-/// The period in which a node sums the outboxes of its followers, and its leaders check their repair cursors.
+/// The period in which a node sums the outboxes of its followers, looks for groups with transfers, and checks their repair cursors.
 const OUTBOX_COUNT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The hint keeps the credits of the sender on their way to the leader.
@@ -106,7 +106,13 @@ impl Shard {
     pub(super) fn handle_channel_timers(&mut self) {
         if self.context.now.monotonic >= self.context.channels.next_outbox_count_at {
             self.count_follower_outboxes();
-            self.groups.for_each_group(|group| group.release_trim_hold(&mut self.context));
+            let context = &mut self.context;
+            self.groups.for_each_group(|group| {
+                group.release_trim_hold(context);
+                if context.get_log(group.id).get_state().has_ledger() {
+                    context.peers.is_outdated |= context.holder_candidates.require_other_rack();
+                }
+            });
         }
         self.answer_probes();
         let context = &mut self.context;

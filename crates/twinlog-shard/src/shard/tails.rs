@@ -139,6 +139,7 @@ impl Shard {
             durable_sequence,
             is_witness_available,
             round_trip,
+            &context.config,
         ) {
             self.groups.for_each_group(|group| {
                 if group.is_solo() || group.replica.get_holder().is_some() {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use twinlog_consensus::{
     GroupId, LogIndex, MonotonicTime, NodeId, ProcessId, ReplicaId, TailKey, TailReply, TailReplyBody,
 };
@@ -11,10 +12,11 @@ use twinlog_core::Backoff;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::WriteSequence;
 
+use crate::config::ShardConfig;
 use crate::interface::LinkId;
 use crate::peers::PeerTable;
 
-/// The most former candidates to which the node keeps a connection, so that it can move its tails away from them.
+/// The most former candidates of each rack to which the node keeps a connection, so that it can move its tails away from them.
 const MAX_RETIRED_COUNT: usize = 2;
 /// A holder is replaced if its acknowledgement is this much later than the leader's own flush. It doubles with each such
 /// replacement, because on overloaded machines the fences would only add to the delays.
@@ -55,10 +57,12 @@ struct Candidate {
     excluded_until: MonotonicTime,
     /// The node drains, or an added node precedes it.
     is_retired: bool,
+    /// The node is in the other rack, so it holds only the tails of groups with transfers (T10).
+    is_remote: bool,
 }
 
 impl Candidate {
-    fn new(node_id: NodeId) -> Self {
+    fn new(node_id: NodeId, is_remote: bool) -> Self {
         Self {
             node_id,
             link: None,
@@ -66,7 +70,13 @@ impl Candidate {
             backoff: FAILURE_BACKOFF,
             excluded_until: MonotonicTime(0),
             is_retired: false,
+            is_remote,
         }
+    }
+
+    /// Returns the node's process if it may get a new tail.
+    fn find_eligible_process(&self, now: MonotonicTime) -> Option<ProcessId> {
+        Some(self.link.filter(|link| !link.is_leaving && now >= self.excluded_until)?.process)
     }
 
     fn find_link(
@@ -89,11 +99,15 @@ impl Candidate {
     }
 }
 
-/// The next nodes of this node's rack, in the order of preference.
+/// The next nodes of this node's rack and some of the other rack, each in the order of preference.
 #[derive(Default)]
 pub(crate) struct HolderCandidates {
     candidates: Vec<Candidate>,
     chosen_holder: Option<ProcessId>,
+    /// The eligible candidates of the other rack.
+    remote_holders: SmallVec<[ProcessId; 3]>,
+    /// Set once the node has had a replica with transfers.
+    needs_other_rack: bool,
     has_changed: bool,
     /// The suspected holders whose seal a replica awaits.
     watched_holders: BTreeSet<ReplicaId>,
@@ -105,24 +119,53 @@ pub(crate) struct HolderCandidates {
 impl HolderCandidates {
     pub fn set_metadata(&mut self, metadata: &ClusterMetadata, own_node_id: NodeId) {
         let mut previous = mem::take(&mut self.candidates);
-        for node_id in metadata.list_holder_candidates(own_node_id.0).into_iter().map(NodeId) {
+        let local_ids = metadata.list_holder_candidates(own_node_id.0).into_iter().map(|id| (NodeId(id), false));
+        let remote_ids = metadata.list_remote_holder_candidates(own_node_id.0).into_iter().map(|id| (NodeId(id), true));
+        for (node_id, is_remote) in local_ids.chain(remote_ids) {
             let kept = previous.extract_if(.., |candidate| candidate.node_id == node_id).next();
-            self.candidates.push(Candidate { is_retired: false, ..kept.unwrap_or_else(|| Candidate::new(node_id)) });
+            self.candidates.push(Candidate {
+                is_retired: false,
+                is_remote,
+                ..kept.unwrap_or_else(|| Candidate::new(node_id, is_remote))
+            });
         }
         self.has_changed |= !previous.is_empty();
-        let retired = previous.into_iter().filter(|candidate| metadata.find_node(candidate.node_id.0).is_some());
-        self.candidates
-            .extend(retired.take(MAX_RETIRED_COUNT).map(|candidate| Candidate { is_retired: true, ..candidate }));
+        previous.retain(|candidate| metadata.find_node(candidate.node_id.0).is_some());
+        for is_remote in [false, true] {
+            let retired = previous.extract_if(.., |candidate| candidate.is_remote == is_remote).take(MAX_RETIRED_COUNT);
+            self.candidates.extend(retired.map(|candidate| Candidate { is_retired: true, ..candidate }));
+        }
+    }
+
+    /// Makes the node use its candidates in the other rack. Returns whether it must now connect to them.
+    pub fn require_other_rack(&mut self) -> bool {
+        !mem::replace(&mut self.needs_other_rack, true)
     }
 
     /// Returns the nodes to which this node keeps a connection, so that a fence waits for none.
     pub fn list_node_ids(&self) -> impl Iterator<Item = NodeId> {
-        self.candidates.iter().map(|candidate| candidate.node_id)
+        let candidates = self.candidates.iter().filter(|candidate| self.needs_other_rack || !candidate.is_remote);
+        candidates.map(|candidate| candidate.node_id)
     }
 
-    /// Returns the holder for an epoch that starts now.
+    /// Returns the holder in this node's rack for an epoch that starts now.
     pub fn get_chosen_holder(&self) -> Option<ProcessId> {
         self.chosen_holder
+    }
+
+    /// Returns the holders in the other rack for an epoch that starts now, the preferred one first.
+    pub fn get_remote_holders(&self) -> &[ProcessId] {
+        &self.remote_holders
+    }
+
+    pub fn is_remote(&self, holder: ProcessId) -> bool {
+        self.candidates.iter().any(|candidate| candidate.is_remote && candidate.node_id == holder.replica_id.node_id)
+    }
+
+    /// Iterates over the candidates of the other rack that have not failed as holders, whether or not they are connected.
+    pub fn list_remote_node_ids(&self, now: MonotonicTime) -> impl Iterator<Item = NodeId> {
+        let candidates = self.candidates.iter().filter(|candidate| candidate.is_remote && !candidate.is_retired);
+        candidates.filter(move |candidate| now >= candidate.excluded_until).map(|candidate| candidate.node_id)
     }
 
     /// Returns false if the leaders must replace `holder`.
@@ -138,11 +181,11 @@ impl HolderCandidates {
             .any(|link| link.is_leaving && link.process == holder)
     }
 
-    /// Returns whether a candidate other than `holder` is connected, and accepts new tails.
+    /// Returns whether a candidate of this rack other than `holder` is connected, and accepts new tails.
     pub fn has_successor(&self, holder: ProcessId) -> bool {
         self.candidates
             .iter()
-            .filter_map(|candidate| candidate.link)
+            .filter_map(|candidate| candidate.link.filter(|_| !candidate.is_remote))
             .any(|link| !link.is_leaving && link.process != holder)
     }
 
@@ -156,16 +199,23 @@ impl HolderCandidates {
         durable_sequence: WriteSequence,
         is_witness_available: bool,
         witness_round_trip: Duration,
+        config: &ShardConfig,
     ) -> bool {
         if now >= self.last_timeout_at + STABLE_DURATION {
             self.timeout_count = 0;
         }
         let timeout = ACKNOWLEDGEMENT_TIMEOUT.with_failure_count(self.timeout_count.saturating_add(1)).get_delay()
             + witness_round_trip * ROUND_TRIPS_PER_TIMEOUT;
-        for candidate in &mut self.candidates {
+        let mut remote_holders = SmallVec::new();
+        for candidate in self.candidates.iter_mut().filter(|candidate| self.needs_other_rack || !candidate.is_remote) {
             let link = candidate.find_link(now, peers, durable_sequence, timeout);
             self.has_changed |= mem::replace(&mut candidate.link, link) != link;
+            // An overdue ping can be the start of a rack cut, in which a second fence would prolong the failover.
+            let is_answering = || !peers.nodes[&candidate.node_id].detector.get_ping_timer().is_overdue(now, config);
+            let process = candidate.find_eligible_process(now).filter(|_| candidate.is_remote && is_witness_available);
+            remote_holders.extend(process.filter(|_| is_answering()));
         }
+        self.has_changed |= mem::replace(&mut self.remote_holders, remote_holders) != self.remote_holders;
         let holder = self.find_eligible_holder(now).filter(|_| is_witness_available);
         self.has_changed |= mem::replace(&mut self.chosen_holder, holder) != holder;
         mem::take(&mut self.has_changed)
@@ -219,12 +269,15 @@ impl HolderCandidates {
         if candidate.timed_append.as_ref().and_then(|append| append.deadline).is_some_and(|deadline| now >= deadline) {
             (self.timeout_count, self.last_timeout_at) = (self.timeout_count.saturating_add(1), now);
         }
+        self.remote_holders.retain(|holder| holder.replica_id.node_id != node_id);
         self.chosen_holder = self.chosen_holder.and(self.find_eligible_holder(now));
     }
 
     fn find_eligible_holder(&self, now: MonotonicTime) -> Option<ProcessId> {
-        let mut eligible = self.candidates.iter().filter(|candidate| now >= candidate.excluded_until);
-        eligible.find_map(|candidate| Some(candidate.link.filter(|link| !link.is_leaving)?.process))
+        self.candidates
+            .iter()
+            .filter(|candidate| !candidate.is_remote)
+            .find_map(|candidate| candidate.find_eligible_process(now))
     }
 
     fn find_candidate(&mut self, node_id: NodeId) -> Option<&mut Candidate> {

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use twinlog_cluster::RepairScope;
+use twinlog_consensus::Replica;
 use twinlog_proto::v1::{
     AppendRequest, Credit, CreditState, ErrorCode, ListCreditsRequest, NewRecord, Payer, TrimRequest, call::Request,
     call_reply::Result as CallResult,
 };
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
+use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
 
 use crate::support::{NODE_A, RACK_CUT, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
 
@@ -264,18 +265,73 @@ fn credits_flow_during_a_rack_cut_and_survive_the_loss_of_a_lone_leader() -> Tes
     Ok(())
 }
 
+/// Starts a fault at node 1, and returns a group that has no replica there or on the leader of group 0.
+fn fail_follower(simulation: &mut Simulation, group_count: u32, fault: Fault) -> Result<(u32, FaultId), Violation> {
+    assert_eq!(simulation.find_pair(0), Some([NODE_A, 1]));
+    let other = find_group_outside(simulation, group_count, [NODE_A, 1]);
+    let fault_id = simulation.start_fault(fault);
+    simulation.run_for(2 * SECOND).map(|()| (other, fault_id))
+}
+
+/// Wipes the rack of `NODE_A`, and requires that no group loses a credit or a debit that another has relied on.
+fn lose_rack_without_repair(mut simulation: Simulation, node_count: u32) -> TestResult {
+    for node_id in (NODE_A..node_count).step_by(2) {
+        simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
+    }
+    simulation.finish()?;
+    assert_eq!(take_repair_counts(&mut simulation), [0; 3]);
+    Ok(())
+}
+
+#[test]
+fn credits_flow_beside_a_dead_node_and_survive_the_loss_of_the_other_rack() -> TestResult {
+    // Without a load, the first transfer of each group follows the failure.
+    for (node_count, group_count, request_rate) in [(4, 2, 0.0), (4, 4, 0.0), (4, 2, 200.0), (6, 18, 500.0)] {
+        let mut simulation = start_cluster(create_config(0, node_count, group_count, request_rate))?;
+        let (other, _) = fail_follower(&mut simulation, group_count, Fault::Kill { node_id: 1 })?;
+        execute_transfer(&mut simulation, 0, other)?.unwrap();
+        simulation.set_request_rate(0.0);
+        simulation.run_until("the credits are applied", 2 * SECOND, |simulation| {
+            Ok(simulation.count_credits_in_transit() == 0)
+        })?;
+        lose_rack_without_repair(simulation, node_count)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn tail_of_a_dead_node_follows_a_rack_cut_and_its_end() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
+    let (other, _) = fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
+    let get_holder_rack = |simulation: &Simulation| {
+        simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).map(|holder| holder.replica_id.node_id.0 % 2)
+    };
+    assert_eq!(get_holder_rack(&simulation), Some(1));
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(get_holder_rack(&simulation), Some(0));
+    assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
+    simulation.set_request_rate(0.0);
+    simulation.end_fault(cut);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(get_holder_rack(&simulation), Some(1));
+    lose_rack_without_repair(simulation, 6)
+}
+
 fn take_repair_counts(simulation: &mut Simulation) -> [u64; 3] {
     let statistics = simulation.take_statistics();
     ["planned_reversals", "planned_replays", "incomplete_repairs"].map(|name| statistics.get_count(name))
 }
 
 /// Wipes the rack of `NODE_A` while node 1 has missed `run_transfers` and four seconds of the load, and recovers all groups.
+/// `NODE_A` reaches no holder in the other rack meanwhile.
 fn lose_rack_while_node_is_down(
     simulation: &mut Simulation,
     run_transfers: impl FnOnce(&mut Simulation) -> TestResult,
 ) -> TestResult {
     let pairs: Vec<_> = (0..4).map(|group| simulation.find_pair(group).unwrap()).collect();
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
+    let cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Rack(1) });
     simulation.run_for(2 * SECOND)?;
     run_transfers(simulation)?;
     simulation.run_for(2 * SECOND)?;
@@ -283,6 +339,7 @@ fn lose_rack_while_node_is_down(
         simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
     }
     simulation.end_fault(kill);
+    simulation.end_fault(cut);
     simulation.run_for(3 * SECOND)?;
     for (group, _) in (0..).zip(pairs).filter(|(_, pair)| pair.contains(&1)) {
         assert!(simulation.recover_group(group, 1, None)?);
@@ -319,6 +376,8 @@ fn lose_entries_of_group(
 ) -> Result<(Simulation, u32), Violation> {
     let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
     let other = find_group_outside(&simulation, 4, [NODE_A, 1]);
+    // Another channel makes every node connect to its holders in the other rack.
+    assert_eq!(execute_transfer(&mut simulation, 1, 3)?, Ok(CreditState::Applied));
     for group in [0, other, 0, other] {
         assert_eq!(execute_transfer(&mut simulation, group, group)?, Ok(CreditState::Applied));
         let request = TrimRequest { group, before_offset: 3 * u64::from(trims_logs), ..Default::default() };
@@ -380,7 +439,8 @@ fn repair_cursors_outlast_a_failover_and_end_once_every_group_is_paired() -> Tes
     let other = find_group_outside(&simulation, 4, [NODE_A, 1]);
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
     simulation.run_for(2 * SECOND)?;
-    assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
+    execute_transfer(&mut simulation, 0, other)?.unwrap();
+    simulation.run_for(2 * SECOND)?;
     simulation.inject_fault(Fault::Stop { node_id: simulation.find_pair(other).unwrap()[0] }, SECOND);
     simulation.run_for(10 * SECOND)?;
     assert_eq!(simulation.list_groups_with_repair_cursor(), [other]);

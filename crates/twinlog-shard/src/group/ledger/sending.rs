@@ -124,7 +124,10 @@ impl Group {
         if self.ledger.as_ref().is_none_or(|ledger| ledger.sender.get_pending_count() == 0) {
             return;
         }
-        let replication = self.get_replication_state(context);
+        let mut replication = self.get_replication_state(context);
+        if self.await_remote_holder(context) {
+            replication.tail_index = LogIndex(0);
+        }
         let entry = EntryLocation { is_new: true, ..replication.get_protected_index().into() };
         let protected_index = if replication.is_protected(entry) { entry.index } else { LogIndex(0) };
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };

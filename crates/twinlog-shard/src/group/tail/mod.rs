@@ -3,12 +3,13 @@
 mod backfill;
 mod deletion;
 mod prefill;
+mod remote_holder;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{
-    Entries, HolderProgress, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey,
+    Entries, Epoch, HolderProgress, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey,
     TailRequest,
 };
 use twinlog_storage::Lookup;
@@ -43,6 +44,8 @@ pub(super) struct TailStream {
     /// The number of entries in the next part of a backfill.
     backfill_entry_count: Option<usize>,
     prefill: Option<Box<Prefill>>,
+    /// Until when the credits of that epoch wait for a holder in the other rack.
+    remote_move_deadline: Option<(Epoch, MonotonicTime)>,
 }
 
 struct StartedTail {
@@ -193,7 +196,7 @@ impl Group {
             None => {
                 self.is_solo()
                     && context.lifecycle == Lifecycle::Running
-                    && candidates.get_chosen_holder().is_some()
+                    && self.choose_holder(context).is_some()
                     && (!self.calls.is_empty() || self.has_unprotected_commands(context))
                     && self.has_register(context)
             }

@@ -1,4 +1,4 @@
-//! Moves a tail away from a holder that stops or drains (T6). The next holder gets the committed entries before the
+//! Moves a tail away from a holder that stops or drains (T6), or to the other rack (T10). The next holder gets the committed entries before the
 //! fence names it, so they stay protected.
 
 use std::time::Duration;
@@ -24,13 +24,12 @@ pub(super) struct Prefill {
 }
 
 impl Group {
-    /// Returns the successor of a leaving holder whose tail protects entries, if those can move.
+    /// Returns the successor of a holder whose tail protects entries, if those should move and can.
     pub(super) fn find_next_holder(&self, context: &ShardContext) -> Option<ProcessId> {
-        self.replica.get_holder().filter(|holder| context.holder_candidates.is_leaving(*holder))?;
-        context
-            .holder_candidates
-            .get_chosen_holder()
-            .filter(|_| self.relies_on_tail(context) && self.can_move_tail(context))
+        self.replica
+            .get_holder()
+            .filter(|holder| context.holder_candidates.is_leaving(*holder) || self.is_remote_move_due(context))?;
+        self.choose_holder(context).filter(|_| self.relies_on_tail(context) && self.can_move_tail(context))
     }
 
     /// Returns whether the current tail protects entries that the peer lacks.
@@ -40,8 +39,10 @@ impl Group {
 
     /// Returns whether the leader can fence with another holder, and its log still has the entries that the peer lacks.
     pub(crate) fn can_move_tail(&self, context: &ShardContext) -> bool {
-        self.replica.get_holder().is_some_and(|holder| context.holder_candidates.has_successor(holder))
-            && context.get_log(self.id).get_first_sendable_index() <= self.replica.get_replicated_index().get_next()
+        self.replica.get_holder().is_some_and(|holder| {
+            context.holder_candidates.has_successor(holder)
+                || self.find_remote_holder(context).is_some_and(|other| other != holder)
+        }) && context.get_log(self.id).get_first_sendable_index() <= self.replica.get_replicated_index().get_next()
             && self.has_register(context)
     }
 

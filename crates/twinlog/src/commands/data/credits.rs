@@ -4,8 +4,8 @@ use std::ffi::OsString;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use twinlog_client::Record;
 use twinlog_client::limits::REJECTED_CREDIT_PREFIX;
-use twinlog_client::{Credit, Record};
 
 use super::hold::print_holds;
 use super::repair::{self, RepairOptions};
@@ -46,7 +46,7 @@ enum Command {
         /// Its group, from the first column of `twinlog credits rejected`
         #[arg(long, value_name = "G")]
         group: u32,
-        /// The account to pay
+        /// The account to pay. Unless it is the credit's own, its key selects its group; `twinlog hold capture` has --to-group
         #[arg(long, value_name = "KEY")]
         to: OsString,
         #[command(flatten)]
@@ -86,7 +86,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                     "nothing was paid, because an earlier request has used the idempotency key {id:?}: pay the credit with \
                      `twinlog hold capture` and another key"
                 );
-                print_reply(&client, vec![Credit::new(convert_to_bytes(&to), hold.amount)], &reply, common.output.json)
+                print_reply(&client, vec![hold.create_refund(group, convert_to_bytes(&to))], &reply, common.output.json)
             })
         }
         Command::Repair { options, common } => {

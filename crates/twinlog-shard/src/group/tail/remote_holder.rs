@@ -1,0 +1,64 @@
+//! Keeps the tail of a group with transfers in the other rack, so that its debits survive the loss of either (T10).
+
+use std::time::Duration;
+
+use twinlog_consensus::{NodeId, ProcessId, ReplicaId};
+
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// A tail moves only to a node that has been healthy for this long. After a rack cut, the peer returns meanwhile.
+const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(1);
+/// How long the credits of one epoch wait for such a move.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Group {
+    /// Returns the holder for an epoch that starts now.
+    pub(in crate::group) fn choose_holder(&self, context: &ShardContext) -> Option<ProcessId> {
+        self.find_remote_holder(context).or(context.holder_candidates.get_chosen_holder())
+    }
+
+    pub(super) fn find_remote_holder(&self, context: &ShardContext) -> Option<ProcessId> {
+        let holders = context.holder_candidates.get_remote_holders();
+        if holders.is_empty() || !self.has_transfers(context) {
+            return None;
+        }
+        let peer_node_id = self.replica.get_peer()?.node_id;
+        holders.iter().copied().find(|holder| holder.replica_id.node_id != peer_node_id)
+    }
+
+    fn has_transfers(&self, context: &ShardContext) -> bool {
+        let has_applied_transfers = || context.storage.get_log(self.id).is_some_and(|log| log.get_state().has_ledger());
+        self.ledger.is_some() || (self.leader_state.is_none() && has_applied_transfers())
+    }
+
+    /// Returns the peer if it has failed, and the tail is in this node's rack. One that catches up soon replaces the tail.
+    fn find_failed_peer_of_local_tail(&self, context: &ShardContext) -> Option<ReplicaId> {
+        self.replica.get_holder().filter(|holder| !context.holder_candidates.is_remote(*holder))?;
+        self.replica.get_peer().filter(|peer| context.peers.is_suspected(*peer) || context.peers.is_disk_full(*peer))
+    }
+
+    /// Returns whether the tail should move to the other rack now.
+    pub(super) fn is_remote_move_due(&self, context: &ShardContext) -> bool {
+        let holder = self.find_failed_peer_of_local_tail(context).and_then(|_| self.find_remote_holder(context));
+        let node = holder.and_then(|holder| context.peers.nodes.get(&holder.replica_id.node_id));
+        node.is_some_and(|node| node.detector.get_healthy_duration(context.now.monotonic) >= MIN_HEALTHY_DURATION)
+    }
+
+    /// Returns whether credits must not rely on the tail, because it may soon move to the other rack.
+    pub(in crate::group) fn await_remote_holder(&mut self, context: &ShardContext) -> bool {
+        let Some(peer) = self.find_failed_peer_of_local_tail(context) else { return false };
+        let (now, epoch, peers) = (context.now.monotonic, self.replica.get_epoch(), &context.peers);
+        // A node that was not needed so far has no entry.
+        let may_hold_tail = |node_id: NodeId| {
+            node_id != peer.node_id
+                && !peers.full_node_ids.contains(&node_id)
+                && peers.nodes.get(&node_id).is_none_or(|node| !node.detector.is_suspected())
+        };
+        if peers.rack_cut.is_cut() || !context.holder_candidates.list_remote_node_ids(now).any(may_hold_tail) {
+            return false;
+        }
+        self.tail.remote_move_deadline.take_if(|(deadline_epoch, _)| *deadline_epoch != epoch);
+        now < self.tail.remote_move_deadline.get_or_insert((epoch, now + MOVE_TIMEOUT)).1
+    }
+}
