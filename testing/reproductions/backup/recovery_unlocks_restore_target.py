@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: forced_recovery_unlocks_a_group_only_after_the_restore
 """A cluster that was created with --for-restore answers as an empty ledger after a forced recovery.
 
 Steps, with 2 nodes, 1 group and default settings:

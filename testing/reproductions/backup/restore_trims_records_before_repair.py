@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: restored_group_keeps_its_records_until_all_groups_are_repaired
 """Retention in a restored cluster trims the records that the restore's own repair of credits still needs.
 
 Steps, on 4 nodes with a retention age of 20 s. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
@@ -38,6 +38,8 @@ with LedgerCluster(2) as source, LedgerCluster(2, is_restore_target=True) as tar
     source.lose_rack_a()
     source.run_step("cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", "--skip-repair")
     source.wait_until_paired()
+    # A backup of format 5 has no such cursor, so the restore itself must keep the records.
+    source.run_step("cursor", "delete", "credits-repair", "--holding", check=False)
     # A trim starts a checkpoint. Retention sees only the records in segments.
     source.call_with_retries("Trim", log_pb2.TrimRequest(group=1, before_offset=1))
     for group in range(2):

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: restore_rejects_a_cluster_that_has_declined_a_request
 """The target of a restore declines the retry of a paid transfer, and the restore then brings that transfer back.
 
 Steps, with default settings:

@@ -182,7 +182,12 @@ impl EventLoop {
             Output::OpenLinks => self.io.peers.open_links(),
             Output::SetUnreadyReason(reason) => _ = self.io.channels.unready_reason.send_replace(reason),
             Output::SaveTime { unix_ms } => self.io.time_file.start_save(unix_ms),
-            Output::RefreshMetadata => self.io.metadata.request_refresh(),
+            Output::RefreshMetadata => {
+                if self.shard.has_unrecorded_restore() {
+                    self.io.metadata.set_restore_finished();
+                }
+                self.io.metadata.request_refresh();
+            }
             Output::RecordGenerations(generations) => drop(self.generation_requests.send_replace(generations)),
             Output::AdminReply { request_id, reply } => {
                 if let Some(sender) = self.admin_requests.try_remove(request_id as usize) {

@@ -6,7 +6,7 @@ use std::{
     future::ready,
     sync::{
         Arc, Mutex, OnceLock, PoisonError,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -71,6 +71,8 @@ pub(crate) struct MetadataSync {
     refresh_request: Notify,
     /// Set once the mount check has accepted the data directory.
     checked_mount: OnceLock<MountDigest>,
+    /// Set once a restore has opened a group, and so has loaded all.
+    is_restore_finished: AtomicBool,
     /// The checksum of the latest stored metadata that agreed with this node's. It saves each poll the comparison.
     confirmed_checksum: AtomicU64,
     /// The checksum of the stored metadata that this node cannot join, and why. It saves each poll the download.
@@ -90,6 +92,7 @@ impl MetadataSync {
             poll_status: watch::Sender::default(),
             refresh_request: Notify::new(),
             checked_mount: OnceLock::new(),
+            is_restore_finished: AtomicBool::new(false),
             confirmed_checksum: AtomicU64::new(0),
             join_failure: Mutex::new(None),
             store_error: Mutex::new(None),
@@ -249,6 +252,7 @@ impl MetadataSync {
                 record_recoveries(&mut metadata, self.cache.get_node_id(), generations);
                 self.record_checked_mount(&mut metadata);
             }
+            metadata.created_for_restore &= !self.is_restore_finished.load(SeqCst);
             Ok((metadata, ()))
         };
         let update =
@@ -275,6 +279,16 @@ impl MetadataSync {
         }
     }
 
+    /// Has the polls clear `created_for_restore` in the store.
+    pub fn set_restore_finished(&self) {
+        self.is_restore_finished.store(true, SeqCst);
+    }
+
+    fn lists_finished_restore(&self) -> bool {
+        self.is_restore_finished.load(SeqCst)
+            && self.cache.get_current().is_some_and(|metadata| metadata.created_for_restore)
+    }
+
     fn lists_former_mount(&self) -> bool {
         let listed_mount =
             self.cache.get_current().and_then(|metadata| metadata.find_node(self.cache.get_node_id())?.mount);
@@ -297,7 +311,7 @@ impl MetadataSync {
             // The next poll repeats a failed write.
             if error.is_none()
                 && self.may_write_store()
-                && self.lists_former_mount()
+                && (self.lists_former_mount() || self.lists_finished_restore())
                 && self.update_store(&Generations::new()).await.is_ok()
             {
                 self.request_refresh();

@@ -17,6 +17,7 @@ pub(crate) struct GenerationCheck {
     next_refresh_at: MonotonicTime,
     /// Whether a leader committed alone at the last comparison.
     pub has_solo_leader: bool,
+    has_opened_group: bool,
 }
 
 impl GenerationCheck {
@@ -27,6 +28,12 @@ impl GenerationCheck {
 }
 
 impl Shard {
+    /// Returns whether a restore has opened a group that the node leads, while the metadata has `created_for_restore`.
+    /// The driver then clears that flag at an [`Output::RefreshMetadata`].
+    pub fn has_unrecorded_restore(&self) -> bool {
+        self.generation_check.has_opened_group
+    }
+
     /// Has the driver record the generations that the metadata lacks, and makes a solo leader look for a later one in
     /// the store. Nothing else would stop it, if an operator has wrongly attested that it is gone.
     pub(crate) fn check_generations(&mut self) {
@@ -40,8 +47,11 @@ impl Shard {
         // A full disk can keep the node from adopting the metadata that would show a later generation.
         let may_miss_metadata = context.storage.get_pressure().is_disk_full && now >= check.next_refresh_at;
         let unsaved_generations = &self.maintenance.metadata_poll.unsaved_generations;
+        check.has_opened_group = false;
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
+            check.has_opened_group |= context.metadata.created_for_restore
+                && context.get_log(group.id).get_state().get_restored_source().is_some();
             has_solo_leader |= commit_mode == CommitMode::Solo;
             let (generation, recorded) =
                 (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));
@@ -59,7 +69,7 @@ impl Shard {
             context.outputs.push(Output::RecordGenerations(unrecorded_generations));
         }
         check.has_solo_leader = has_solo_leader;
-        if has_solo_leader && now >= check.next_refresh_at {
+        if (has_solo_leader || check.has_opened_group) && now >= check.next_refresh_at {
             check.next_refresh_at = now + context.witness.get_rollback_driver().get_period();
             context.outputs.push(Output::RefreshMetadata);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Generation, GroupId, LogIndex, LogSummary, prefetch_value};
-use twinlog_state_machine::{AppliedState, LogView, TrimPoint, get_command_bytes, verify_entry};
+use twinlog_state_machine::{AppliedState, LogView, TrimPoint, get_command, get_command_bytes, verify_entry};
 
 use super::Arena;
 use super::key_table::KeyTable;
@@ -221,6 +221,13 @@ impl GroupLog {
     /// Iterates over the entries after the applied index.
     pub fn get_unapplied_entries(&self) -> impl Iterator<Item = &Entry> {
         self.memtable.get_entries_after(self.applied.index)
+    }
+
+    /// Returns whether a stored entry has an idempotency key.
+    pub fn has_idempotency_key(&self) -> bool {
+        let mut commands = self.memtable.get_entries_after(self.get_checkpoint_index()).filter_map(get_command);
+        self.stored.layout.segments.iter().any(|segment| segment.idempotency_keys.count > 0)
+            || commands.any(|command| command.get_header().is_some_and(|header| header.get_idempotency_key().is_some()))
     }
 
     /// Returns the approximate size of the entries after `index`.

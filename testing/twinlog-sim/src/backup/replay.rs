@@ -146,11 +146,13 @@ impl ReplayedGroup {
         bindings.all(|(key, binding)| other.bindings.get(key).map(describe_binding) == Some(describe_binding(binding)))
     }
 
-    /// Names the first difference of this restored group from `expected`. It may remember expired idempotency keys.
+    /// Names the first difference of this restored group from `expected`.
     /// With `has_lost_keys`, the operator has accepted that trimmed keys are missing.
     pub fn find_difference(&self, expected: &Self, has_lost_keys: bool) -> Option<&'static str> {
         let (state, expected_state) = (self.normalize_state(), expected.normalize_state());
         let start_offset = self.state.get_start_offset();
+        let start_index = expected.state.get_trim_point().idempotency_start_index;
+        let has_expired = |key| expected.bindings.get(key).is_some_and(|binding| binding.index < start_index);
         let checks = [
             ("next offset", self.state.get_next_offset() == expected.state.get_next_offset()),
             ("start offset", start_offset == expected.state.get_start_offset()),
@@ -163,6 +165,7 @@ impl ReplayedGroup {
             ("live keys", has_lost_keys || self.list_live_keys() == expected.list_live_keys()),
             ("missing idempotency keys", has_lost_keys || expected.has_bindings_in(self)),
             ("later idempotency keys", self.bindings.keys().all(|key| expected.bindings.contains_key(key))),
+            ("expired idempotency keys", has_lost_keys || !self.bindings.keys().any(has_expired)),
         ];
         checks.into_iter().find(|(_, is_equal)| !is_equal).map(|(name, _)| name)
     }

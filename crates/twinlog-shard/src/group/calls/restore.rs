@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode, RestorePhase, RestoreStep};
-use twinlog_state_machine::{RestoreAction, check_restored_command, create_restored_mark, decide_restore_step};
+use twinlog_state_machine::{
+    AppliedState, Cursor, RestoreAction, check_restored_command, create_restored_mark, decide_restore_step,
+};
 
 use super::release::ReplyBasis;
 use crate::calls::{Call, Caller, EntryLocation};
@@ -20,13 +23,33 @@ impl Group {
 
     /// Returns whether this replica leads a group that a restore has locked, or that was created for one.
     ///
-    /// A forced recovery can restart a restored group empty, so only generation 1 waits for the step `Begin`.
+    /// The metadata has `created_for_restore` until a group is open, so a later forced recovery locks nothing. Release
+    /// 0.5.0 kept the flag, and its clusters can have a recovered group with records.
     #[inline]
     pub(crate) fn awaits_restore(&self, context: &ShardContext) -> bool {
+        let is_empty = |state: &AppliedState| state.get_restored_source().is_none() && state.get_next_offset() == 0;
         self.is_locked_for_restore()
             || (context.metadata.created_for_restore
-                && self.leader_state.as_ref().is_some_and(|leader| leader.state.get_restored_source().is_none())
-                && self.replica.get_generation().0 == 1)
+                && self.leader_state.as_ref().is_some_and(|leader| is_empty(&leader.state)))
+    }
+
+    /// Fails if a group without records or a restore has logged a request, which it can only have declined. The restore
+    /// could contradict that final outcome.
+    fn check_no_decline(&self, context: &ShardContext) -> Result<(), api::Error> {
+        let state = self.get_leader_state();
+        if state.get_next_offset() > 0 || state.get_restore_state().phase() != RestorePhase::None {
+            return Ok(());
+        }
+        let has_producer = state.get_producers().len() > 0
+            || state.get_expired_producer_count() > 0
+            || state.get_forgotten_attempt_ms() > 0;
+        if has_producer || context.get_log(self.id).has_idempotency_key() {
+            return Err(api::Error::invalid_argument(format!(
+                "group {} has declined a request as an empty ledger. Restore into a new cluster with --for-restore",
+                self.id
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn reject_during_restore(&self, context: &mut ShardContext, caller: Caller) {
@@ -59,6 +82,9 @@ impl Group {
         context: &mut ShardContext,
         request: &api::RestoreRequest,
     ) -> Result<(), api::Error> {
+        if matches!(request.step(), RestoreStep::Inspect | RestoreStep::Begin) {
+            self.check_no_decline(context)?;
+        }
         let action = decide_restore_step(self.get_leader_state(), request)?;
         if action != RestoreAction::Nothing && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
             let message = format!("group {} has one copy, and a restore needs both", self.id);
@@ -91,6 +117,17 @@ impl Group {
                 self.replica.get_generation().0,
             ) {
                 let command = context.encoder.encode_recovery_mark(&mark);
+                self.log_restore_command(context, command)?;
+            }
+            // The restored records are due for retention at once, but the repair after the restore may need any (X20).
+            if let Some(source) = state.source.filter(|source| source.had_recovery)
+                && self.get_leader_state().has_ledger()
+                && context.get_format_version() >= ClusterVersion::V6
+            {
+                let offset = self.get_leader_state().get_start_offset();
+                let generation = source.generation.max(self.replica.get_generation().0);
+                let cursor = Cursor { offset, generation, is_holding: true };
+                let command = context.encoder.encode_cursor_change(Cursor::REPAIR_NAME, Some(cursor));
                 self.log_restore_command(context, command)?;
             }
             self.log_restore_mark(context).ok_or_else(|| self.create_lost_leadership_error(context))?;

@@ -8,6 +8,8 @@ use anyhow::Context;
 use twinlog_backup::{
     RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
 };
+use twinlog_client::Client;
+use twinlog_proto::v1::{RestoreReply, RestoreRequest};
 
 use super::common::StoreArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -61,7 +63,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { from, until, timeout, skip_disk_check, allow_lost_keys, store, output, cluster } = arguments;
     let (start_time, progress) = (Instant::now(), Arc::<RestoreProgress>::default());
     let (backup, client) = (store.open_backup(&from).await?, cluster.connect_client(CONNECT_TIMEOUT).await?);
-    if !client.get_metadata().created_for_restore {
+    // The nodes clear the flag once a restore has opened a group.
+    if !client.get_metadata().created_for_restore && !has_begun_restore(&client, timeout.min(CONNECT_TIMEOUT)).await {
         eprintln!(
             "warning: the cluster was created without --for-restore. Until the restore has locked it, it answers clients \
              as an empty ledger, and declines the retry of a paid transfer"
@@ -82,8 +85,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         print_summary(summary, duration_s)?;
     }
     let (mut channels, mut repair_result) = (Vec::new(), Ok(()));
-    // The snapshot can be from between the loss of a forced recovery and its repair.
-    if summary.had_recovery {
+    // The snapshot can be from between the loss of a forced recovery and its repair. A recovery of the new cluster could
+    // not check its groups while they were locked.
+    if summary.had_recovery || !client.get_metadata().generations.is_empty() {
         repair_result = repair_channels(&client, RepairOptions::default(), output.json.then_some(&mut channels)).await;
     }
     if output.json {
@@ -92,6 +96,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     repair_result.context(
         "the groups are restored, but the trial balance can be wrong until this command or `twinlog credits repair` succeeds",
     )
+}
+
+async fn has_begun_restore(client: &Client, timeout: Duration) -> bool {
+    let reply = RestoreReply::try_from(client.execute(RestoreRequest::default(), timeout).await);
+    reply.is_ok_and(|reply| reply.state.is_some_and(|state| state.source.is_some()))
 }
 
 fn print_summary(summary: RestoreSummary, duration_s: f64) -> anyhow::Result<()> {

@@ -7,3 +7,4 @@ mod recoveries;
 mod rehearsal;
 mod rejections;
 mod store_faults;
+mod targets;

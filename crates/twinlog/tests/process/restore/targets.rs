@@ -1,0 +1,115 @@
+//! The cluster that a restore fills gives no answer that the restore contradicts, and keeps what its repair needs.
+
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::process::Command;
+use twinlog_client::{AppendRequest, Client, Credit, ErrorCode, ListCursorsRequest, NewRecord, Payer};
+use twinlog_proto::v1::{
+    NewHold, ReadEntriesReply, ReadEntriesRequest, RestoreReply, RestoreRequest, RestoreSource, RestoreStep,
+};
+use twinlog_state_machine::{CommandEncoder, RestoreStream};
+use twinlog_tools::wait::wait_until;
+
+use super::fixture::{TestBackup, assert_failure, start_locked_cluster, wait_for_report};
+use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster};
+
+fn create_payment() -> AppendRequest {
+    AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("bob", 5)])
+}
+
+/// Returns the backup of one group, in which alice has 5.
+async fn create_backup(directory: &TempDir) -> TestBackup {
+    let (backup, original) = (TestBackup::new_in_directory(directory), TestCluster::start(2, 1).await);
+    let deposit = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("alice", 5)]);
+    // The status counts unchecked groups only in a cluster with a system record, such as a hold.
+    let hold = NewHold::new("hold", 1, Duration::from_hours(1));
+    let authorization = AppendRequest::new_transfer(Payer::new_external("carol"), []).with_hold(hold);
+    let client = original.connect_client().await;
+    client.append(deposit.with_idempotency_key("deposit")).await.unwrap();
+    client.append(authorization.with_idempotency_key("hold")).await.unwrap();
+    backup.copy_once(&original).await;
+    backup
+}
+
+/// Wipes both nodes, and restarts group 0 empty. Returns a new client.
+async fn recover_empty_group(cluster: &TestCluster) -> Client {
+    for fault in ["kill --target node:0", "kill --target node:1", "wipe --target node:0", "wipe --target node:1"] {
+        cluster.inject(fault).await;
+    }
+    cluster.heal_faults().await.unwrap();
+    let arguments = "cluster recover --group 0 --keep-node 0 --accept-data-loss --timeout 2m --dir".split(' ');
+    let has_recovered = async || {
+        Command::new(PROGRAM)
+            .args(arguments.clone())
+            .arg(cluster.get_directory())
+            .output()
+            .await
+            .unwrap()
+            .status
+            .success()
+    };
+    wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
+    cluster.connect_client().await
+}
+
+#[tokio::test]
+async fn restore_rejects_a_cluster_that_has_declined_a_request() {
+    let directory = TempDir::new().unwrap();
+    let backup = create_backup(&directory).await;
+    // The client sends a request without an idempotency key as a producer.
+    let withdrawal = AppendRequest::new([NewRecord::add_to_balance("alice", -5, Some(0))]);
+    for payment in [create_payment().with_idempotency_key("order"), withdrawal] {
+        let cluster = TestCluster::start(2, 1).await;
+        assert_eq!(cluster.connect_client().await.append(payment).await.unwrap_err().code(), ErrorCode::Overdraft);
+        assert_failure(backup.start_restore(&cluster, &[]), "group 0 has declined a request").await;
+    }
+}
+
+#[tokio::test]
+async fn forced_recovery_unlocks_a_group_only_after_the_restore() {
+    let directory = TempDir::new().unwrap();
+    let (backup, cluster) = (create_backup(&directory).await, start_locked_cluster(1).await);
+    let (client, payment) = (recover_empty_group(&cluster).await, create_payment().with_idempotency_key("order"));
+    assert_eq!(client.append(payment.clone()).await.unwrap_err().code(), ErrorCode::RestoreInProgress);
+    wait_for_report(backup.start_restore(&cluster, &[])).await;
+    cluster.connect_client().await.append(payment.clone()).await.unwrap();
+    cluster.wait_for_status("a checked group", |status| status.transfers.unchecked_group_count == 0).await;
+
+    let is_recorded = async || client.refresh_metadata().await.is_ok_and(|metadata| !metadata.created_for_restore);
+    wait_until("the end of the restore is recorded", CONDITION_TIMEOUT, is_recorded).await.unwrap();
+    let client = recover_empty_group(&cluster).await;
+    assert_eq!(client.append(payment).await.unwrap_err().code(), ErrorCode::Overdraft);
+}
+
+#[tokio::test]
+async fn restored_group_keeps_its_records_until_all_groups_are_repaired() {
+    let original = TestCluster::start(2, 2).await;
+    let client = original.connect_client().await;
+    let deposit = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("alice", 5).with_group(1)]);
+    client.append(AppendRequest { group: Some(0), ..deposit }.with_idempotency_key("deposit")).await.unwrap();
+    let request = ReadEntriesRequest { max_bytes: 1 << 20, ..Default::default() };
+    let page = ReadEntriesReply::try_from(client.execute(request, CONDITION_TIMEOUT).await).unwrap();
+    let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
+    for (index, command) in page.indexes.iter().zip(&page.commands) {
+        stream.add_entry(encoder, *index, command).unwrap();
+    }
+    stream.finish_entries(encoder).unwrap();
+    drop(original);
+
+    // Only group 1 has had a recovery, so group 0 gets no mark. Group 1 stays locked, and thus unchecked.
+    let cluster = start_locked_cluster(2).await;
+    let client = cluster.connect_client().await;
+    let source = Some(RestoreSource { generation: 2, had_recovery: true, ..Default::default() });
+    let create_step = |group, step: RestoreStep| RestoreRequest { group, step: step.into(), ..Default::default() };
+    let mut requests = vec![create_step(0, RestoreStep::Begin), create_step(1, RestoreStep::Begin)];
+    requests.extend(std::iter::from_fn(|| stream.pop_request()).chain([create_step(0, RestoreStep::Open)]));
+    for request in requests.into_iter().map(|request| RestoreRequest { source, ..request }) {
+        let is_logged =
+            async || RestoreReply::try_from(client.execute(request.clone(), Duration::from_secs(5)).await).is_ok();
+        wait_until("the step is logged", CONDITION_TIMEOUT, is_logged).await.unwrap();
+    }
+    let cursors = client.list_cursors(ListCursorsRequest::default()).await.unwrap().cursors;
+    let cursors = Vec::from_iter(cursors.iter().map(|cursor| (&cursor.name[..], cursor.offset, cursor.holding)));
+    assert_eq!(cursors, [("credits-repair", 0, true)]);
+}
