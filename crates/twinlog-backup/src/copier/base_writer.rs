@@ -32,6 +32,8 @@ struct GroupRound<'a> {
     group: u32,
     /// As the log files have it.
     series: Series,
+    /// Set if the latest base of the series lacks lost keys.
+    is_base_incomplete: bool,
     /// The logical time of the last change of any group.
     changed_time: u64,
     manifest: &'a mut GroupManifest,
@@ -61,9 +63,12 @@ impl BaseWriter {
             log.iterate_groups().zip(&mut manifest.groups).zip(skipped_times)
         {
             let Some(&series) = log.series.last() else { continue };
+            let is_incomplete = |base: Base| previous.manifest.extension.is_base_incomplete(group, base.first_file);
+            let is_base_incomplete = series.select_bases(&manifest.bases).next_back().is_some_and(is_incomplete);
             groups.push(GroupRound {
                 group,
                 series,
+                is_base_incomplete,
                 changed_time,
                 manifest,
                 skipped_time,
@@ -116,6 +121,13 @@ impl GroupRound<'_> {
         let is_due =
             u128::from(logical_time.saturating_sub(previous_time)) >= context.options.base_interval.as_millis();
         let is_required = series.compacted_index > 0 && previous.is_none();
+        // Lost entries can come back from a peer, and lost keys can be written again.
+        if self.manifest.pending_base.is_none()
+            && self.is_base_incomplete
+            && !client.read_status(0).await?.has_lost_keys
+        {
+            self.manifest.pending_base = start_base(&client, &series, None, file_number).await?;
+        }
         if self.manifest.pending_base.is_none() && (is_due || is_required) {
             self.manifest.pending_base = start_base(&client, &series, previous, file_number).await?;
             if self.manifest.pending_base.is_none() {

@@ -203,29 +203,50 @@ fn running_backup_undoes_a_late_rewind_of_its_cursor() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn backup_continues_after_a_trim_past_lost_records_and_reports_their_keys() -> TestResult {
+/// Returns a cluster whose backup has continued after a trim past records that both replicas have lost, or
+/// `None` if the damage has missed the records that the backup lacks.
+fn back_up_lost_range(seed: u64) -> Result<Option<Simulation>, Violation> {
     let mut simulation = start_cluster(SimulationConfig {
         has_client_trims: false,
         cold_key_count: 3000,
-        ..SimulationConfig::new(1, 2, 1)
+        ..SimulationConfig::new(seed, 2, 1)
     })?;
     simulation.allow_lost_records();
     simulation.run_backup_once()?;
     let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_B });
     simulation.run_for(SECOND * 5)?;
-    for _ in 0..20 {
+    for _ in 0..5 {
         simulation.start_fault(Fault::FlipBit { node_id: NODE_A, file_name_part: ".data" });
     }
     simulation.end_fault(wipe);
     simulation.set_request_rate(0.0);
     wait_until_paired(&mut simulation)?;
-    let violation = simulation.run_backup_once().expect_err("the backup lacks no lost record");
+    let Err(violation) = simulation.run_backup_once() else { return Ok(None) };
     assert!(violation.message.contains("damage has destroyed"), "{violation}");
     simulation.release_backup_cursors()?;
     simulation.trim_all_groups()?;
     simulation.run_backup_once()?;
+    Ok(Some(simulation))
+}
+
+fn has_lost_keys(simulation: &mut Simulation) -> Result<bool, Violation> {
     simulation.restore_states(None)?;
-    assert_eq!(simulation.take_statistics().get_count("backup_restored_lost_keys"), 1);
+    Ok(simulation.take_statistics().get_count("backup_restored_lost_keys") > 0)
+}
+
+#[test]
+fn backup_continues_after_a_trim_past_lost_records_and_reports_their_keys() -> TestResult {
+    let mut forgotten_range_count = 0;
+    for seed in 0..8 {
+        let Some(mut simulation) = back_up_lost_range(seed)? else { continue };
+        assert!(has_lost_keys(&mut simulation)?, "seed {seed}");
+        // This writes every key again. Only a range with unknown keys remains.
+        simulation.finish()?;
+        let is_range_forgotten = simulation.get_cluster_status()?.lost_records.is_empty();
+        simulation.run_backup_once()?;
+        assert_eq!(has_lost_keys(&mut simulation)?, !is_range_forgotten, "seed {seed}");
+        forgotten_range_count += u32::from(is_range_forgotten);
+    }
+    assert!(forgotten_range_count > 0);
     Ok(())
 }
