@@ -1,9 +1,9 @@
-# Expected failure: the bug is open.
+# Smoke test: only DuckDB can run the documented query.
 """After a forced recovery, the documented query of a backup must still return the payments that retention has trimmed.
 
 1. Add 100 and 20 to alice, append 80 MiB of other records, back them up, and trim them from the cluster.
 2. Kill the follower, add 3 and back it up. Wipe the leader and its holder, and force a recovery, which loses that payment.
-3. Add 4, and back it up. Select alice's rows from a view with the QUALIFY clause of docs/reference/backup.md.
+3. Add 4, and back it up. Select alice's rows from the view of docs/backup.md.
 
 Expected: the deltas 100, 20 and 4, which explain her balance of 124. --control leaves out the trim.
 """
@@ -20,8 +20,7 @@ from command_support import run_twinlog
 
 FILLER_COUNT = 80  # Of 1 MiB each, which exceeds storage.checkpoint_mb.
 
-documents = Path("docs/reference/backup.md").read_text() + Path("docs/backup.md").read_text()
-qualify_clause = re.search(r"QUALIFY [^`;]*", documents)[0]
+view_statement = re.search(r"CREATE VIEW log .*?;", Path("docs/backup.md").read_text(), re.S)[0]
 
 with LocalCluster(node_count=4, group_count=1) as cluster:
     backup_directory = cluster.directory / "backup"
@@ -55,7 +54,7 @@ with LocalCluster(node_count=4, group_count=1) as cluster:
     assert balance == 124, f"alice has {balance}, expected 124"
     run_backup()
     duckdb.sql(f"CREATE VIEW all_rows AS FROM '{backup_directory}/log/*/*.parquet'")
-    duckdb.sql(f"CREATE VIEW log AS FROM all_rows {qualify_clause}")
+    duckdb.sql(view_statement.replace("s3://ledger-backup/payments", str(backup_directory)))
     deltas, unfiltered_deltas = (
         [
             delta
@@ -66,4 +65,4 @@ with LocalCluster(node_count=4, group_count=1) as cluster:
         for view in ("log", "all_rows")
     )
 
-report_result("the deltas [100, 20, 4]", f"{deltas}, and without QUALIFY {unfiltered_deltas}", deltas == [100, 20, 4])
+report_result("the deltas [100, 20, 4]", f"{deltas}, and in all series {unfiltered_deltas}", deltas == [100, 20, 4])

@@ -1,12 +1,12 @@
-# Expected failure: the bug is open.
-"""With the documented QUALIFY clause, the documented query for a key returns payments that a forced recovery has lost.
+# Smoke test: only DuckDB can run the documented query.
+"""The documented query for a key must not return payments that a forced recovery has lost.
 
-SQL evaluates WHERE before window functions, so max(series) is that of the key's rows, not that of the group.
+SQL evaluates WHERE before window functions, so a clause of the query would see the last series of the key's rows, not that of the group.
 
 Steps:
 1. Pay bob on both copies. Kill the follower, pay alice at the leader, and back up that payment from its tail.
 2. Lose the disks of the leader's rack, and recover the group from the follower. Pay bob again, and back up.
-3. In DuckDB, run the view and the query for alice of docs/backup.md, with the clause of docs/reference/backup.md.
+3. In DuckDB, run the view and the query for alice of docs/backup.md.
 
 Expected: no row, because the current log has no record of alice.
 --control also pays alice after the recovery, and expects only that row.
@@ -43,11 +43,9 @@ with LocalCluster(node_count=4) as cluster:
         append_payment("alice", 7)
     cluster.run_command("backup", "run", "--once", "--to", url)
 
-    manual, reference = Path("docs/backup.md").read_text(), Path("docs/reference/backup.md").read_text()
+    manual = Path("docs/backup.md").read_text()
     duckdb.sql(re.search(r"CREATE VIEW log .*?;", manual, re.S)[0].replace("s3://ledger-backup/payments", str(url)))
-    clause = re.search(r"`(QUALIFY .*?)` selects its current log", reference)
     query = re.search(r"SELECT [^;]*key = 'alice'[^;]*", manual)[0]
-    query = query.replace("ORDER BY", f"{clause[1]} ORDER BY") if clause else query
     deltas = [delta for (delta,) in duckdb.sql(f"SELECT delta FROM ({query})").fetchall()]
     print(query, cluster.run_command("get", "--group", 0, "alice", check=False), sep="\n")
 

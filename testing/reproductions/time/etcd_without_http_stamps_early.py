@@ -1,4 +1,5 @@
-# Expected failure: the bug is open.
+# Smoke test: only real processes show that a node reports the missing time of etcd.
+# Covered by: time_after_a_long_downtime_is_unknown_until_the_store_or_the_other_rack_tells_it
 """With gRPC-only etcd endpoints and unreachable peer ports, a rebooted solo leader stamps records early by its downtime.
 
 Steps, on 2 nodes with 1 group and default settings:

@@ -79,8 +79,10 @@ impl EventLoop {
             if let Some(input) = self.convert_event(start_time, event) {
                 let is_record_reply = matches!(input, Input::RecordCallCompleted { reading: Some(_), .. });
                 self.shard.handle_input(now, input);
-                if is_record_reply && let Some(unix_ms) = self.io.witness.get_store_unix_ms() {
-                    self.shard.handle_input(now, Input::WitnessTime { unix_ms });
+                if is_record_reply {
+                    let unix_ms = self.io.witness.get_store_unix_ms();
+                    let input = unix_ms.map_or(Input::WitnessTimeMissing, |unix_ms| Input::WitnessTime { unix_ms });
+                    self.shard.handle_input(now, input);
                 }
             }
         }
