@@ -8,3 +8,4 @@
 - **Tests:** `disk_that_fills_without_the_witness_loses_no_record_and_recovers_with_the_witness`, and the reproduction of this name.
 - **Changed tests:** That test replaces one that required the trim. `witness_outage_fills_disks.py` has the same load, and now requires `DISK_FULL`,
   no deletion, and a recovery with the witness. `leader_applies_no_retention_limit_while_its_peer_has_newer_metadata` now gets its trim from a store with the old limit.
+  A second reader found that both had stopped checking the appends before the disk is full, which they do again.

@@ -7,7 +7,7 @@ Steps:
 3. Append 5 MB/s for 42 s, or until an append fails.
 4. Start the witness store, and send the remaining appends at the same rate.
 
-Expected: in the outage the appends end in DISK_FULL, and no record is deleted. From 30 s after the outage at the
+Expected: in the outage the appends succeed until DISK_FULL, and no record is deleted. From 30 s after the outage at the
 latest, every append succeeds. With --control, every append succeeds.
 Duration: about 60 s. Needs unshare and ip.
 """
@@ -26,6 +26,10 @@ from support import (
     report_result,
     wait_until,
 )
+
+EXPECTED = "no record is deleted without the witness, and every append succeeds with it"
+# 150 MB. The reserve of 32 MiB and the WAL take the rest of a disk.
+MIN_ACCEPTED_COUNT = 300
 
 
 class Cluster(ProcessCluster):
@@ -67,23 +71,16 @@ with Cluster(2, ["--set", "storage.checkpoint_mb=2", "--set", "storage.min_free_
     for index in range(0 if IS_CONTROL else 3):
         cluster.stop_process(f"witness-{index}")
     refused_index, error = send_appends(stubs, 0)
-    failure = None
     if not IS_CONTROL:
-        # The leadership changes while the disks fill one after the other.
-        deadline = time.monotonic() + 30
-        while error and get_error_name(error) == "UNAVAILABLE" and time.monotonic() < deadline:
-            refused_index, error = send_appends(stubs, refused_index)
-        assert error, "the disks have not filled"
         start_offset = stubs[0].Scan(log_pb2.ScanRequest(group=0), timeout=10).start_offset
-        if get_error_name(error) != "DISK_FULL" or start_offset:
-            failure = f"in the outage, {start_offset} records are deleted, and an append gets {describe_error(error)}"
+        if not error or get_error_name(error) != "DISK_FULL" or refused_index < MIN_ACCEPTED_COUNT or start_offset:
+            refusal = f"append {refused_index} gets {describe_error(error)}" if error else "no append is refused"
+            report_result(EXPECTED, f"in the outage, {start_offset} records are deleted, and {refusal}", False)
         for index in range(3):
             cluster.start_witness(index)
         wait_until(lambda: not try_append(stubs, refused_index), 30)
         refused_index, error = send_appends(stubs, refused_index)
-    if error:
-        failure = f"append {refused_index} fails although the witness runs: {describe_error(error)}"
     cluster.print_log_lines("trim|full")
 
-expected = "no record is deleted without the witness, and every append succeeds with it"
-report_result(expected, failure or expected, not failure)
+got = f"append {refused_index} fails although the witness runs: {describe_error(error)}" if error else EXPECTED
+report_result(EXPECTED, got, not error)

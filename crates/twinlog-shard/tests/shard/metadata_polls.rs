@@ -81,11 +81,18 @@ fn append_large_records(pair: &mut ShardPair, record_count: usize) -> (Vec<Resul
 }
 
 #[test]
+fn pair_with_space_commits_every_append_without_the_witness_and_trims_nothing() {
+    assert_eq!(append_large_records(&mut start_witness_outage(None), 400), (vec![Ok(2); 400], 0));
+}
+
+#[test]
 fn disk_that_fills_without_the_witness_loses_no_record_and_recovers_with_the_witness() {
     for limited_node_index in [LEADER, FOLLOWER] {
         let mut pair = start_witness_outage(Some(limited_node_index));
         let (results, start_offset) = append_large_records(&mut pair, 400);
         assert_eq!(start_offset, 0, "{limited_node_index}");
+        // These take 49 of the 56 MiB above `min_free_disk_bytes`.
+        assert_eq!(results[..250], [Ok(2); 250], "{limited_node_index}");
         assert!(results.contains(&Err(api::ErrorCode::DiskFull)), "{results:?}");
         pair.nodes.iter_mut().for_each(|node| node.reaches_witness = true);
         pair.run_for(Duration::from_secs(60));

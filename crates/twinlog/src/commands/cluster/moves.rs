@@ -436,8 +436,11 @@ async fn wait_for_moves(
             "{waiting_count} replicas could not start to move for {:?}, because {}; see `twinlog cluster status`, then \
              run this command again",
             options.stall_timeout,
-            describe_lack_of_space(&plan)
-                .unwrap_or("a group is not paired, or its other node or every destination is unreachable".to_owned())
+            describe_lack_of_space(&plan).unwrap_or(
+                "a group is not paired, its other node is unreachable, or every destination is unreachable or on that \
+                 node's machine"
+                    .to_owned()
+            )
         );
         if Instant::now() >= next_progress_time {
             next_progress_time = Instant::now() + PROGRESS_INTERVAL;
