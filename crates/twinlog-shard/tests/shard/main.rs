@@ -39,7 +39,8 @@ fn create_payment(idempotency_key: &'static str, delta: i64) -> api::AppendReque
 impl ShardPair {
     /// Submits `request`, lets [`COMMIT_TIME`] pass, and returns the call's ID.
     fn start_call(&mut self, node_index: usize, request: impl Into<Request>) -> u64 {
-        static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(0);
+        // A call that a test submits itself has the default ID 0.
+        static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(1);
         let id = NEXT_CALL_ID.fetch_add(1, Relaxed);
         let mut call = api::Call { id, request: Some(request.into()), ..Default::default() };
         call.timeout_ms = CALL_TIMEOUT.as_millis() as u32;
