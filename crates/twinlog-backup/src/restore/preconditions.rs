@@ -26,8 +26,8 @@ pub(super) fn check_identity(metadata: &ClusterMetadata, backup: &Descriptor) ->
         "the cluster has {group_count} groups, but the backup has {expected_count}. Create it with --groups {expected_count}"
     );
     ensure!(
-        metadata.allows_format_version(ClusterVersion::V5),
-        "a restore needs format version 5. Run `twinlog cluster finalize-upgrade`"
+        metadata.allows_format_version(ClusterVersion::V6),
+        "a restore needs format version 6. Run `twinlog cluster finalize-upgrade`"
     );
     Ok(())
 }

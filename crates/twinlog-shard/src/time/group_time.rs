@@ -23,17 +23,22 @@ impl GroupTime {
     #[inline]
     pub fn new(state: &AppliedState, elapsed_ms: u64, clock: &NodeClock, now: Now) -> Self {
         let (unix_ms, has_confirmed_origin) = (clock.estimate_unix_ms(now), clock.has_confirmed_origin());
-        let Some(reading) = state.get_time_marks().get_clock_reading() else {
+        let marks = state.get_time_marks();
+        let Some(reading) = marks.get_clock_reading() else {
             // Marks before version 6 have no steps. The timers then detect a step back themselves.
             let min_time_ms = state.get_ledger().get_min_hold_time_ms(state.get_last_timestamp_ms());
             let is_step_back = has_confirmed_origin && unix_ms + clock.get_age_error_ms() < min_time_ms;
             let time_ms = if is_step_back { unix_ms } else { unix_ms.max(min_time_ms) };
             return Self { time_ms, step_ms: 0, needs_mark: true };
         };
-        // The node's clock also covers the time before this process saw the mark.
+        // The node's clock also covers the time before this process saw the mark. Unless it has been compared with the
+        // clock of the mark, the two can differ by their tolerated offsets.
+        let is_compared = clock.has_been_confirmed() && marks.get_last().is_some_and(|mark| mark.is_confirmed());
+        let error_ms = if is_compared { 0 } else { marks.get_age_error_ms().max(clock.get_age_error_ms()) };
         let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin);
+        let min_unix_ms = min_unix_ms.unwrap_or(0).saturating_sub(error_ms);
         let min_time_ms = state.get_min_group_time_ms();
-        let expected_ms = reading.time_ms.saturating_add(elapsed_ms).max(min_unix_ms.unwrap_or(0)).max(min_time_ms);
+        let expected_ms = reading.time_ms.saturating_add(elapsed_ms).max(min_unix_ms).max(min_time_ms);
         // An unconfirmed clock that is behind the log is no evidence against it.
         let time_ms = if has_confirmed_origin { unix_ms } else { unix_ms.max(expected_ms) };
         let needs_mark =
@@ -56,5 +61,30 @@ impl GroupTime {
     /// Returns the time without its step, which the deadlines in the log do not include yet.
     pub fn get_time_before_step_ms(&self) -> u64 {
         self.time_ms.saturating_sub_signed(self.step_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use twinlog_consensus::LogIndex;
+    use twinlog_state_machine::{ClockReading, Command, TimeMarkCommand};
+
+    use super::*;
+
+    #[test]
+    fn restarted_node_counts_no_tolerated_offset_as_elapsed_time() {
+        let (mut state, time_ms) = (AppliedState::default(), 1_800_000_000_000);
+        let clock_reading = Some(ClockReading { time_ms, step_ms: 0, age_error_ms: 1500, has_confirmed_origin: true });
+        let mark =
+            TimeMarkCommand { timestamp_ms: time_ms, elapsed_ms: 0, confirmed_unix_ms: Some(time_ms), clock_reading };
+        state.apply(LogIndex(1), &Command::TimeMark(mark));
+        for (difference_ms, expected_step_ms) in [(450, 450), (60_000, 1500)] {
+            let now = Now { unix_ms: time_ms + difference_ms, ..Now::default() };
+            let mut clock = NodeClock::new(now, Duration::from_millis(500), None);
+            clock.restore_saved_time(now, now.unix_ms);
+            assert_eq!(GroupTime::new(&state, 0, &clock, now).step_ms, expected_step_ms);
+        }
     }
 }

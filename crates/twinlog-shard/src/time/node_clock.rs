@@ -56,6 +56,8 @@ pub(crate) struct NodeClock {
     plausible_origins_ms: Option<RangeInclusive<i64>>,
     /// The lowest origin that a clock of either rack has had while the time was confirmed.
     min_confirmed_origin_ms: Option<i64>,
+    /// Whether this process has had a confirmation, and not only the saved time of an earlier one.
+    has_been_confirmed: bool,
     /// By how much pauses have advanced the estimate since the time was last confirmed.
     unconfirmed_pause_ms: i64,
     /// Whether any wall clock has been within `plausible_origins_ms`.
@@ -81,6 +83,7 @@ impl NodeClock {
             is_confirmed: false,
             plausible_origins_ms: Some(i64::MIN..=i64::MAX),
             min_confirmed_origin_ms: None,
+            has_been_confirmed: false,
             unconfirmed_pause_ms: 0,
             has_plausible_clock: false,
             is_store_time_missing: false,
@@ -141,10 +144,14 @@ impl NodeClock {
         self.is_confirmed.then(|| self.estimate_unix_ms(now))
     }
 
-    /// Returns a time that no clock with a confirmed origin is behind, and that no step forward has entered since the
-    /// first confirmation. So its distance from an earlier reading of such a clock has certainly passed.
+    /// Returns the time of the slowest clock that this node has seen confirmed, without any later step forward.
     pub fn get_min_unix_ms(&self, now: Now) -> Option<u64> {
         Some(self.get_uptime_ms(now).saturating_add_signed(self.min_confirmed_origin_ms?.min(self.own_origin_ms)))
+    }
+
+    /// Returns whether this process has compared its clock with the other rack's, and found them in agreement.
+    pub fn has_been_confirmed(&self) -> bool {
+        self.has_been_confirmed
     }
 
     /// Returns whether the estimate is a confirmed time, or continues one.
@@ -263,6 +270,7 @@ impl NodeClock {
         let had_disagreement = self.has_disagreement();
         if self.is_confirmed {
             self.estimated_origin_ms = own_origin_ms;
+            self.has_been_confirmed = true;
             self.update_min_confirmed_origin();
             self.plausible_origins_ms = None;
             self.own_offset_ms = 0;
