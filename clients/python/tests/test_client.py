@@ -179,8 +179,10 @@ class ClientTest(unittest.TestCase):
         subscription = client.subscribe(11, start_offset)
         tasks: list[object] = []  # Like the traceback of a KeyboardInterrupt, this keeps the task and its result.
         asyncio.run(receive_reply(tasks))
-        self.client.append([NewRecord.put("", "")], group=11)
-        stored_replies = [asyncio.run(receive_reply([])) for _ in range(2)]
+        stored_replies = []
+        for _ in range(2):
+            self.client.append([NewRecord.put("", "")], group=11)
+            stored_replies.append(asyncio.run(receive_reply([])))
         self.assertEqual([reply.records[0].offset for reply in stored_replies], [start_offset, start_offset + 1])
 
     def test_skipped_reply_is_not_repeated(self) -> None:
