@@ -25,5 +25,13 @@ anchor. Four bugs followed, three of which left a revoked certificate valid whil
 | Reject every list whose signer is not in the file | Not built. A root in the file with the list of an intermediate is a usual setup, and worked. |
 | Compare each chain with the entries after webpki has verified it (chosen) | No entry can be skipped. A signature is checked only when a serial number or a revoked CA's name matches. |
 
-A chain that contains a revoked certificate is refused even if another path would avoid it. A self-signed certificate is never revoked, because a root's own
-serial number can equal one that it has issued.
+A self-signed certificate is never revoked, because a root's own serial number can equal one that it has issued.
+
+## Which path counts
+
+| Option | Result |
+|---|---|
+| Refuse a chain with any revoked certificate | Built first. It refused a chain with a superseded intermediate, and protected nothing: the sender can omit that certificate. |
+| Revoke a CA of the file once all its certificates are listed | Built first. An expired certificate is never listed, and webpki ignores the validity of an anchor. |
+| Revoke it once any is listed | Not built. Revoking a superseded certificate would stop the renewed CA. |
+| Require a path of unrevoked certificates (chosen) | An expired certificate of the file counts as revoked if its issuer has a list there, and never keeps a revoked CA trusted. |

@@ -3,6 +3,7 @@
 //! A [`Network`] holds the TLS credentials and the [`FaultInjector`] of a process, and creates its listeners,
 //! connections and gRPC channels. The layers of a [`Connection`] are TCP, injected faults, and TLS.
 
+mod accept_queue;
 #[cfg(feature = "program")]
 mod certificates;
 mod config;

@@ -12,7 +12,6 @@ use std::{
 use futures::{Stream, TryStreamExt};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
-    sync::mpsc,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -20,6 +19,7 @@ use tokio_io_timeout::TimeoutReader;
 
 use crate::{
     Connection, ConnectionInfo, NetError, Network, SERVER_KEEPALIVE_INTERVAL,
+    accept_queue::AcceptQueue,
     connection_limits::{ConnectionLimits, ConnectionPermit},
     fault::{CLIENTS_REMOTE, MEMBER_SOURCE_ADDRESS},
     handshake::{HANDSHAKE_TIMEOUT, HandshakeThread},
@@ -34,11 +34,12 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A listener logs at most one rejected connection in this time.
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A stream of authenticated connections. Dropping it closes the listening socket.
+/// A stream of authenticated connections. It closes those that are not taken within [`HANDSHAKE_TIMEOUT`].
+/// Dropping it closes the listening socket.
 pub struct Listener {
     network: Network,
     local_address: SocketAddr,
-    connections: mpsc::Receiver<Connection>,
+    connections: Arc<AcceptQueue>,
     _accept_task: JoinSet<()>,
 }
 
@@ -67,8 +68,8 @@ impl Listener {
 impl Stream for Listener {
     type Item = io::Result<Connection>;
 
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.connections.poll_recv(context).map(|connection| connection.map(Ok))
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.connections.poll_connection(context).map(|connection| Some(Ok(connection)))
     }
 }
 
@@ -83,9 +84,9 @@ impl Network {
             credentials.has_listener.store(true, std::sync::atomic::Ordering::Relaxed);
         }
         let authenticator = Arc::new(Authenticator { network: self.clone(), handshake_thread });
-        let (sender, connections) = mpsc::channel(64);
+        let connections = Arc::<AcceptQueue>::default();
         let mut accept_task = JoinSet::new();
-        accept_task.spawn(accept_connections(authenticator, socket, limits, sender));
+        accept_task.spawn(accept_connections(authenticator, socket, limits, connections.clone()));
         Ok(Listener { network: self.clone(), local_address, connections, _accept_task: accept_task })
     }
 
@@ -158,7 +159,7 @@ async fn accept_connections(
     authenticator: Arc<Authenticator>,
     listener: TcpListener,
     limits: ConnectionLimits,
-    sender: mpsc::Sender<Connection>,
+    queue: Arc<AcceptQueue>,
 ) {
     let counts = Arc::default();
     let mut handshakes = JoinSet::new();
@@ -168,10 +169,13 @@ async fn accept_connections(
             accepted = listener.accept() => match accepted {
                 Ok((socket, remote_address)) => match ConnectionPermit::acquire(&counts, remote_address.ip(), limits) {
                     Ok(permit) => {
-                        let (authenticator, sender) = (authenticator.clone(), sender.clone());
+                        let (authenticator, queue) = (authenticator.clone(), queue.clone());
                         handshakes.spawn(async move {
                             match authenticator.authenticate_connection(socket, permit).await {
-                                Ok(connection) => sender.send(connection).await.err().map(|error| error.to_string()),
+                                Ok(connection) => {
+                                    queue.push_connection(connection);
+                                    None
+                                }
                                 // A check of the port closes its connection without a handshake.
                                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
                                 Err(error) => Some(format!("the handshake with {remote_address} failed: {error}")),
@@ -187,6 +191,7 @@ async fn accept_connections(
                 }
             },
             Some(result) = handshakes.join_next() => result.ok().flatten(),
+            Some(()) = queue.close_expired_connections() => None,
         };
         if let Some(reason) = rejection.filter(|_| Instant::now() >= next_log_time) {
             next_log_time = Instant::now() + REJECTION_LOG_INTERVAL;

@@ -31,7 +31,7 @@ pub(crate) struct RemoteCertificate {
     handshake_time: UnixTime,
     /// The CAs that have last verified `chain`.
     authorities: Arc<TrustedAuthorities>,
-    /// The times after the last verification at which a certificate of `chain` expires.
+    /// The times after the last verification at which a certificate of `chain` or of `authorities` expires.
     expiry_times: Vec<UnixTime>,
     state: Weak<GuardState>,
 }
@@ -71,7 +71,7 @@ impl RemoteCertificate {
         true
     }
 
-    /// Verifies the chain if the CAs have changed or one of its certificates has expired. It may not need that one.
+    /// Verifies the chain if the CAs have changed or a certificate has expired. It may not need that one.
     fn verify_chain(&mut self, authorities: &Arc<TrustedAuthorities>) -> Result<(), rustls::Error> {
         let (now, certificate_count) = (UnixTime::now().max(self.handshake_time), self.expiry_times.len());
         self.expiry_times.retain(|time| *time >= now);
@@ -79,8 +79,15 @@ impl RemoteCertificate {
             return Ok(());
         }
         self.authorities = authorities.clone();
+        self.expiry_times = list_expiry_times(&self.chain, authorities);
+        self.expiry_times.retain(|time| *time >= now);
         authorities.verify_chain(&self.chain, self.server_name.as_ref(), now)
     }
+}
+
+fn list_expiry_times(chain: &[CertificateDer<'_>], authorities: &TrustedAuthorities) -> Vec<UnixTime> {
+    let chain_times = chain.iter().filter_map(|certificate| Some(read_validity(certificate).ok()?.end));
+    chain_times.chain(authorities.verifier.revocations.iterate_expiry_times()).collect()
 }
 
 impl GuardedStream {
@@ -100,7 +107,7 @@ impl GuardedStream {
             remote_address,
             handshake_time: UnixTime::now(),
             authorities: authorities.clone(),
-            expiry_times: chain.iter().filter_map(|certificate| Some(read_validity(certificate).ok()?.end)).collect(),
+            expiry_times: list_expiry_times(chain, authorities),
             state: Arc::downgrade(&state),
         };
         certificate.verify_chain(authorities).map_err(io::Error::other)?;

@@ -7,31 +7,39 @@ use std::collections::HashSet;
 
 use rustls::{
     CertificateError,
-    pki_types::{CertificateDer, CertificateRevocationListDer},
+    pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime},
 };
+use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
 use x509_parser::{
     certificate::X509Certificate,
     extensions::{ParsedExtension, X509Extension},
     oid_registry::OID_X509_EXT_DELTA_CRL_INDICATOR,
     parse_x509_certificate, parse_x509_crl,
     revocation_list::CertificateRevocationList,
-    x509::X509Version,
+    x509::{X509Name, X509Version},
 };
 
-use crate::crypto::create_crypto_provider;
+use crate::{crypto::create_crypto_provider, trust::read_validity};
 
 /// The revocations of one CA file.
 #[derive(Debug, Default)]
 pub(crate) struct Revocations {
     lists: Vec<RevocationList>,
-    /// The CAs of the file that are revoked themselves, and with them all that they have issued.
-    revoked_authorities: Vec<Authority>,
+    /// Empty if `lists` is.
+    ca_certificates: Vec<CaCertificate>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Authority {
-    subject: Vec<u8>,
-    public_key: Vec<u8>,
+/// A certificate of the CA file. A CA is a subject with a key, and its ID is the index of its first certificate.
+#[derive(Debug)]
+struct CaCertificate {
+    anchor: TrustAnchor<'static>,
+    authority_id: usize,
+    /// The CAs of the file that have issued it. Empty for a root.
+    issuer_ids: Vec<usize>,
+    /// `None` for a root, which is trusted until it leaves the file.
+    expiry_time: Option<UnixTime>,
+    is_listed: bool,
+    has_issuer_list: bool,
 }
 
 #[derive(Debug)]
@@ -43,12 +51,12 @@ struct RevocationList {
 }
 
 impl Revocations {
-    /// Binds each of `lists` to the key in `certificates` that has signed it. Fails for a list that cannot be enforced.
+    /// Binds each of `lists` to the key in `encoded_certificates` that has signed it. Fails for a list that cannot be enforced.
     pub fn new(
-        certificates: &[CertificateDer<'_>],
+        encoded_certificates: &[CertificateDer<'_>],
         lists: &[CertificateRevocationListDer<'_>],
     ) -> Result<Self, String> {
-        let certificates = parse_certificates(certificates)?;
+        let certificates = parse_certificates(encoded_certificates)?;
         let mut revocations = Self::default();
         for encoded_list in lists {
             let (_, list) = parse_x509_crl(encoded_list).map_err(|error| error.to_string())?;
@@ -57,66 +65,115 @@ impl Revocations {
             }
             check_extensions(&list)?;
             let bound_list = RevocationList::new(&list, &certificates)?;
+            // Lists without a key can be those of two keys with one subject, so all of them apply.
             let has_same_signer =
                 |other: &RevocationList| other.issuer == bound_list.issuer && other.public_key == bound_list.public_key;
-            if revocations.lists.iter().any(has_same_signer) {
+            if bound_list.public_key.is_some() && revocations.lists.iter().any(has_same_signer) {
                 return Err(format!("it holds two revocation lists of {}; keep the newer", list.issuer()));
             }
             revocations.lists.push(bound_list);
         }
-        while let Some(authority) = revocations.find_next_revoked_authority(&certificates) {
-            revocations.revoked_authorities.push(authority);
+        if lists.is_empty() {
+            return Ok(revocations);
+        }
+        let find_authority_id = |certificate: &X509Certificate<'_>| {
+            let identity = (certificate.subject().as_raw(), get_public_key(certificate));
+            certificates
+                .iter()
+                .take_while(|other| (other.subject().as_raw(), get_public_key(other)) != identity)
+                .count()
+        };
+        for (encoded, certificate) in encoded_certificates.iter().zip(&certificates) {
+            let is_intermediate = !is_root(certificate);
+            let issuers = certificates.iter().filter(|issuer| is_intermediate && is_issued_by(certificate, issuer));
+            let expiry_time = read_validity(encoded).map_err(|error| error.to_string())?.end;
+            revocations.ca_certificates.push(CaCertificate {
+                anchor: anchor_from_trusted_cert(encoded).map_err(|error| error.to_string())?.to_owned(),
+                authority_id: find_authority_id(certificate),
+                issuer_ids: issuers.map(find_authority_id).collect(),
+                expiry_time: is_intermediate.then_some(expiry_time),
+                is_listed: revocations.is_listed(certificate),
+                has_issuer_list: revocations.lists.iter().any(|list| list.covers_certificate(certificate)),
+            });
         }
         Ok(revocations)
     }
 
-    /// A CA can have several certificates, and remains trusted while one of them is valid.
-    fn find_next_revoked_authority(&self, certificates: &[X509Certificate<'_>]) -> Option<Authority> {
-        certificates.iter().map(Authority::new).find(|authority| {
-            let mut own_certificates = certificates.iter().filter(|other| Authority::new(other) == *authority);
-            !self.revoked_authorities.contains(authority) && own_certificates.all(|other| self.is_revoked(other))
-        })
+    /// Returns the IDs of the CAs of the file that are revoked at `time`.
+    fn find_revoked_authorities(&self, time: UnixTime) -> HashSet<usize> {
+        let is_expired = |certificate: &CaCertificate| certificate.expiry_time.is_some_and(|expiry| expiry < time);
+        let mut revoked_ids = HashSet::new();
+        // A list omits expired certificates, so it cannot show that one is unrevoked.
+        while let Some(certificate) = self.ca_certificates.iter().find(|certificate| {
+            !revoked_ids.contains(&certificate.authority_id)
+                && (certificate.is_listed
+                    || (certificate.has_issuer_list && is_expired(certificate))
+                    || certificate.has_issuer_among(&revoked_ids))
+        }) {
+            revoked_ids.insert(certificate.authority_id);
+        }
+        // Another certificate keeps a CA trusted. In a second pass, so that revoked CAs cannot certify each other.
+        while let Some(certificate) = self.ca_certificates.iter().find(|certificate| {
+            revoked_ids.contains(&certificate.authority_id)
+                && !(certificate.is_listed || is_expired(certificate) || certificate.has_issuer_among(&revoked_ids))
+        }) {
+            revoked_ids.remove(&certificate.authority_id);
+        }
+        revoked_ids
+    }
+
+    /// Returns the times after which a CA of the file may be revoked although the file has not changed.
+    pub fn iterate_expiry_times(&self) -> impl Iterator<Item = UnixTime> {
+        self.ca_certificates.iter().filter_map(|certificate| certificate.expiry_time)
     }
 
     pub fn count_entries(&self) -> usize {
         self.lists.iter().map(|list| list.serial_numbers.len()).sum()
     }
 
-    /// Fails if `certificate`, one of `intermediates` or a CA of the file that has issued one of them is revoked.
+    /// Fails unless `certificate`, which webpki has verified for `usage` at `time`, has a path without a revoked
+    /// certificate to an unrevoked CA of the file.
     pub fn check_chain(
         &self,
         certificate: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
+        usage: KeyUsage,
+        time: UnixTime,
     ) -> Result<(), CertificateError> {
         if self.lists.is_empty() {
             return Ok(());
         }
         let chain = parse_certificates(std::iter::once(certificate).chain(intermediates));
         let chain = chain.map_err(|_| CertificateError::BadEncoding)?;
-        if chain.iter().any(|certificate| self.is_revoked(certificate)) {
-            Err(CertificateError::Revoked)
-        } else {
-            Ok(())
+        if self.is_listed(&chain[0]) {
+            return Err(CertificateError::Revoked);
         }
+        let unlisted = intermediates.iter().zip(&chain[1..]).filter(|(_, parsed)| !self.is_listed(parsed));
+        let unlisted = Vec::from_iter(unlisted.map(|(encoded, _)| CertificateDer::from(encoded.as_ref())));
+        let revoked_ids = self.find_revoked_authorities(time);
+        if unlisted.len() == intermediates.len() && revoked_ids.is_empty() {
+            return Ok(());
+        }
+        let trusted = self.ca_certificates.iter().filter(|other| !revoked_ids.contains(&other.authority_id));
+        let anchors = Vec::from_iter(trusted.map(|other| other.anchor.clone()));
+        let algorithms = create_crypto_provider().signature_verification_algorithms.all;
+        let end_entity = EndEntityCert::try_from(certificate).map_err(|_| CertificateError::BadEncoding)?;
+        let path = end_entity.verify_for_usage(algorithms, &anchors, &unlisted, time, usage, None, None);
+        path.map(drop).map_err(|_| CertificateError::Revoked)
     }
 
-    fn is_revoked(&self, certificate: &X509Certificate<'_>) -> bool {
-        let (issuer, serial_number) =
-            (certificate.issuer().as_raw(), normalize_serial_number(certificate.raw_serial()));
-        let is_listed = self.lists.iter().filter(|list| list.serial_numbers.contains(serial_number)).any(|list| {
-            list.public_key.as_ref().map_or(list.issuer == issuer, |key| is_certificate_signed_by(certificate, key))
-        });
-        let has_revoked_issuer = self.revoked_authorities.iter().any(|authority| {
-            authority.subject == issuer && is_certificate_signed_by(certificate, &authority.public_key)
-        });
+    fn is_listed(&self, certificate: &X509Certificate<'_>) -> bool {
+        let serial_number = normalize_serial_number(certificate.raw_serial());
+        let has_entry =
+            |list: &RevocationList| list.serial_numbers.contains(serial_number) && list.covers_certificate(certificate);
         // A root draws its own serial number apart from those that it issues, so the two can be equal.
-        (is_listed || has_revoked_issuer) && !is_certificate_signed_by(certificate, get_public_key(certificate))
+        self.lists.iter().any(has_entry) && !is_root(certificate)
     }
 }
 
-impl Authority {
-    fn new(certificate: &X509Certificate<'_>) -> Self {
-        Self { subject: certificate.subject().as_raw().into(), public_key: get_public_key(certificate).into() }
+impl CaCertificate {
+    fn has_issuer_among(&self, authority_ids: &HashSet<usize>) -> bool {
+        self.issuer_ids.iter().any(|issuer_id| authority_ids.contains(issuer_id))
     }
 }
 
@@ -125,6 +182,14 @@ impl RevocationList {
         let issuer = list.issuer().as_raw();
         let public_key = certificates.iter().map(get_public_key).find(|key| is_list_signed_by(list, key));
         if public_key.is_none() && certificates.iter().any(|certificate| certificate.subject().as_raw() == issuer) {
+            if !has_supported_algorithm(list.tbs_cert_list.as_ref(), list.issuer()) {
+                return Err(format!(
+                    "its revocation list of {} has the unsupported signature algorithm {}, or unsupported parameters; \
+                     sign it with SHA-256 or SHA-384, and for RSA-PSS with a salt of the digest's length",
+                    list.issuer(),
+                    list.signature_algorithm.algorithm
+                ));
+            }
             return Err(format!(
                 "its CA {} has not signed the revocation list with that issuer; add the certificate of the key that has, \
                  or remove the list together with its CA",
@@ -137,6 +202,15 @@ impl RevocationList {
             public_key: public_key.map(Vec::from),
             serial_numbers: serial_numbers.map(Vec::from).collect(),
         })
+    }
+
+    fn covers_certificate(&self, certificate: &X509Certificate<'_>) -> bool {
+        match &self.public_key {
+            Some(key) if has_supported_algorithm(certificate.tbs_certificate.as_ref(), certificate.issuer()) => {
+                is_certificate_signed_by(certificate, key)
+            }
+            _ => self.issuer == certificate.issuer().as_raw(),
+        }
     }
 }
 
@@ -171,6 +245,25 @@ fn normalize_serial_number(bytes: &[u8]) -> &[u8] {
 
 pub(crate) fn get_public_key<'a>(certificate: &'a X509Certificate<'_>) -> &'a [u8] {
     &certificate.public_key().subject_public_key.data
+}
+
+fn is_root(certificate: &X509Certificate<'_>) -> bool {
+    is_issued_by(certificate, certificate)
+}
+
+/// No handshake verifies the signature of a trust anchor, so it can have any algorithm. The name alone then decides.
+fn is_issued_by(certificate: &X509Certificate<'_>, issuer: &X509Certificate<'_>) -> bool {
+    certificate.issuer().as_raw() == issuer.subject().as_raw()
+        && (!has_supported_algorithm(certificate.tbs_certificate.as_ref(), certificate.issuer())
+            || is_certificate_signed_by(certificate, get_public_key(issuer)))
+}
+
+/// Searches `signed_bytes` for the identifier, which directly precedes `issuer`. x509-parser does not keep its encoding.
+fn has_supported_algorithm(signed_bytes: &[u8], issuer: &X509Name<'_>) -> bool {
+    create_crypto_provider().signature_verification_algorithms.all.iter().any(|algorithm| {
+        let expected = [algorithm.signature_alg_id().as_ref(), issuer.as_raw()].concat();
+        signed_bytes.windows(expected.len()).any(|bytes| bytes == expected)
+    })
 }
 
 pub(crate) fn is_certificate_signed_by(certificate: &X509Certificate<'_>, public_key: &[u8]) -> bool {

@@ -14,6 +14,7 @@ use rustls::{
         danger::{ClientCertVerified, ClientCertVerifier},
     },
 };
+use webpki::KeyUsage;
 
 use crate::{crypto::create_crypto_provider, revocation_check::Revocations};
 
@@ -22,7 +23,7 @@ use crate::{crypto::create_crypto_provider, revocation_check::Revocations};
 pub(crate) struct ChainVerifier {
     client_verifier: Arc<dyn ClientCertVerifier>,
     server_verifier: Arc<WebPkiServerVerifier>,
-    revocations: Revocations,
+    pub revocations: Revocations,
 }
 
 impl ChainVerifier {
@@ -75,7 +76,7 @@ impl ClientCertVerifier for ChainVerifier {
         time: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let proof = self.client_verifier.verify_client_cert(certificate, intermediates, time)?;
-        self.revocations.check_chain(certificate, intermediates)?;
+        self.revocations.check_chain(certificate, intermediates, KeyUsage::client_auth(), time)?;
         Ok(proof)
     }
 
@@ -92,7 +93,7 @@ impl ServerCertVerifier for ChainVerifier {
         time: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let proof = self.server_verifier.verify_server_cert(certificate, intermediates, name, ocsp_response, time)?;
-        self.revocations.check_chain(certificate, intermediates)?;
+        self.revocations.check_chain(certificate, intermediates, KeyUsage::server_auth(), time)?;
         Ok(proof)
     }
 

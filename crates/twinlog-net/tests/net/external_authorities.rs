@@ -1,6 +1,6 @@
 //! The revocation lists of CAs that `twinlog tls init` has not created.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, CrlDistributionPoint,
@@ -8,6 +8,7 @@ use rcgen::{
 };
 use tempfile::TempDir;
 use time::OffsetDateTime;
+use tokio::{io::AsyncReadExt, time::timeout};
 use twinlog_net::{CertificateAuthority, Network, Role, ServerIdentity, TlsOptions};
 
 use crate::create_listener;
@@ -127,6 +128,129 @@ async fn list_applies_only_to_the_key_that_has_signed_it() {
     }
     let result = load_network(&(new_root.pem() + &create_list(&old_root, 2)), &issue_certificate(&new_root, 2));
     assert!(result.map(drop).unwrap_err().contains("has not signed the revocation list"));
+}
+
+/// Returns another certificate for the key of `authority`, whose subject is `name`. It expires after `lifetime_s`.
+fn recertify_authority(
+    (name, authority): (&str, &Authority),
+    issuer: &Authority,
+    serial_number: u64,
+    lifetime_s: i64,
+) -> String {
+    let mut parameters = create_parameters(name, serial_number);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters.not_after = OffsetDateTime::now_utc() + time::Duration::seconds(lifetime_s);
+    parameters.signed_by(authority.key(), issuer).unwrap().pem()
+}
+
+/// Returns a root, and its intermediate `issuing` with the serial number 2.
+fn create_hierarchy() -> (Authority, Authority) {
+    let root = create_root();
+    let intermediate = create_authority(create_parameters("issuing", 2), Some(&root));
+    (root, intermediate)
+}
+
+#[tokio::test]
+async fn expired_certificate_does_not_keep_a_revoked_intermediate_trusted() {
+    let (root, intermediate) = create_hierarchy();
+    let identity = issue_certificate(&intermediate, 9);
+    let [expired, foreign_expired, valid] = [(&root, -60), (&create_root(), -60), (&root, 3600)]
+        .map(|(issuer, lifetime_s)| recertify_authority(("issuing", &intermediate), issuer, 3, lifetime_s));
+    let cases = [
+        (intermediate.pem() + &expired, "", true),
+        (intermediate.pem() + &foreign_expired, "", true),
+        (expired.clone(), "", true),
+        (expired.clone(), &valid, false),
+        (intermediate.pem() + &expired + &valid, "", false),
+    ];
+    for (index, (certificates, chain, expected)) in cases.into_iter().enumerate() {
+        let ca_text = root.pem() + &certificates + &create_list(&root, 2);
+        assert_eq!(is_revoked(&ca_text, &(identity.clone() + chain)).await, expected, "case {index}");
+    }
+}
+
+#[tokio::test]
+async fn connection_closes_when_the_last_unrevoked_certificate_of_its_ca_expires() {
+    let (root, intermediate) = create_hierarchy();
+    let expiring = recertify_authority(("issuing", &intermediate), &root, 3, 4);
+    let ca_text = [root.pem(), intermediate.pem(), expiring, create_list(&root, 2)].concat();
+    let identity = issue_certificate(&intermediate, 9);
+    // Only the client has the list.
+    let (listener, address) = create_listener(&load_network(&intermediate.pem(), &identity).unwrap()).await;
+    let _server = tokio::spawn(futures::StreamExt::collect::<Vec<_>>(listener));
+    match load_network(&ca_text, &identity).unwrap().connect(&address, ServerIdentity::Node).await {
+        Ok(mut connection) => {
+            let result = timeout(Duration::from_secs(60), connection.read(&mut [0])).await;
+            let error = result.expect("the connection is still open").unwrap_err();
+            assert!(error.to_string().contains("revoked"), "{error}");
+        }
+        // On a slow machine the certificate expires before the handshake.
+        Err(error) => assert!(error.to_string().contains("Revoked"), "{error}"),
+    }
+}
+
+#[tokio::test]
+async fn revoked_intermediates_that_certify_each_other_stay_revoked() {
+    let (root, intermediate) = create_hierarchy();
+    let successor = create_authority(create_parameters("successor", 3), Some(&intermediate));
+    let cross_certificate = recertify_authority(("issuing", &intermediate), &successor, 4, 3600);
+    let ca_text = [root.pem(), intermediate.pem(), successor.pem(), cross_certificate, create_list(&root, 2)].concat();
+    assert!(is_revoked(&ca_text, &issue_certificate(&successor, 9)).await);
+}
+
+#[tokio::test]
+async fn chain_is_refused_only_if_its_path_needs_the_revoked_certificate() {
+    let (root, superseded) = create_hierarchy();
+    let renewed = recertify_authority(("issuing", &superseded), &root, 3, 3600);
+    let (ca_text, identity) = (root.pem() + &create_list(&root, 2), issue_certificate(&superseded, 9));
+    assert!(!is_revoked(&ca_text, &(identity.clone() + &superseded.pem() + &renewed)).await);
+    assert!(is_revoked(&ca_text, &(identity + &superseded.pem())).await);
+
+    let new_root = create_authority(create_parameters("new root", 1), None);
+    let identity = issue_certificate(&new_root, 9) + &recertify_authority(("new root", &new_root), &root, 2, 3600);
+    assert!(!is_revoked(&(new_root.pem() + &ca_text), &identity).await);
+    assert!(is_revoked(&ca_text, &identity).await);
+}
+
+#[tokio::test]
+async fn lists_of_both_keys_of_an_intermediate_outside_the_ca_file_apply() {
+    let (root, old_key) = create_hierarchy();
+    let new_key = create_authority(create_parameters("issuing", 3), Some(&root));
+    let ca_text = root.pem() + &create_list(&old_key, 4) + &create_list(&new_key, 5);
+    for (issuer, serial_number, expected) in [(&old_key, 4, true), (&new_key, 5, true), (&new_key, 6, false)] {
+        assert_eq!(is_revoked(&ca_text, &(issue_certificate(issuer, serial_number) + &issuer.pem())).await, expected);
+    }
+}
+
+/// Changes the signature algorithm of a PEM block from ECDSA with SHA-384 to ECDSA with SHA-512, which ring lacks.
+fn set_unsupported_algorithm(text: &str) -> String {
+    const SHA_384_OID: [u8; 8] = [0x2a, 0x86, 0x48, 0xce, 0x3d, 4, 3, 3];
+    let block = pem::parse(text).unwrap();
+    let mut bytes = block.contents().to_vec();
+    for (index, _) in block.contents().windows(8).enumerate().filter(|(_, window)| *window == SHA_384_OID) {
+        bytes[index + 7] = 4;
+    }
+    assert_ne!(bytes, block.contents());
+    pem::encode(&pem::Pem::new(block.tag(), bytes))
+}
+
+#[test]
+fn list_with_an_unsupported_algorithm_is_rejected_with_that_cause() {
+    let root = create_root();
+    let ca_text = root.pem() + &set_unsupported_algorithm(&create_list(&root, 2));
+    let error = load_network(&ca_text, &issue_certificate(&root, 3)).map(drop).unwrap_err();
+    assert!(error.contains("unsupported signature algorithm 1.2.840.10045.4.3.4"), "{error}");
+}
+
+#[tokio::test]
+async fn intermediate_with_an_unsupported_algorithm_can_be_revoked() {
+    let (root, intermediate) = create_hierarchy();
+    let certificates = [&root, &intermediate].map(|authority| set_unsupported_algorithm(&authority.pem())).concat();
+    // The root has the serial number 1.
+    for (serial_number, expected) in [(2, true), (1, false)] {
+        let ca_text = certificates.clone() + &create_list(&root, serial_number);
+        assert_eq!(is_revoked(&ca_text, &issue_certificate(&intermediate, 9)).await, expected);
+    }
 }
 
 /// Returns a directory for `twinlog tls`, with the key of `root` and `identity` as `server.pem`.

@@ -11,6 +11,18 @@ async fn wildcard_address_is_refused_without_tls() {
 }
 
 #[tokio::test]
+async fn connection_that_the_owner_does_not_take_is_closed() {
+    let network = Network::default();
+    let (mut listener, address) = create_listener(&network).await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), socket.read(&mut [0])).await;
+    assert_eq!(result.expect("the connection is still open").unwrap(), 0);
+
+    let socket = TcpStream::connect(listener.get_local_address()).await.unwrap();
+    assert_eq!(listener.next().await.unwrap().unwrap().get_info().remote_address, socket.local_addr().unwrap());
+}
+
+#[tokio::test]
 async fn port_in_use_is_named() {
     let (_listener, address) = create_listener(&Network::default()).await;
     let message = Network::default().listen(&address, ConnectionLimits::default()).await.err().unwrap().to_string();
