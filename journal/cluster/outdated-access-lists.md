@@ -12,7 +12,7 @@ The node to which a client connects checks its calls. In 0.5 it used its saved m
 
 A node asks three nodes of each rack every 2 s while its poll of the store has failed or taken 0.5 s. A peer that reports a newer version starts such a poll.
 After a start, it refuses clients until the store or a node has answered. Without both it could serve no call anyway.
-It makes one round even if the store answers, because a node with an empty disk takes a restored store for current.
+A node with an empty disk takes a restored store for current, so it makes one round before it adopts its first metadata.
 
 Lists in memory do not outlast a restart, so a command still waits until every node has saved them, and fails otherwise.
 
@@ -22,4 +22,4 @@ In the first two cases the command has failed and named the node.
 
 - A node that was paused or cut off applies the previous list until its next poll or round of requests.
 - If all the nodes that answer have missed the edit too, the node applies the previous list until a later round reaches another.
-- A node with an empty disk and a restored store applies that store's lists until its first round, about 0.1 s after it has joined. Waiting for that round would refuse the first clients of every new cluster.
+- A node with an empty disk and a restored store applies that store's lists if no node with later ones answers its first round. It cannot tell that from a current store.

@@ -100,7 +100,7 @@ impl Node {
             mount: Some(mount_check.compute_digest()),
             ..NodeInfo::default()
         };
-        let sync = Arc::new(MetadataSync::load(recovery.node_file, &info, witness.clone())?);
+        let sync = Arc::new(MetadataSync::load(recovery.node_file, &info, witness.clone(), network.clone())?);
         let (metadata, metrics, spawner) =
             (sync.get_cache().clone(), Arc::<NodeMetrics>::default(), client_threads.get_spawner());
         let (shard, channels, event_receiver) = ShardHandle::create(&spawner);

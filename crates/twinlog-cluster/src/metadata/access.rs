@@ -180,6 +180,19 @@ mod tests {
         }
     }
 
+    /// Version 5 has no `grant_versions`, so the later edit of a name replaces its whole list.
+    #[test]
+    #[should_panic(expected = "expected failure")]
+    fn lost_withdrawal_outlasts_an_unrelated_grant_at_format_version_5() {
+        let withdrawn = Grant::new(Read, "a/");
+        let initial = ClusterMetadata { format_version: 5, ..create_metadata(1, 1) };
+        let granted = add_grants(&initial, std::slice::from_ref(&withdrawn));
+        let lost = edit_access(&granted, "team", AccessChange::WithdrawAll).unwrap();
+        let stored = add_grants(&build_rebuilt_metadata(&granted, 7), &[Grant::new(Credit, "b/")]);
+        let merged = merge_cache(&stored, &lost);
+        assert!(!merged.access_lists["team"].grants.contains(&withdrawn), "expected failure: the grant applies again");
+    }
+
     #[test]
     fn withdrawal_after_a_rebuild_wins_against_a_lost_grant() {
         let restricted = edit_access(&create_current_metadata(), "team", AccessChange::WithdrawAll).unwrap();

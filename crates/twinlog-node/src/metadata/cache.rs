@@ -187,7 +187,7 @@ impl MetadataCache {
     }
 
     /// A process that was given another node's ID by mistake must not join, or it would replace that node's replicas.
-    fn check_membership(&self, metadata: &ClusterMetadata) -> Result<(), String> {
+    pub(super) fn check_membership(&self, metadata: &ClusterMetadata) -> Result<(), String> {
         let node_id = self.node_id;
         let descriptor =
             metadata.find_node(node_id).ok_or_else(|| format!("the metadata does not list node {node_id}"))?;

@@ -1,4 +1,4 @@
-//! Reads the access lists from other nodes after a start, and while the polls of the store fail.
+//! Reads the access lists from other nodes after a start, and at a start, and while the polls of the store fail.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,7 +9,7 @@ use twinlog_core::ClusterVersion;
 use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor};
 
-use super::sync::MetadataSync;
+use super::{cache::MetadataCache, sync::MetadataSync};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a round of requests. During an outage of the store every node makes them.
@@ -32,11 +32,7 @@ pub(crate) async fn fetch_peer_access_lists(sync: Arc<MetadataSync>, network: Ne
         if has_reply && !sync.is_poll_failing() {
             continue;
         }
-        let sources = select_sources(&metadata, cache.get_node_id());
-        // A new client for each round, so that the connections do not add up to one for each node.
-        let replies = AdminClient::new(network.clone()).collect_settings(metadata.cluster_id, &sources).await;
-        replies.iter().flatten().for_each(|settings| lists.record_metadata(settings));
-        if replies.iter().any(Option::is_some) {
+        if record_peer_access_lists(cache, &metadata, &network).await {
             has_reply = true;
             lists.set_confirmed();
         }
@@ -44,6 +40,19 @@ pub(crate) async fn fetch_peer_access_lists(sync: Arc<MetadataSync>, network: Ne
             sleep(FETCH_INTERVAL).await;
         }
     }
+}
+
+/// Makes one round of requests to the nodes of `metadata`, and returns whether any has answered.
+pub(super) async fn record_peer_access_lists(
+    cache: &MetadataCache,
+    metadata: &ClusterMetadata,
+    network: &Network,
+) -> bool {
+    let sources = select_sources(metadata, cache.get_node_id());
+    // A new client for each round, so that the connections do not add up to one for each node.
+    let replies = AdminClient::new(network.clone()).collect_settings(metadata.cluster_id, &sources).await;
+    replies.iter().flatten().for_each(|settings| cache.get_access_lists().record_metadata(settings));
+    replies.iter().any(Option::is_some)
 }
 
 fn select_sources(metadata: &ClusterMetadata, own_node_id: u32) -> Vec<&NodeDescriptor> {

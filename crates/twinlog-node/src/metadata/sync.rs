@@ -17,6 +17,8 @@ use tokio::{
 };
 use twinlog_cluster::{ClusterError, is_cached_form, merge_metadata, record_recoveries, update_metadata};
 use twinlog_consensus::StoreId;
+use twinlog_core::ClusterVersion;
+use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MetadataDelta, MountDigest, NodeInfo, RetentionPolicy};
 use twinlog_shard::MetadataPollStatus;
 use twinlog_storage::NodeFile;
@@ -24,6 +26,7 @@ use twinlog_witness::Witness;
 
 use super::{
     cache::MetadataCache,
+    peer_access_lists::record_peer_access_lists,
     validation::{check_cluster_id, check_successor},
 };
 use crate::{NodeError, clock::Clock};
@@ -67,6 +70,7 @@ impl PollResults {
 pub(crate) struct MetadataSync {
     cache: Arc<MetadataCache>,
     witness: Witness,
+    network: Network,
     poll_status: watch::Sender<PollResults>,
     refresh_request: Notify,
     /// Set once the mount check has accepted the data directory.
@@ -85,10 +89,11 @@ pub(crate) struct MetadataSync {
 
 impl MetadataSync {
     /// Loads the metadata that `node_file` holds, if any.
-    pub fn load(node_file: NodeFile, info: &NodeInfo, witness: Witness) -> Result<Self, NodeError> {
+    pub fn load(node_file: NodeFile, info: &NodeInfo, witness: Witness, network: Network) -> Result<Self, NodeError> {
         Ok(Self {
             cache: Arc::new(MetadataCache::load(node_file, info)?),
             witness,
+            network,
             poll_status: watch::Sender::default(),
             refresh_request: Notify::new(),
             checked_mount: OnceLock::new(),
@@ -219,6 +224,14 @@ impl MetadataSync {
                 policy = ?metadata.get_retention(),
                 "the store was rebuilt or has lost an edit, so this node has merged its cached metadata into it"
             );
+        }
+        // The first metadata can be that of a restored store, which lacks a withdrawal.
+        if self.cache.get_current().is_none()
+            && self.network.get_certificate_expiry_s() > 0
+            && metadata.allows_format_version(ClusterVersion::V5)
+            && self.cache.check_membership(&metadata).is_ok()
+        {
+            record_peer_access_lists(&self.cache, &metadata, &self.network).await;
         }
         let (cache, poll_status) = (self.cache.clone(), self.poll_status.clone());
         let report_unsaved = move |metadata: &ClusterMetadata| {

@@ -306,9 +306,16 @@ async fn empty_node_applies_a_withdrawal_that_a_restored_store_lacks() {
     cluster.change_access("withdraw-all shop");
     let wipe = processes.inject("wipe --target node:1").await;
     restore_store(processes, &backup).await;
-    processes.undo_fault(wipe).await.unwrap();
-    let is_denied = async || cluster.try_payment(&team).await == Some(ErrorCode::PermissionDenied);
-    wait_until("the denial by node 1", CONDITION_TIMEOUT, is_denied).await.unwrap();
+    // Without a pause between the attempts, so that one arrives right after the node has joined.
+    let wait_for_denial = async {
+        while cluster.try_payment(&team).await.expect("node 1 has forwarded the payment") != ErrorCode::PermissionDenied
+        {
+        }
+    };
+    let (restart, denial) =
+        tokio::join!(processes.undo_fault(wipe), tokio::time::timeout(CONDITION_TIMEOUT, wait_for_denial));
+    restart.unwrap();
+    denial.expect("node 1 has not denied the payment");
 }
 
 #[tokio::test(flavor = "multi_thread")]
