@@ -4,12 +4,16 @@ use std::{
     collections::VecDeque,
     sync::{Mutex, MutexGuard, PoisonError},
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures::task::AtomicWaker;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Connection, handshake::HANDSHAKE_TIMEOUT};
+use crate::Connection;
+
+/// A peer node gives up its handshake after this time, and dials again.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The connection limits bound its length.
 #[derive(Default)]
@@ -21,7 +25,7 @@ pub(crate) struct AcceptQueue {
 
 impl AcceptQueue {
     pub fn push_connection(&self, connection: Connection) {
-        self.lock_connections().push_back((Instant::now() + HANDSHAKE_TIMEOUT, connection));
+        self.lock_connections().push_back((Instant::now() + QUEUE_TIMEOUT, connection));
         self.waker.wake();
     }
 

@@ -34,7 +34,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A listener logs at most one rejected connection in this time.
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A stream of authenticated connections. It closes those that are not taken within [`HANDSHAKE_TIMEOUT`].
+/// A stream of authenticated connections. It closes those that are not taken within a few seconds.
 /// Dropping it closes the listening socket.
 pub struct Listener {
     network: Network,
