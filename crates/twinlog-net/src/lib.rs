@@ -37,6 +37,7 @@ mod tickets;
 mod timer;
 mod tls;
 mod trust;
+mod validity;
 mod verifier;
 
 #[cfg(feature = "program")]

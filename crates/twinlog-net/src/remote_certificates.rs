@@ -17,10 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    connection::ByteStream,
-    trust::{TrustedAuthorities, read_validity},
-};
+use crate::{connection::ByteStream, trust::TrustedAuthorities, validity::read_validity};
 
 /// The chain that the remote end of an open connection has presented.
 pub(crate) struct RemoteCertificate {

@@ -19,7 +19,7 @@ use x509_parser::{
     x509::{X509Name, X509Version},
 };
 
-use crate::{crypto::create_crypto_provider, trust::read_validity};
+use crate::{crypto::create_crypto_provider, validity::read_validity};
 
 /// The revocations of one CA file.
 #[derive(Debug, Default)]

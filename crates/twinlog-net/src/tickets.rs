@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustls::{crypto::ring, pki_types::UnixTime, server::ProducesTickets};
 
-use crate::trust::read_validity;
+use crate::validity::read_validity;
 
 /// The first byte of a certificate in DER.
 const SEQUENCE_TAG: u8 = 0x30;

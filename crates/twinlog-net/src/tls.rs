@@ -27,7 +27,8 @@ use crate::{
     parse_address,
     pem::{load_certificates, load_private_key, read_file},
     tickets::ExpiringTicketer,
-    trust::{TrustedAuthorities, read_validity},
+    trust::TrustedAuthorities,
+    validity::read_validity,
 };
 
 /// The TLS flags, and the `[tls]` table of a config file. TLS is off if none is set.

@@ -1,6 +1,6 @@
 //! The CAs and revocation lists of a CA file, and the verification of a chain outside a handshake.
 
-use std::{io, ops::Range, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use rustls::{
     ClientConfig, RootCertStore,
@@ -13,6 +13,7 @@ use crate::{
     crypto::create_crypto_provider,
     pem::{parse_pem_certificates, parse_revocation_lists},
     revocation_check::Revocations,
+    validity::read_validity,
     verifier::ChainVerifier,
 };
 
@@ -86,12 +87,4 @@ impl TrustedAuthorities {
 /// Returns the settings of a client without a certificate, which applies the CAs and revocation lists of a CA file.
 pub fn create_client_config(ca_file_contents: &[u8]) -> Result<ClientConfig, String> {
     TrustedAuthorities::parse_pem(ca_file_contents)?.create_client_config().map_err(|error| error.to_string())
-}
-
-/// Returns `not_before` and `not_after` of `certificate`.
-pub(crate) fn read_validity(certificate: &CertificateDer<'_>) -> io::Result<Range<UnixTime>> {
-    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).map_err(io::Error::other)?;
-    let [start, end] = [certificate.validity().not_before, certificate.validity().not_after]
-        .map(|time| UnixTime::since_unix_epoch(Duration::from_secs(time.timestamp().try_into().unwrap_or(0))));
-    Ok(start..end)
 }

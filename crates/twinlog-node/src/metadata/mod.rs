@@ -1,5 +1,6 @@
 //! The cluster metadata on this node. Everything reads [`MetadataCache`], and only [`MetadataSync`] changes it.
 
+mod access_list_requests;
 mod access_lists;
 mod cache;
 mod files;

@@ -25,8 +25,8 @@ use twinlog_storage::NodeFile;
 use twinlog_witness::Witness;
 
 use super::{
+    access_list_requests::record_peer_access_lists,
     cache::MetadataCache,
-    peer_access_lists::record_peer_access_lists,
     validation::{check_cluster_id, check_successor},
 };
 use crate::{NodeError, clock::Clock};
