@@ -106,7 +106,7 @@ fn validate_append(append: &AppendRequest, metadata: &ClusterMetadata) -> Result
         "idempotency_key and producer_id are both set: use one of them"
     );
     check_limit("the size of writer in bytes", append.writer.len(), MAX_WRITER_BYTES)?;
-    let mut total_bytes = append.transfer.as_ref().map_or(0, |transfer| count_transfer_bytes(transfer));
+    let mut total_bytes = 0;
     for (index, record) in append.records.iter().enumerate() {
         validate_record(index, record)?;
         total_bytes += record.get_counted_bytes();
@@ -121,8 +121,17 @@ fn validate_append(append: &AppendRequest, metadata: &ClusterMetadata) -> Result
     validate_producer(append)
 }
 
-/// Returns the most bytes that the balance changes of `transfer` add to its append, so that an export of it can be
-/// appended again. The key of a hold is not in the request.
+impl AppendRequest {
+    /// Fails if the records and the transfer exceed [`MAX_APPEND_BYTES`] together, so that no import could take their
+    /// export. A repeat is exempt, because format version 5 has no such limit.
+    pub fn check_size_with_transfer(&self) -> Result<(), Error> {
+        let record_bytes: usize = self.records.iter().map(NewRecord::get_counted_bytes).sum();
+        let total_bytes = record_bytes + self.transfer.as_deref().map_or(0, count_transfer_bytes);
+        check_limit("the total size of keys and values with the transfer in bytes", total_bytes, MAX_APPEND_BYTES)
+    }
+}
+
+/// Returns the most bytes that the balance changes of `transfer` add to its append. The key of a hold is not in the request.
 fn count_transfer_bytes(transfer: &Transfer) -> usize {
     let payer_bytes = if let Some(Funding::Payer(payer)) = &transfer.funding { payer.key.len() } else { MAX_KEY_BYTES };
     let credit_bytes = transfer.credits.iter().map(|credit| credit.key.len() + Header::sum_bytes(&credit.headers));

@@ -121,7 +121,10 @@ impl Backup {
             min_logical_time: last_time.saturating_add(1),
             ..create_request(RestoreStep::Open, source)
         });
-        target.send_requests(requests.collect()).await?;
+        // The opening of group 0 ends the lock of empty groups, so it comes last.
+        let (last_requests, first_requests) = requests.partition(|request| request.group == 0);
+        target.send_requests(first_requests).await?;
+        target.send_requests(last_requests).await?;
         Ok(RestoreSummary {
             logical_time: source.logical_time,
             generation: source.generation,

@@ -108,6 +108,12 @@ impl Client {
         self.owner.0.update_dispatcher(|dispatcher| dispatcher.update_metadata(metadata));
     }
 
+    /// Returns whether another node than `node_id` has given the last answer at `address`.
+    #[doc(hidden)]
+    pub fn is_address_reassigned(&self, node_id: u32, address: &str) -> bool {
+        self.owner.0.lock_reassigned_addresses().get(&node_id).is_some_and(|reassigned| reassigned == address)
+    }
+
     /// Atomically appends records to one group, and waits until they are durable. `credit_wait_ms` extends the timeout.
     pub async fn append(&self, request: AppendRequest) -> Result<AppendReply, Error> {
         self.execute_waiting_request(request.into()).await.try_into()

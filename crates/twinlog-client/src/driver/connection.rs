@@ -59,7 +59,7 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
     let (requests, replies) =
         run_with_timeout("response", HANDSHAKE_TIMEOUT, channel.start_call("Batch", None)).await?;
     let expected_node_id = replies.identity.filter(|_| request.is_gateway).map_or(node_id, |identity| identity.node_id);
-    check_node_identity(driver, &channel, replies.identity, expected_node_id).await?;
+    check_node_identity(driver, &channel, replies.identity, expected_node_id, &request.address).await?;
     let (ping_requested, has_received_bytes) = Default::default();
     let connection = Arc::new(Connection { channel, ping_requested, node_id, connection_id, has_received_bytes });
     driver.lock_connections().insert(node_id, connection.clone());
@@ -99,6 +99,7 @@ async fn check_node_identity(
     channel: &Channel,
     header_identity: Option<NodeIdentity>,
     node_id: u32,
+    address: &str,
 ) -> Result<(), Error> {
     let identity = match header_identity {
         Some(identity) => identity,
@@ -111,9 +112,12 @@ async fn check_node_identity(
     };
     let cluster_id = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata().cluster_id);
     identity.check_match(NodeIdentity { cluster_id, node_id }).map_err(|mismatch| {
+        driver.lock_reassigned_addresses().insert(node_id, address.to_owned());
         driver.metadata_requested.notify_one();
         create_transport_error(mismatch)
-    })
+    })?;
+    driver.lock_reassigned_addresses().remove(&node_id);
+    Ok(())
 }
 
 impl Connection {

@@ -31,6 +31,8 @@ pub struct Driver {
     submissions_queued: Notify,
     /// The established connections, by node ID.
     connections: Mutex<HashMap<u32, Arc<Connection>>>,
+    /// By node ID, the address at which another node has given the last answer.
+    reassigned_addresses: Mutex<HashMap<u32, String>>,
     /// The origin of the dispatcher's clock.
     start_time: Instant,
     pub runtime: Handle,
@@ -57,6 +59,7 @@ impl Driver {
             submissions_queued: Notify::new(),
             config,
             connections: Mutex::default(),
+            reassigned_addresses: Mutex::default(),
             start_time: Instant::now(),
             runtime: Handle::current(),
             timer_changed: Notify::new(),
@@ -168,6 +171,10 @@ impl Driver {
             let _panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| callback(call_result)));
         }
         result
+    }
+
+    pub fn lock_reassigned_addresses(&self) -> MutexGuard<'_, HashMap<u32, String>> {
+        self.reassigned_addresses.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_connections(&self) -> MutexGuard<'_, HashMap<u32, Arc<Connection>>> {

@@ -109,7 +109,7 @@ fn create_status_reply(caller: &Caller, client: &Client, consumer: &Consumer) ->
     client.update_metadata(metadata.clone());
     // The client fetches newer metadata from the leaders, so it learns of a removal that this node has missed.
     check_membership(backend.metadata.get_node_id(), &client.get_metadata())?;
-    let describe_stall = |group: &u32| describe_stall(backend, &metadata, *group);
+    let describe_stall = |group: &u32| describe_stall(backend, client, &metadata, *group);
     let stalled_groups: Vec<_> = stalled_groups.keys().take(MAX_STALLED_GROUPS).map(describe_stall).collect();
     if let (Some(stall), Some(reason)) = (stalled_groups.first(), *backend.shard.subscribe_to_unready_reason().borrow())
     {
@@ -119,13 +119,15 @@ fn create_status_reply(caller: &Caller, client: &Client, consumer: &Consumer) ->
     Ok(ConsumeReply { pages: Vec::new(), stalled_groups })
 }
 
-fn describe_stall(backend: &LogBackend, metadata: &ClusterMetadata, group: u32) -> StalledGroup {
+fn describe_stall(backend: &LogBackend, client: &Client, metadata: &ClusterMetadata, group: u32) -> StalledGroup {
     let own_rack = metadata.find_node(backend.metadata.get_node_id()).map(|node| &node.rack);
     let node_ids = metadata.find_placement(group).into_iter().flat_map(|placement| placement.list_node_ids());
     let remote_node =
         node_ids.filter_map(|node_id| metadata.find_node(node_id)).find(|node| Some(&node.rack) != own_rack);
     // A generated client dials the address without a check.
-    let remote_node =
-        remote_node.filter(|node| !backend.forwarder.is_address_reassigned(node.node_id, &node.client_address));
+    let remote_node = remote_node.filter(|node| {
+        !backend.forwarder.is_address_reassigned(node.node_id, &node.client_address)
+            && !client.is_address_reassigned(node.node_id, &node.client_address)
+    });
     StalledGroup { group, leader_address: remote_node.map(|node| node.client_address.clone()).unwrap_or_default() }
 }

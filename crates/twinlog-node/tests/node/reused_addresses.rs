@@ -59,24 +59,38 @@ async fn error_has_no_leader_address_of_another_cluster() {
 
 #[tokio::test]
 async fn consumer_gets_no_leader_address_of_another_cluster() {
+    assert_eq!(get_leader_address_of_consumer(4, 0).await, "");
+}
+
+#[tokio::test]
+async fn consumer_gets_no_leader_address_at_which_only_it_has_met_another_cluster() {
+    // On a busy machine, the first replies can precede the answer of the other cluster.
+    assert_eq!(get_leader_address_of_consumer(0, 30).await, "");
+}
+
+/// Returns the address for a stalled group, from a node that has tried to forward `append_count` appends to it.
+/// Skips up to `skip_count` replies with an address.
+async fn get_leader_address_of_consumer(append_count: usize, mut skip_count: usize) -> String {
     let (mut cluster, _other_cluster) = start_clusters_with_shared_address().await;
     let (metadata, secondary_node_id) = (cluster.metadata.clone(), cluster.metadata.groups[0].secondary_node_id);
     cluster.nodes.remove(secondary_node_id as usize - 1).stop_gracefully().await;
     let is_in_other_rack = |node_id: u32| metadata.nodes[node_id as usize].rack != metadata.nodes[0].rack;
     let mut client = cluster.nodes.iter().find(|node| is_in_other_rack(node.info.node_id)).unwrap().create_client();
-    for _ in 0..4 {
+    for _ in 0..append_count {
         client.append(create_append("value")).await.unwrap_err();
     }
     let mut replies =
         client.consume(ConsumeRequest { groups: vec![0], ..Default::default() }).await.unwrap().into_inner();
-    let leader_address = loop {
+    loop {
         match replies.message().await {
             Ok(ref reply) if let Some(stall) = reply.as_ref().unwrap().stalled_groups.first() => {
-                break stall.leader_address.clone();
+                if stall.leader_address.is_empty() || skip_count == 0 {
+                    break stall.leader_address.clone();
+                }
+                skip_count -= 1;
             }
             Ok(_) => {}
             Err(status) => break Error::from(status).leader_address,
         }
-    };
-    assert_eq!(leader_address, "");
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Generation, MonotonicTime};
+use twinlog_core::ClusterVersion;
 
 use super::Shard;
 use crate::interface::Output;
@@ -28,7 +29,7 @@ impl GenerationCheck {
 }
 
 impl Shard {
-    /// Returns whether a restore has opened a group that the node leads, while the metadata has `created_for_restore`.
+    /// Returns whether a restore has opened its last group, which the node leads, while the metadata has `created_for_restore`.
     /// The driver then clears that flag at an [`Output::RefreshMetadata`].
     pub fn has_unrecorded_restore(&self) -> bool {
         self.generation_check.has_opened_group
@@ -50,7 +51,9 @@ impl Shard {
         check.has_opened_group = false;
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
+            // A restore opens group 0 last. One before format version 6 has ended with the flag set.
             check.has_opened_group |= context.metadata.created_for_restore
+                && (group.id.0 == 0 || context.get_format_version() < ClusterVersion::V6)
                 && context.get_log(group.id).get_state().get_restored_source().is_some();
             has_solo_leader |= commit_mode == CommitMode::Solo;
             let (generation, recorded) =

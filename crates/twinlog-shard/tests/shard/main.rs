@@ -11,6 +11,7 @@ mod reads;
 mod reconciliation;
 mod rejoin;
 mod release;
+mod restore_lock;
 mod restored_time;
 mod saved_time;
 mod transfers;

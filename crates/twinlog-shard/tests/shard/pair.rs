@@ -9,7 +9,7 @@ use twinlog_proto::v1 as api;
 use twinlog_shard::{
     ClientId, ConnectionKind, Input, LinkId, MetadataPollStatus, Now, Output, Shard, ShardConfig, ShardSetup,
 };
-use twinlog_storage::{Job, JobClass, OpenOptions, SimulatedFileSystem, Storage, StorageConfig};
+use twinlog_storage::{Job, JobClass, OpenOptions, Recovery, SimulatedFileSystem, Storage, StorageConfig};
 use twinlog_witness::{MemoryStore, Witness};
 
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -86,14 +86,7 @@ impl ShardPair {
         shard_config: &ShardConfig,
         edit_metadata: impl Fn(&mut api::ClusterMetadata),
     ) -> Self {
-        let opened = [0, 1].map(|node_id| {
-            let boot_id = BootId(u64::from(node_id) + 1);
-            let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: [node_id as u8; 32] };
-            let file_system = Arc::new(SimulatedFileSystem::default());
-            let (storage, recovery) = Storage::open(file_system.clone(), config.clone(), options).unwrap();
-            let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: recovery.storage_id };
-            (ProcessId { replica_id, boot_id }, storage, recovery, file_system)
-        });
+        let opened = [0, 1].map(|node_id| open_storage(Arc::default(), config, node_id, u64::from(node_id) + 1));
         let process_ids = [opened[0].0, opened[1].0];
         let mut metadata = create_metadata(process_ids, group_count);
         edit_metadata(&mut metadata);
@@ -105,30 +98,9 @@ impl ShardPair {
             witness.create_metadata(api::ClusterMetadata::clone(&metadata)).await.unwrap();
         });
         let now = Now { unix_ms: START_UNIX_MS, ..Now::default() };
-        let nodes = opened.map(|(process_id, storage, recovery, file_system)| {
-            let setup = ShardSetup {
-                config: shard_config.clone(),
-                scheduler_config: Default::default(),
-                probe_config: Default::default(),
-                record_schedule: twinlog_witness::RecordSchedule { contact_grace, ..Default::default() },
-                process_id,
-                random_seed: process_id.boot_id.0,
-                metadata: metadata.clone(),
-                storage,
-                replicas: recovery.replicas,
-                disk_status: recovery.disk_status,
-                saved_unix_ms: None,
-            };
-            TestNode {
-                shard: Shard::new(setup, now),
-                file_system,
-                is_wal_stalled: false,
-                is_background_stalled: false,
-                reaches_witness: true,
-                inputs: create_link_inputs(process_ids[usize::from(process_id == process_ids[0])]),
-                outputs: Vec::new(),
-                jobs: Vec::new(),
-            }
+        let nodes = opened.map(|opened| {
+            let inputs = create_link_inputs(process_ids[usize::from(opened.0 == process_ids[0])]);
+            TestNode { inputs, ..start_node(opened, shard_config, contact_grace, metadata.clone(), now) }
         });
         let (replies, delayed_frames) = Default::default();
         Self {
@@ -145,6 +117,16 @@ impl ShardPair {
             witness,
             runtime,
         }
+    }
+
+    /// Restarts node 0 with the default settings and without links, after a reboot.
+    pub fn reboot_first_node(&mut self) {
+        let file_system = Arc::<SimulatedFileSystem>::default();
+        file_system.restore_image(self.nodes[0].file_system.save_image());
+        let opened = open_storage(file_system, &StorageConfig::default(), 0, self.process_ids[0].boot_id.0 + 2);
+        let metadata = self.runtime.block_on(self.witness.get_metadata()).unwrap().unwrap().metadata;
+        self.process_ids[0] = opened.0;
+        self.nodes[0] = start_node(opened, &ShardConfig::default(), Duration::ZERO, metadata.into(), self.now);
     }
 
     /// Returns `None` unless the node leads the group.
@@ -243,6 +225,53 @@ impl ShardPair {
                 .inputs
                 .extend(self.delayed_frames[node_index].extract_if(.., |frame| !is_delayed(frame)));
         }
+    }
+}
+
+type OpenedStorage = (ProcessId, Storage, Recovery, Arc<SimulatedFileSystem>);
+
+fn open_storage(
+    file_system: Arc<SimulatedFileSystem>,
+    config: &StorageConfig,
+    node_id: u32,
+    boot_id: u64,
+) -> OpenedStorage {
+    let boot_id = BootId(boot_id);
+    let options = OpenOptions { node_id: NodeId(node_id), boot_id, random_seed: [node_id as u8; 32] };
+    let (storage, recovery) = Storage::open(file_system.clone(), config.clone(), options).unwrap();
+    let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: recovery.storage_id };
+    (ProcessId { replica_id, boot_id }, storage, recovery, file_system)
+}
+
+fn start_node(
+    (process_id, storage, recovery, file_system): OpenedStorage,
+    config: &ShardConfig,
+    contact_grace: Duration,
+    metadata: Arc<api::ClusterMetadata>,
+    now: Now,
+) -> TestNode {
+    let setup = ShardSetup {
+        config: config.clone(),
+        scheduler_config: Default::default(),
+        probe_config: Default::default(),
+        record_schedule: twinlog_witness::RecordSchedule { contact_grace, ..Default::default() },
+        process_id,
+        random_seed: process_id.boot_id.0,
+        metadata,
+        storage,
+        replicas: recovery.replicas,
+        disk_status: recovery.disk_status,
+        saved_unix_ms: None,
+    };
+    TestNode {
+        shard: Shard::new(setup, now),
+        file_system,
+        is_wal_stalled: false,
+        is_background_stalled: false,
+        reaches_witness: true,
+        inputs: Vec::new(),
+        outputs: Vec::new(),
+        jobs: Vec::new(),
     }
 }
 

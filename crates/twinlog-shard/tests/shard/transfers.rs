@@ -413,3 +413,46 @@ fn holds_expire_after_their_timeouts_once_clocks_that_were_ahead_are_corrected()
         assert_eq!(pair.get_ledger(pair.find_leader(), 0), &Default::default());
     }
 }
+
+#[test]
+fn transfer_above_the_size_limit_of_version_6_is_refused_only_if_it_is_no_repeat() {
+    use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_VALUE_BYTES};
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 5);
+    let create_request = |key| AppendRequest {
+        records: [MAX_VALUE_BYTES, MAX_APPEND_BYTES - MAX_VALUE_BYTES]
+            .map(|size| NewRecord::put("", vec![0; size]))
+            .into(),
+        ..create_transfer(key, [create_credit(0, "bob", 30)])
+    };
+    assert_eq!(pair.execute_transfer(create_request("old")), Ok(vec![Applied]));
+    let mut metadata = pair.runtime.block_on(pair.witness.get_metadata()).unwrap().unwrap().metadata;
+    (metadata.version, metadata.format_version) = (metadata.version + 1, 6);
+    pair.nodes.iter_mut().for_each(|node| node.inputs.push(Input::Metadata(metadata.clone().into())));
+    assert_eq!(pair.execute_transfer(create_request("old")), Ok(vec![Applied]));
+    assert_eq!(pair.execute_transfer(create_request("new")), Err(ErrorCode::InvalidArgument));
+    assert_eq!(pair.get_balance(0, "bob"), Some(30));
+}
+
+#[test]
+fn credit_and_expiry_wait_while_the_time_is_unknown() {
+    const DOWNTIME_MS: u64 = 3 * 86_400_000;
+    let mut pair = ShardPair::start(2);
+    (pair.is_link_cut, pair.nodes[FOLLOWER].reaches_witness) = (true, false);
+    pair.run_for(5 * SECOND);
+    assert_eq!(pair.execute_transfer(create_hold("h", 50, 3 * SECOND)), Ok(vec![]));
+    pair.clock_error_ms = DOWNTIME_MS;
+    pair.advance_time(SECOND);
+    pair.reboot_first_node();
+    pair.nodes[LEADER].inputs.push(Input::WitnessTimeMissing);
+    pair.run_for(10 * SECOND);
+    pair.start_call(LEADER, create_delivery());
+    assert_eq!((pair.get_balance(0, "bob"), pair.get_balance(0, "bank")), (None, Some(-50)));
+
+    pair.nodes[LEADER].inputs.push(Input::WitnessTime { unix_ms: START_UNIX_MS + DOWNTIME_MS + 18_000 });
+    pair.run_for(5 * SECOND);
+    pair.start_call(LEADER, create_delivery());
+    assert_eq!((pair.get_balance(0, "bob"), pair.get_balance(0, "bank")), (Some(30), Some(0)));
+    let request = api::GetRequest { group: Some(0), ..api::GetRequest::new(["bob", "bank"]) };
+    let Reply::Get(reply) = pair.execute_call(LEADER, request) else { panic!("the get has failed") };
+    assert!(reply.results.iter().all(|result| result.record.as_ref().unwrap().timestamp > START_UNIX_MS + DOWNTIME_MS));
+}

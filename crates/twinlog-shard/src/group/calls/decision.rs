@@ -96,6 +96,9 @@ impl Group {
         if let Some(error) = reads.lookup_error.take() {
             return Err(self.answer_with_error(context, *error));
         }
+        if transfer.is_some() && context.get_format_version() >= ClusterVersion::V6 {
+            request.check_size_with_transfer().map_err(|error| self.answer_with_error(context, error))?;
+        }
         if context.clock.is_time_unknown() {
             let cause = "has a clock that is hours ahead of its logs, and gets no time from the other rack or the witness \
                          store (with etcd, set witness.etcd_http_urls), so it has no timestamp for";

@@ -23,7 +23,7 @@ impl Group {
 
     /// Returns whether this replica leads a group that a restore has locked, or that was created for one.
     ///
-    /// The metadata has `created_for_restore` until a group is open, so a later forced recovery locks nothing. Release
+    /// The metadata has `created_for_restore` until all groups are open, so a later forced recovery locks nothing. Release
     /// 0.5.0 kept the flag, and its clusters can have a recovered group with records.
     #[inline]
     pub(crate) fn awaits_restore(&self, context: &ShardContext) -> bool {
@@ -70,7 +70,7 @@ impl Group {
             state: Some(state.get_restore_state()),
             end_offset: state.get_next_offset(),
             logical_time: state.get_logical_time(),
-            unfinished: state.has_unfinished_restore(),
+            unfinished: state.has_unfinished_restore() || self.awaits_restore(context),
         };
         let entry = EntryLocation::from(self.replica.get_log().get_last_index());
         let min_copies = if request.step() == RestoreStep::Inspect { 1 } else { 2 };

@@ -157,6 +157,7 @@ impl Group {
     /// Logs or rejects the first deliveries of the inbox, or starts a disk read for them.
     fn apply_delivery_batch(&mut self, context: &mut ShardContext) -> Poll<()> {
         let can_log = self.can_serve_calls(context)
+            && !context.clock.is_time_unknown()
             && self.check_record_progress(context)
             && self.request_capacity(context, self.get_capacity(context, 1)).is_ok();
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else {

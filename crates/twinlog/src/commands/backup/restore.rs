@@ -63,7 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { from, until, timeout, skip_disk_check, allow_lost_keys, store, output, cluster } = arguments;
     let (start_time, progress) = (Instant::now(), Arc::<RestoreProgress>::default());
     let (backup, client) = (store.open_backup(&from).await?, cluster.connect_client(CONNECT_TIMEOUT).await?);
-    // The nodes clear the flag once a restore has opened a group.
+    // The nodes clear the flag once a restore has opened all groups.
     if !client.get_metadata().created_for_restore && !has_begun_restore(&client, timeout.min(CONNECT_TIMEOUT)).await {
         eprintln!(
             "warning: the cluster was created without --for-restore. Until the restore has locked it, it answers clients \

@@ -188,3 +188,17 @@ async fn statement_of_a_closed_account_has_the_ends_of_its_holds() {
     assert_eq!((&deletion.closed_hold, changes.len()), (&None, 6));
     assert_eq!(get_key(&client, "alice").await, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "expected failure: the end of a hold logs no record of a key whose value is no balance"]
+async fn statement_of_a_key_without_a_balance_has_the_capture_of_its_hold() {
+    let shell = Shell::new(start_without_failover(2, 1, &[]).await);
+    let client = shell.cluster.connect_client().await;
+    client.append(create_put("alice", 100)).await.unwrap();
+    shell.get_text("hold create h --from alice --amount 50 --expires-in 1h --idempotency-key hold");
+    client.append(create_append([NewRecord::put("alice", "closed")])).await.unwrap();
+    shell.get_text("hold capture h --from alice --to shop --amount 50 --idempotency-key capture");
+
+    let changes = client.get_history(HistoryRequest::new("alice")).await.unwrap().changes;
+    assert_eq!(changes[0].closed_hold.as_ref().map(|hold| &hold.id[..]), Some(&b"h"[..]));
+}

@@ -1,0 +1,27 @@
+//! A cluster that was created for a restore keeps its empty groups locked until the last group is open.
+
+use twinlog_proto::v1::RestoreStep::{self, Begin, Complete, Inspect, Open};
+
+use crate::*;
+
+fn execute_step(pair: &mut ShardPair, group: u32, step: RestoreStep) -> api::RestoreReply {
+    let source = Some(api::RestoreSource { generation: 2, ..Default::default() });
+    let request = api::RestoreRequest { group, step: step.into(), source, ..Default::default() };
+    let call_id = pair.start_call(LEADER, Request::Restore(request));
+    api::RestoreReply::try_from(pair.find_reply(call_id).unwrap().clone()).unwrap()
+}
+
+#[test]
+fn restore_is_recorded_only_after_the_opening_of_group_0() {
+    let mut pair =
+        ShardPair::new(2, Duration::ZERO, &Default::default(), |metadata| metadata.created_for_restore = true);
+    pair.run_for(Duration::from_secs(2));
+    for (group, expected) in [(1, false), (0, true)] {
+        // Group 0 has the state of a group that has restarted empty, for which the restore must continue.
+        assert!(execute_step(&mut pair, group, Inspect).unfinished);
+        let replies = [Begin, Complete, Open].map(|step| execute_step(&mut pair, group, step));
+        assert_eq!(replies.map(|reply| reply.unfinished), [true, true, false]);
+        pair.run_for(Duration::from_secs(2));
+        assert_eq!(pair.nodes[LEADER].shard.has_unrecorded_restore(), expected, "group {group}");
+    }
+}
