@@ -18,6 +18,7 @@ use super::skipped_times::NextFile;
 use crate::chain::{Chain, ChainState};
 use crate::item::GroupItems;
 use crate::manifest::Manifest;
+use crate::manifest_extension::ClockStep;
 
 const CONCURRENT_READ_COUNT: usize = 4;
 /// The small calls of a phase start this far apart, but none waits for another, whose group may be unavailable.
@@ -149,6 +150,9 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
         stored.series.push(part.series);
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
         part.generation_times.iter().for_each(|(generation, time)| stored.exclude_reused_times(*generation, *time));
+        for &(from_ms, to_ms) in &part.clock_steps {
+            manifest.extension.add_clock_step(ClockStep { group, from_ms, to_ms });
+        }
         items.insert(group, std::mem::take(&mut part.items));
     }
     (manifest, items)

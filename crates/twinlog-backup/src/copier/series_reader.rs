@@ -4,15 +4,13 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use twinlog_proto::v1::{CommitCursorReply, CommitCursorRequest, EntryEpoch, ReadEntriesReply, SealReply, SealRequest};
-use twinlog_state_machine::Command;
+use twinlog_state_machine::{ClockReading, Command};
 
 use super::cluster::{GroupClient, get_generation};
 use super::file_budget::FileBudget;
 use crate::item::{Item, Payload};
 use crate::manifest::{Series, get_logical_time};
-
-/// A logical time that is further ahead of the clocks no longer tells when its change was made.
-const MAX_LOGICAL_LEAD_MS: u64 = 1000;
+use crate::manifest_extension::MAX_LOGICAL_LEAD_MS;
 
 /// What the next file adds to a series.
 pub(super) struct SeriesPart {
@@ -25,6 +23,8 @@ pub(super) struct SeriesPart {
     pub generation_times: Vec<(u64, u64)>,
     /// Each leads from a real time to the far higher logical time of a change that the group had by then.
     pub leads: Vec<Range<u64>>,
+    /// The group's time before and after each large step that `items` have.
+    pub clock_steps: Vec<(u64, u64)>,
     /// The page without entries with which the round has started.
     pub status: ReadEntriesReply,
     /// The reads of this round end at this index.
@@ -39,6 +39,7 @@ impl SeriesPart {
             lost_times: Vec::new(),
             generation_times: Vec::new(),
             leads: Vec::new(),
+            clock_steps: Vec::new(),
             end_index: status.protected_index,
             status,
         }
@@ -54,7 +55,7 @@ impl SeriesPart {
         series.is_at_recovery |= generation > previous_generation;
         // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
         series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
-        let mut items = Vec::with_capacity(page.indexes.len());
+        let (mut items, mut clock_steps) = (Vec::with_capacity(page.indexes.len()), Vec::new());
         for (index, command) in page.indexes.into_iter().zip(page.commands) {
             let parsed = Command::verify(&command)?;
             let was_at_recovery = series.is_at_recovery;
@@ -64,6 +65,10 @@ impl SeriesPart {
             }
             if let Command::TimeMark(mark) = parsed {
                 leads.extend(mark.confirmed_unix_ms.and_then(|unix_ms| find_lead(&series, unix_ms)));
+                clock_steps.extend(mark.clock_reading.and_then(find_clock_step));
+            } else if let Some(header) = parsed.get_header() {
+                // A seal moves only the logical time.
+                leads.extend(find_lead(&series, header.timestamp_ms).filter(|lead| leads.last() != Some(lead)));
             }
             series.byte_count += command.len() as u64;
             items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
@@ -73,6 +78,7 @@ impl SeriesPart {
         self.lost_times.extend(lost_times);
         self.generation_times.extend(generation_time);
         self.leads.extend(leads);
+        self.clock_steps.extend(clock_steps);
         Ok(())
     }
 
@@ -192,6 +198,13 @@ impl SeriesReader {
 fn find_lead(series: &Series, unix_ms: u64) -> Option<Range<u64>> {
     (series.changed_logical_time > unix_ms.saturating_add(MAX_LOGICAL_LEAD_MS))
         .then_some(unix_ms..series.changed_logical_time)
+}
+
+/// A restart alone can log a step of about `age_error_ms`, or any step without a confirmed origin.
+fn find_clock_step(reading: ClockReading) -> Option<(u64, u64)> {
+    let min_step_ms = reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS);
+    (reading.has_confirmed_origin && reading.step_ms.unsigned_abs() > min_step_ms)
+        .then(|| (reading.time_ms.saturating_sub_signed(reading.step_ms), reading.time_ms))
 }
 
 fn convert_epoch(epoch: EntryEpoch) -> [u64; 3] {

@@ -173,6 +173,56 @@ fn times_that_a_clock_jump_has_skipped_cannot_be_selected() -> TestResult {
     Ok(())
 }
 
+/// Returns which of `times` can be selected after a further record and a run of the backup.
+fn list_selectable<const N: usize>(simulation: &mut Simulation, times: [u64; N]) -> Result<[bool; N], Violation> {
+    append_record(simulation)?;
+    simulation.run_backup_once()?;
+    let ranges = simulation.load_backup_catalog()?.get_selectable_times();
+    Ok(times.map(|time| contains_time(ranges.clone(), time)))
+}
+
+#[test]
+fn times_between_a_clock_jump_and_its_correction_cannot_be_selected() -> TestResult {
+    for error_ms in [5000, -5000] {
+        let mut simulation = start_idle_cluster()?;
+        let earlier_time = take_quiet_time(&mut simulation)?;
+        append_record(&mut simulation)?;
+        simulation.run_for(SECOND * 6)?;
+        for node_id in [NODE_A, NODE_B] {
+            simulation.start_fault(Fault::WrongClock { node_id, error_ms });
+        }
+        let mut jump_times = [0; 2];
+        for time in &mut jump_times {
+            simulation.run_for(SECOND * 2)?;
+            append_record(&mut simulation)?;
+            *time = take_quiet_time(&mut simulation)?;
+            simulation.run_backup_once()?;
+            simulation.run_for(SECOND * 10)?;
+        }
+        simulation.end_all_faults();
+        simulation.run_for(SECOND * 2)?;
+        append_record(&mut simulation)?;
+        simulation.run_for(SECOND * 10)?;
+        let times = [earlier_time, jump_times[0], jump_times[1], take_quiet_time(&mut simulation)?];
+        assert_eq!(list_selectable(&mut simulation, times)?, [true, false, false, true], "error_ms is {error_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn times_that_a_seal_has_skipped_between_two_runs_cannot_be_selected() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    let earlier_time = take_quiet_time(&mut simulation)?;
+    append_record(&mut simulation)?;
+    let logical_time = simulation.get_unix_ms() + 1800;
+    execute_request(&mut simulation, SealRequest { logical_time, ..Default::default() })?;
+    append_record(&mut simulation)?;
+    let skipped_time = take_quiet_time(&mut simulation)?;
+    let times = [earlier_time, skipped_time, take_quiet_time(&mut simulation)?];
+    assert_eq!(list_selectable(&mut simulation, times)?, [true, false, true]);
+    Ok(())
+}
+
 #[test]
 fn snapshot_requires_the_longest_retention_since_its_time() -> TestResult {
     let mut simulation = start_idle_cluster()?;
