@@ -14,9 +14,8 @@ pub(crate) struct GroupCopies {
     pub replica_node_ids: BTreeSet<u32>,
     /// The present and former holders whose tails may have writes that a replica lacks or cannot read.
     pub holder_node_ids: BTreeSet<u32>,
-    /// The unreachable or inactive nodes in the rack of a replica that may be lost. Only that replica's log and each
-    /// holder itself know the former holders, so any of these nodes may be one. With transfers, so may that replica's
-    /// candidates in the other rack.
+    /// The unreachable or inactive nodes in the rack of a replica that may be lost, and from format version 6 in both racks.
+    /// Only that replica's log and each holder itself know the former holders, so any of these nodes may be one.
     pub unknown_node_ids: Vec<u32>,
 }
 
@@ -33,7 +32,6 @@ pub(crate) struct CopyIndex<'a> {
     reports: &'a NodeReports,
     holders_by_group: BTreeMap<u32, Vec<u32>>,
     unavailable_nodes_by_rack: BTreeMap<&'a str, Vec<u32>>,
-    has_transfers: bool,
 }
 
 /// Returns the status of `node_id` if the node can send its tails. An inactive process answers no seal, because its disk
@@ -56,9 +54,7 @@ impl<'a> CopyIndex<'a> {
                 unavailable_nodes_by_rack.entry(node.rack.as_str()).or_default().push(node.node_id);
             }
         }
-        let mut transfers = reports.values().flatten().filter_map(|status| status.transfers.as_ref());
-        let has_transfers = transfers.any(|status| status.ledger_group_count > 0);
-        Self { metadata, reports, holders_by_group, unavailable_nodes_by_rack, has_transfers }
+        Self { metadata, reports, holders_by_group, unavailable_nodes_by_rack }
     }
 
     /// Returns the copies of `group`, whose reported replicas are `replicas`.
@@ -68,24 +64,22 @@ impl<'a> CopyIndex<'a> {
             let holder_node_ids = self.list_holders_of_leader(replicas, leader);
             return GroupCopies { replica_node_ids, holder_node_ids, unknown_node_ids: Vec::new() };
         }
-        let is_unavailable = |node_id: &u32| {
-            self.metadata.find_node(*node_id).is_some() && find_active_status(self.reports, *node_id).is_none()
-        };
-        let named_node_ids = replicas.values().flat_map(|replica| list_named_holders(replica)).filter(is_unavailable);
+        let named_node_ids = replicas.values().flat_map(|replica| list_named_holders(replica));
+        let named_node_ids = named_node_ids.filter(|node_id| self.is_node_unavailable(*node_id));
         let holder_node_ids = self.list_reporting_holders(group).chain(named_node_ids).collect();
         // An intact replica has everything that it has sent to its holders.
         let may_be_lost =
             |node_id: &&u32| replicas.get(node_id).is_none_or(|replica| replica.old || replica.last_index == 0);
         let lost_nodes =
             Vec::from_iter(replica_node_ids.iter().filter(may_be_lost).map(|id| self.metadata.find_node(*id)));
+        // Only the lost log may show that the group has had transfers, and the metadata lacks the former candidates.
+        let allows_remote_holders = self.metadata.allows_format_version(ClusterVersion::V6);
         // The rack of a removed node is unknown.
-        let has_lost_node = |rack: &str| lost_nodes.iter().any(|node| node.is_none_or(|node| node.rack == rack));
-        let racks = self.unavailable_nodes_by_rack.iter().filter(|(rack, _)| has_lost_node(rack));
-        let mut unknown_node_ids = BTreeSet::from_iter(racks.flat_map(|(_, node_ids)| node_ids).copied());
-        for node in lost_nodes.iter().flatten().filter(|_| self.has_transfers) {
-            let candidate_ids = self.metadata.list_remote_holder_candidates(node.node_id);
-            unknown_node_ids.extend(candidate_ids.into_iter().filter(is_unavailable));
-        }
+        let may_have_holder = |rack: &str| {
+            lost_nodes.iter().any(|node| allows_remote_holders || node.is_none_or(|node| node.rack == rack))
+        };
+        let racks = self.unavailable_nodes_by_rack.iter().filter(|(rack, _)| may_have_holder(rack));
+        let unknown_node_ids = BTreeSet::from_iter(racks.flat_map(|(_, node_ids)| node_ids).copied());
         let unknown_node_ids = unknown_node_ids.into_iter().collect();
         GroupCopies { replica_node_ids, holder_node_ids, unknown_node_ids }
     }
@@ -100,17 +94,23 @@ impl<'a> CopyIndex<'a> {
         tails.copied().collect()
     }
 
+    fn is_node_unavailable(&self, node_id: u32) -> bool {
+        self.metadata.find_node(node_id).is_some() && find_active_status(self.reports, node_id).is_none()
+    }
+
     fn list_reporting_holders(&self, group: u32) -> impl Iterator<Item = u32> {
         self.holders_by_group.get(&group).into_iter().flatten().copied()
     }
 
     fn list_holders_of_leader(&self, replicas: &GroupReplicas, leader: &ReplicaStatus) -> BTreeSet<u32> {
         let has_second_copy = leader.tail_protected || has_two_intact_copies(replicas, leader);
-        let mut former_tails = self.list_retained_tails(leader.group);
-        former_tails.retain(|tail| {
-            tail.generation == leader.generation && (!has_second_copy || has_unreadable_records(replicas, leader))
-        });
-        former_tails.iter().map(|tail| tail.holder_node_id).chain(leader.holder_node_id).collect()
+        let mut node_ids = BTreeSet::from_iter(leader.holder_node_id);
+        if !has_second_copy || has_unreadable_records(replicas, leader) {
+            let tails = self.list_retained_tails(leader.group).into_iter();
+            node_ids.extend(tails.filter(|tail| tail.generation == leader.generation).map(|tail| tail.holder_node_id));
+            node_ids.extend(leader.known_holder_node_ids.iter().filter(|node_id| self.is_node_unavailable(**node_id)));
+        }
+        node_ids
     }
 }
 
@@ -151,7 +151,7 @@ pub(crate) fn find_complete_tail(reports: &NodeReports, replica: &ReplicaStatus)
 
 #[cfg(test)]
 mod tests {
-    use twinlog_proto::v1::{GroupState, OffsetRange};
+    use twinlog_proto::v1::{GroupState, NodeState, OffsetRange};
 
     use super::*;
     use crate::reports::index_replicas;
@@ -166,7 +166,8 @@ mod tests {
 
     #[test]
     fn silent_nodes_count_as_holders_only_in_the_rack_of_a_lost_replica() {
-        let (metadata, mut reports) = create_lost_survivor();
+        let (mut metadata, mut reports) = create_lost_survivor();
+        metadata.format_version = 5;
         for node_id in [3, 5] {
             reports.insert(node_id, Err("timeout".to_owned()));
         }
@@ -175,11 +176,30 @@ mod tests {
     }
 
     #[test]
-    fn silent_candidates_in_the_other_rack_count_as_holders_in_a_cluster_with_transfers() {
-        let (metadata, mut reports) = create_lost_survivor();
+    fn silent_nodes_of_the_other_rack_count_as_holders_from_format_version_6() {
+        let (mut metadata, mut reports) = create_lost_survivor();
         reports.insert(5, Err("timeout".to_owned()));
-        get_node(&mut reports, 4).transfers.get_or_insert_default().ledger_group_count = 1;
-        assert_eq!(locate_copies(&metadata, &reports).unknown_node_ids, [0, 5]);
+        for state in [NodeState::Active, NodeState::Draining] {
+            metadata.nodes[5].set_state(state);
+            assert_eq!(locate_copies(&metadata, &reports).unknown_node_ids, [0, 5], "{state:?}");
+        }
+    }
+
+    #[test]
+    fn silent_former_holder_of_an_available_group_counts_until_it_has_a_second_copy() {
+        let metadata = create_metadata(2, 1);
+        for (state, is_silent, expected_count) in
+            [(GroupState::Solo, true, 1), (GroupState::Solo, false, 0), (GroupState::Paired, true, 0)]
+        {
+            let mut reports = create_healthy_reports(&metadata);
+            if is_silent {
+                reports.insert(1, Err("timeout".to_owned()));
+            }
+            let leader = &mut get_node(&mut reports, 0).replicas[0];
+            leader.known_holder_node_ids = vec![1];
+            leader.set_state(state);
+            assert_eq!(locate_copies(&metadata, &reports).holder_node_ids.len(), expected_count, "{state:?}");
+        }
     }
 
     #[test]

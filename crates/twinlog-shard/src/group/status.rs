@@ -1,5 +1,7 @@
 //! The status of one replica.
 
+use std::collections::BTreeSet;
+
 use twinlog_consensus::{BlockedReason, Generation, GroupState, LogIndex, Role, Status, StopReason, Verification};
 use twinlog_proto::v1 as api;
 
@@ -16,20 +18,23 @@ impl Group {
         let is_wal_corrupt = first_corrupt_offset.is_some()
             && (context.storage.is_wal_corrupt()
                 || get_peer().is_some_and(|peer| peer.detector.get_report().extension.is_wal_corrupt));
-        // A crash would cut the tail off at a gap in its holder's WAL.
-        let has_intact_wal = |node_id| {
-            context.peers.nodes.get(&node_id).is_some_and(|peer| !peer.detector.get_report().extension.is_wal_corrupt)
-        };
-        let is_holder_usable = self.replica.get_holder().is_some_and(|holder| {
-            context.holder_candidates.is_usable(holder) && has_intact_wal(holder.replica_id.node_id)
-        });
-        let tail_index = if is_holder_usable { self.replica.get_tail_index() } else { LogIndex(0) };
+        let tail_index = if self.has_usable_holder(context) { self.replica.get_tail_index() } else { LogIndex(0) };
         ReplicationState {
             two_copy_index: self.replica.get_two_copy_index(),
             tail_index,
             first_corrupt_offset,
             is_wal_corrupt,
         }
+    }
+
+    pub(super) fn has_usable_holder(&self, context: &ShardContext) -> bool {
+        // A crash would cut the tail off at a gap in its holder's WAL.
+        let has_intact_wal = |node_id| {
+            context.peers.nodes.get(&node_id).is_some_and(|peer| !peer.detector.get_report().extension.is_wal_corrupt)
+        };
+        self.replica.get_holder().is_some_and(|holder| {
+            context.holder_candidates.is_usable(holder) && has_intact_wal(holder.replica_id.node_id)
+        })
     }
 
     pub fn get_two_copy_offset(&self, context: &ShardContext) -> u64 {
@@ -96,6 +101,10 @@ impl Group {
             holder_node_id: self.replica.get_holder().map(|holder| holder.replica_id.node_id.0),
             tail_protected: replication.tail_index > LogIndex(0) && replication.first_corrupt_offset.is_none(),
             tail_immovable: self.replica.get_holder().is_some() && !self.can_move_tail(context),
+            known_holder_node_ids: match status.role {
+                Role::Leader => Vec::from_iter(BTreeSet::from_iter(self.list_holder_node_ids().map(|id| id.0))),
+                _ => Vec::new(),
+            },
             tail_check: self.describe_tail_check(context),
             cursors: if status.role == Role::Leader { self.describe_cursors(context) } else { Vec::new() },
             register_invalid: status.register_error.is_some(),
