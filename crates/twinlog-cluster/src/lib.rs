@@ -17,7 +17,7 @@ mod test_support;
 
 pub use admin_client::AdminClient;
 pub use channel_repair::{
-    ChannelRepair, GroupCaller, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair,
+    ChannelRepair, GroupCaller, RepairMode, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair,
 };
 pub use controller::{ControllerConfig, is_controller, run_controller};
 pub use error::ClusterError;

@@ -176,11 +176,12 @@ fn validate_reconcile(request: &ReconcileRequest, metadata: &ClusterMetadata) ->
     let Some(correction) = &request.correction else {
         let generation = request.generation;
         require!(
-            generation > 1,
+            generation > 1 || request.min_generation_sum > 0,
             "generation is {generation} and correction is unset: only a recovered group is checked"
         );
         return Ok(());
     };
+    require!(request.min_generation_sum == 0, "min_generation_sum must be 0 if correction is set");
     let source_group = correction.position.map_or(request.group, |position| position.group);
     require!(source_group != request.group, "correction.position must name another group than {source_group}");
     check_group_exists("correction.position: ", source_group, metadata)?;

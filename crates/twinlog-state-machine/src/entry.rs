@@ -110,6 +110,7 @@ pub fn compact_entry(
         | Command::RestorePhase(_)
         | Command::RestoreBase { .. }
         | Command::RecoveryMark(_)
+        | Command::GenerationFence { .. }
         | Command::Seal { .. } => None,
     }
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use twinlog_cluster::{RepairPlan, RepairScope, execute_repair, plan_repair};
+use twinlog_cluster::{RepairMode, RepairPlan, RepairScope, execute_repair, plan_repair};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as CallResult};
 
 use crate::{Simulation, Violation, violation::require};
@@ -76,7 +76,7 @@ impl Simulation {
             prepare_call(client.borrow_mut().simulation, group, &request);
             client.borrow_mut().call_group(group, request)
         };
-        let plan = run_to_completion(&client, plan_repair(&caller, group_count, scope))?;
+        let plan = run_to_completion(&client, plan_repair(&caller, group_count, scope, RepairMode::Execution))?;
         for channel in plan.iter().flat_map(|plan| &plan.channels) {
             let id = (channel.source_group, channel.destination_group);
             require!(self.checker.may_have_stopped(id), Conservation, "{channel:?} has had no loss");

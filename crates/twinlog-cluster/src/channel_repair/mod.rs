@@ -34,6 +34,14 @@ pub enum RepairScope {
     AllGroups,
 }
 
+/// What a plan is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairMode {
+    DryRun,
+    /// Each group first logs a generation fence, so that no late message of an ended generation invalidates the plan.
+    Execution,
+}
+
 /// What a repair has to change.
 #[derive(Debug, Default)]
 pub struct RepairPlan {
@@ -46,6 +54,8 @@ pub struct RepairPlan {
     unchecked_groups: Vec<(u32, u64)>,
     /// No compared row is later.
     logical_time: u64,
+    /// Before format version 6, a node of release 0.5 may get a correction, and refuses `replay_logical_times`.
+    allows_replay_times: bool,
 }
 
 /// Returns whether a new plan can succeed after `error`, because a channel, a log or a node has changed meanwhile.
@@ -53,13 +63,17 @@ pub fn is_repair_conflict(error: &api::Error) -> bool {
     matches!(error.code(), ErrorCode::ConditionFailed | ErrorCode::GenerationMismatch)
 }
 
-/// Compares the channels of `scope`, and changes nothing.
+/// Compares the channels of `scope`, and changes no record.
 pub async fn plan_repair(
     caller: &impl GroupCaller,
     group_count: u32,
     scope: RepairScope,
+    mode: RepairMode,
 ) -> Result<RepairPlan, api::Error> {
     let reader = GroupReader::new(caller, group_count).await?;
+    if mode == RepairMode::Execution {
+        log_generation_fences(caller, &reader).await?;
+    }
     let comparison = comparison::compare_channels(&reader, scope).await?;
     let windows = log_windows::read_windows(&reader, comparison.suspects).await?;
     let groups = reader.get_groups();
@@ -76,7 +90,37 @@ pub async fn plan_repair(
         unavailable_groups: (0..group_count).filter(|group| !groups.contains_key(group)).collect(),
         unchecked_groups: unchecked_groups.map(|(group, view)| (*group, view.generation)).collect(),
         logical_time: comparison.logical_time,
+        allows_replay_times: groups.values().any(|view| view.min_generation_sum.is_some()),
     })
+}
+
+/// Logs the current generations in each group that lacks them. A later leader then cannot act on older metadata (X11).
+async fn log_generation_fences(
+    caller: &impl GroupCaller,
+    reader: &GroupReader<'_, impl GroupCaller>,
+) -> Result<(), api::Error> {
+    let min_generation_sum = reader.compute_required_generation_sum();
+    let views = reader.get_groups().iter();
+    let views = views.filter(|(_, view)| view.min_generation_sum.is_some_and(|sum| sum < min_generation_sum));
+    let requests: Vec<_> = views
+        .map(|(&group, view)| api::ReconcileRequest {
+            group,
+            generation: view.generation,
+            min_generation_sum,
+            ..Default::default()
+        })
+        .collect();
+    send_reconcile_requests(caller, requests).await
+}
+
+async fn send_reconcile_requests(
+    caller: &impl GroupCaller,
+    requests: Vec<api::ReconcileRequest>,
+) -> Result<(), api::Error> {
+    let send_request = async |request: api::ReconcileRequest| {
+        api::ReconcileReply::try_from(caller(request.group, request.into()).await).map(drop)
+    };
+    stream::iter(requests).map(send_request).buffer_unordered(CONCURRENT_CALL_COUNT).try_collect().await
 }
 
 /// Fails if the destination has logged a credit or a correction since the comparison. The two logs were then read at
@@ -106,7 +150,7 @@ pub async fn execute_repair(
 ) -> Result<(), api::Error> {
     let (channels, skipped_channels): (Vec<_>, Vec<_>) =
         plan.channels.iter().partition(|channel| channel.is_complete || accepts_incomplete);
-    let corrections = stream::iter(channels).map(|channel| correct_channel(caller, channel, &report_in_doubt));
+    let corrections = stream::iter(channels).map(|channel| correct_channel(caller, plan, channel, &report_in_doubt));
     // The failure of one channel, such as a conflict with another repair, does not end the others.
     let results: Vec<_> = corrections.buffer_unordered(CONCURRENT_CALL_COUNT).collect().await;
     let logical_times = results.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -116,17 +160,16 @@ pub async fn execute_repair(
     let checked_logical_time = logical_times.into_iter().fold(plan.logical_time, u64::max);
     let skipped_groups: BTreeSet<_> =
         skipped_channels.iter().flat_map(|channel| [channel.source_group, channel.destination_group]).collect();
-    let mark_group = async |&(group, generation)| {
-        let request = api::ReconcileRequest { group, generation, checked_logical_time, ..Default::default() };
-        api::ReconcileReply::try_from(caller(group, request.into()).await).map(drop)
-    };
+    let create_request =
+        |&(group, generation)| api::ReconcileRequest { group, generation, checked_logical_time, ..Default::default() };
     let groups = plan.unchecked_groups.iter().filter(|(group, _)| !skipped_groups.contains(group));
-    stream::iter(groups).map(mark_group).buffer_unordered(CONCURRENT_CALL_COUNT).try_collect().await
+    send_reconcile_requests(caller, groups.map(create_request).collect()).await
 }
 
 /// Logs the reversals of `channel` and then its replays, and returns the logical time of the last entry.
 async fn correct_channel(
     caller: &impl GroupCaller,
+    plan: &RepairPlan,
     channel: &ChannelRepair,
     report_in_doubt: impl Fn(&ChannelRepair, &Debit),
 ) -> Result<u64, api::Error> {
@@ -147,8 +190,10 @@ async fn correct_channel(
             ..Default::default()
         };
         let debits: Vec<_> = replays.by_ref().take(MAX_CORRECTION_CREDITS - correction.reversals.len()).collect();
-        (correction.replays, correction.replay_logical_times) =
-            debits.iter().map(|debit| (debit.outbox.clone(), debit.logical_time)).unzip();
+        correction.replays = debits.iter().map(|debit| debit.outbox.clone()).collect();
+        if plan.allows_replay_times {
+            correction.replay_logical_times = debits.iter().map(|debit| debit.logical_time).collect();
+        }
         let is_last = reversals.len() + replays.len() == 0;
         correction.position = Some(if is_last { channel.position } else { channel.interim_position });
         let request =
@@ -159,5 +204,70 @@ async fn correct_channel(
             return Ok(reply.logical_time);
         }
         received_offset = reply.end_offset.checked_sub(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Answers for two groups, of which group 1 has lost the only credit of group 0.
+    fn answer_request(group: u32, request: &Request, min_generation_sum: Option<u64>) -> CallResult {
+        let header = Some(api::ReplyHeader { generation: u64::from(group) + 1, ..Default::default() });
+        let credit = Some(api::Credit::new("bob", 30).with_group(1));
+        let create_record = |row| api::Record {
+            logical_time: 7,
+            system: Some(api::SystemRecord { row: Some(row) }.into()),
+            ..Default::default()
+        };
+        match request {
+            Request::ListCredits(_) => CallResult::ListCredits(Box::new(api::ListCreditsReply {
+                header,
+                end_offset: u64::from(group == 0),
+                settlements: Vec::from_iter((group == 0).then_some(api::Settlement {
+                    position: Some(api::ChannelPosition { group: 1, sequence: 0, generation: 1, term: 1 }),
+                    first_sequence: 0,
+                })),
+                recovery: (group == 1).then(|| api::RecoveryMark { generation: 2, ..Default::default() }),
+                generation_sum: 2,
+                min_generation_sum,
+                has_transfers: true,
+                ..Default::default()
+            })),
+            Request::Get(get) => {
+                let results = vec![Default::default(); get.source_groups.len() + get.destination_groups.len()];
+                CallResult::Get(api::GetReply { header, results, ..Default::default() })
+            }
+            Request::Read(_) => {
+                let outbox = api::OutboxCredit { sequence: 0, generation: 1, term: 1, credit };
+                let records = vec![create_record(api::system_record::Row::Outbox(outbox))];
+                CallResult::Read(api::ReadReply { header, records, ..Default::default() })
+            }
+            _ => CallResult::Reconcile(api::ReconcileReply::default()),
+        }
+    }
+
+    #[test]
+    fn repair_sets_no_field_of_format_version_6_before_it() {
+        for (min_generation_sum, expected_times, expected_fence_count) in [(None, vec![], 0), (Some(0), vec![7], 2)] {
+            let requests = RefCell::new(Vec::new());
+            let caller = async |group, request: Request| {
+                if let Request::Reconcile(reconcile) = &request {
+                    requests.borrow_mut().push(reconcile.clone());
+                }
+                answer_request(group, &request, min_generation_sum)
+            };
+            let planning = plan_repair(&caller, 2, RepairScope::UncheckedGroups, RepairMode::Execution);
+            let plan = planning.now_or_never().unwrap().unwrap();
+            execute_repair(&caller, &plan, true, |_, _| {}).now_or_never().unwrap().unwrap();
+            let requests = requests.take();
+            let correction = requests.iter().find_map(|request| request.correction.as_ref()).unwrap();
+            assert_eq!((correction.replays.len(), &correction.replay_logical_times), (1, &expected_times));
+            assert_eq!(requests.iter().filter(|request| request.min_generation_sum > 0).count(), expected_fence_count);
+        }
     }
 }

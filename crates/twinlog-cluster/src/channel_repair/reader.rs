@@ -105,6 +105,8 @@ pub(super) struct GroupView {
     /// The first sequence and the last position of the credits that are acknowledged and not settled, by destination.
     pub acknowledged_credits: BTreeMap<u32, (u64, Position)>,
     pub stopped_destinations: Vec<u32>,
+    /// `None` before format version 6.
+    pub min_generation_sum: Option<u64>,
     generation_sum: u64,
 }
 
@@ -136,17 +138,23 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
                 view => _ = reader.groups.insert(group, view?),
             }
         }
-        let generations = reader.groups.values().filter_map(|view| Some(view.recovery?.generation));
-        // Only a restore logs a mark in generation 1, which the metadata does not list.
-        let generation_sum = generations.filter(|generation| *generation > 1).fold(0, u64::saturating_add);
-        if reader.groups.values().any(|view| view.has_transfers)
-            && let Some((group, _)) = reader.groups.iter().find(|(_, view)| view.generation_sum < generation_sum)
-        {
+        let generation_sum = reader.compute_required_generation_sum();
+        if let Some((group, _)) = reader.groups.iter().find(|(_, view)| view.generation_sum < generation_sum) {
             let message =
                 format!("the leader of group {group} can still commit credits from before the latest forced recovery");
             return Err(api::Error::not_applied(ErrorCode::GenerationMismatch, message));
         }
         Ok(reader)
+    }
+
+    /// Returns the sum of the generations that every leader must know, which is 0 if no group has had a transfer.
+    pub fn compute_required_generation_sum(&self) -> u64 {
+        if !self.groups.values().any(|view| view.has_transfers) {
+            return 0;
+        }
+        let generations = self.groups.values().filter_map(|view| Some(view.recovery?.generation));
+        // Only a restore logs a mark in generation 1, which the metadata does not list.
+        generations.filter(|generation| *generation > 1).fold(0, u64::saturating_add)
     }
 
     pub fn get_groups(&self) -> &BTreeMap<u32, GroupView> {
@@ -188,6 +196,7 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
                         .iter()
                         .map(|channel| channel.destination_group)
                         .collect(),
+                    min_generation_sum: page.min_generation_sum,
                     generation_sum: page.generation_sum,
                     ..GroupView::default()
                 });

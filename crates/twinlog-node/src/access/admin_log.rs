@@ -16,6 +16,9 @@ pub(crate) fn describe_call(request: &Request) -> Option<String> {
                 correction.replays.len(),
                 reconcile.group
             ),
+            None if reconcile.min_generation_sum > 0 => {
+                format!("fence the ended generations in group {}", reconcile.group)
+            }
             None => format!("mark the channels of group {} as checked", reconcile.group),
         }),
         Request::Restore(restore) if restore.step() == RestoreStep::Begin => {

@@ -41,6 +41,8 @@ pub(crate) struct NodeChannels {
     pub next_outbox_count_at: MonotonicTime,
     /// The marks that the leaders of new generations have yet to log.
     pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
+    /// The sum of the `generations` in the node's metadata.
+    pub generation_sum: u64,
     pub sweep: Sweep,
     /// For each leader with a repair cursor, its term and the last time at which a record may have relied on the cursor.
     pub trim_holds: BTreeMap<GroupId, (Term, MonotonicTime)>,
@@ -51,6 +53,10 @@ pub(crate) struct NodeChannels {
 }
 
 impl NodeChannels {
+    pub fn set_metadata(&mut self, metadata: &ClusterMetadata) {
+        self.generation_sum = metadata.generations.values().copied().fold(0, u64::saturating_add);
+    }
+
     /// Queues the probes that the sweep is due.
     pub fn schedule_probes(&mut self, metadata: &ClusterMetadata) {
         while let Some(group_id) = self.sweep.take_due_probe() {

@@ -59,6 +59,11 @@ impl Shard {
         let context = &mut self.context;
         context.channels.router.record_message(context.now.monotonic, sender);
         for (tag, reply) in &mut replies {
+            if matches!(reply, DeliveryReply::Acknowledgement(_))
+                && self.groups.get(tag.source_group).is_some_and(|group| group.has_outdated_generations(context))
+            {
+                continue;
+            }
             if let DeliveryReply::Acknowledgement(acknowledgement) = reply
                 && acknowledgement.relies_on_tail
                 && let Some(group) = self.groups.get_mut(tag.source_group)
@@ -83,7 +88,8 @@ impl Shard {
         }
         deliveries.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_deliveries(batch));
         for (tag, delivery) in deliveries {
-            match self.groups.get_mut(tag.destination_group) {
+            let group = self.groups.get_mut(tag.destination_group);
+            match group.filter(|group| !group.has_outdated_generations(&self.context)) {
                 Some(group) => group.accept_delivery(&mut self.context, (sender, tag), delivery),
                 None => self.context.reject_delivery((sender, tag), None),
             }

@@ -326,6 +326,7 @@ impl Shard {
         let context = &mut self.context;
         context.adopt_metadata_format_version();
         context.witness.set_metadata(&context.metadata);
+        context.channels.set_metadata(&context.metadata);
         context.holder_candidates.set_metadata(&context.metadata, context.get_node_id());
         self.generation_check.request_check();
         context.clock.set_racks(&context.metadata, context.get_node_id());

@@ -99,6 +99,7 @@ impl Shard {
         }
         context.adopt_metadata_format_version();
         context.holder_candidates.set_metadata(&context.metadata, context.get_node_id());
+        context.channels.set_metadata(&context.metadata);
         context.clock.set_racks(&context.metadata, context.get_node_id());
         let mut shard = Self {
             context,

@@ -212,6 +212,33 @@ fn leader_reports_a_recovery_only_after_the_commit_of_the_earlier_credits() {
 }
 
 #[test]
+fn leader_with_outdated_metadata_changes_no_channel_behind_a_generation_fence() {
+    for (has_fence, expected_balance) in [(false, Some(30)), (true, None)] {
+        let mut pair = ShardPair::start(2);
+        let fence = api::ReconcileRequest { generation: 1, min_generation_sum: 2, ..Default::default() };
+        let is_refused =
+            |reply: Reply| matches!(reply, Reply::Error(error) if error.code() == ErrorCode::ConditionFailed);
+        assert!(is_refused(pair.execute_call(LEADER, fence.clone())));
+        pair.report_recovery_of_source();
+        if has_fence {
+            assert!(matches!(pair.execute_call(LEADER, fence), Reply::Reconcile(_)));
+        }
+        pair.fail_over_to(FOLLOWER);
+        pair.run_for(SECOND);
+        pair.start_call(FOLLOWER, create_delivery());
+        pair.run_for(SECOND);
+        assert_eq!(pair.get_balance(0, "bob"), expected_balance);
+        if has_fence {
+            let position = Some(api::ChannelPosition { group: 1, ..Default::default() });
+            let correction = api::ChannelCorrection { position, source_generation: 1, ..Default::default() };
+            let request =
+                api::ReconcileRequest { generation: 1, correction: Some(correction.into()), ..Default::default() };
+            assert!(is_refused(pair.execute_call(FOLLOWER, request)));
+        }
+    }
+}
+
+#[test]
 fn hold_resolves_once_and_returns_its_remainder() {
     let mut pair = ShardPair::start(2);
     let create_capture = |key: &'static str, amount| {

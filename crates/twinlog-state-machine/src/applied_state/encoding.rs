@@ -14,6 +14,8 @@ const VERSION_MARKER: [u8; 2] = [0x80, 0];
 const CURSORS_MARKER: [u8; 2] = VERSION_MARKER;
 /// Precedes the mark of a forced recovery, if there is one. It is a longer padded zero.
 const RECOVERY_MARKER: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0];
+/// Precedes `min_generation_sum`, unless that is 0.
+const FENCE_MARKER: [u8; 6] = [0x80, 0x80, 0x80, 0x80, 0x80, 0];
 /// Precedes the state of a restore, if there is one.
 const RESTORE_MARKER: [u8; 4] = [0x80, 0x80, 0x80, 0];
 
@@ -50,6 +52,10 @@ impl AppliedState {
         if let Some(mark) = &self.recovery_mark {
             output.put_slice(&RECOVERY_MARKER);
             put_recovery_mark(&mut output, mark);
+        }
+        if self.min_generation_sum > 0 {
+            output.put_slice(&FENCE_MARKER);
+            put_varint(&mut output, self.min_generation_sum);
         }
         if let Some(restore) = &self.restore {
             output.put_slice(&RESTORE_MARKER);
@@ -90,6 +96,12 @@ impl AppliedState {
         {
             decoder.remaining = remaining;
             state.recovery_mark = Some(read_recovery_mark(&mut decoder)?.into());
+        }
+        if state.format_version >= StoredVersion::V6
+            && let Some(remaining) = decoder.remaining.strip_prefix(&FENCE_MARKER)
+        {
+            decoder.remaining = remaining;
+            state.min_generation_sum = decoder.read_varint()?;
         }
         if state.format_version >= StoredVersion::V5
             && let Some(remaining) = decoder.remaining.strip_prefix(&RESTORE_MARKER)
@@ -190,6 +202,8 @@ fn read_result(decoder: &mut Decoder<'_>, format_version: StoredVersion) -> Resu
 
 #[cfg(test)]
 mod cursor_tests {
+    use twinlog_proto::v1::{RestorePhase, RestoreState};
+
     use super::*;
     use crate::{Command, Cursor};
 
@@ -206,5 +220,20 @@ mod cursor_tests {
             state.apply(LogIndex(1), &command);
             assert_eq!(AppliedState::decode(&state.encode()).unwrap(), state, "after {command:?}");
         }
+    }
+
+    #[test]
+    fn generation_fence_only_rises_and_is_encoded_but_not_restored() {
+        let mut state = AppliedState::default();
+        for (min_generation_sum, expected) in [(4, 4), (2, 4), (128, 128)] {
+            state.apply(LogIndex(1), &Command::GenerationFence { min_generation_sum });
+            assert_eq!(AppliedState::decode(&state.encode()).unwrap().get_min_generation_sum(), expected);
+            state.apply(LogIndex(1), &Command::Seal { logical_time: 1 << 42 });
+        }
+        let mut restored = AppliedState::default();
+        let loading = RestoreState { phase: RestorePhase::Loading.into(), ..Default::default() };
+        restored.apply(LogIndex(1), &Command::RestorePhase(loading));
+        restored.apply(LogIndex(2), &Command::RestoreBase { part: &state.encode(), is_last: true });
+        assert_eq!((restored.get_logical_time(), restored.get_min_generation_sum()), (1 << 42, 0));
     }
 }

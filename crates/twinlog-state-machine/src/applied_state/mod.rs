@@ -40,6 +40,7 @@ pub struct AppliedState {
     /// `None` until the group logs a system record.
     ledger: Option<Box<LedgerState>>,
     recovery_mark: Option<Box<RecoveryMark>>,
+    min_generation_sum: u64,
     time_marks: TimeMarks,
     cursors: Cursors,
     restore: Option<Box<Restore>>,
@@ -61,6 +62,7 @@ impl Default for AppliedState {
             logical_time: 0,
             ledger: None,
             recovery_mark: None,
+            min_generation_sum: 0,
             time_marks: TimeMarks::default(),
             cursors: Cursors::default(),
             restore: None,
@@ -102,6 +104,10 @@ impl AppliedState {
             Command::RecoveryMark(mark) => {
                 self.raise_format_version(StoredVersion::V5);
                 self.recovery_mark = Some(Box::new(*mark));
+            }
+            Command::GenerationFence { min_generation_sum } => {
+                self.raise_format_version(StoredVersion::V6);
+                self.min_generation_sum = self.min_generation_sum.max(*min_generation_sum);
             }
             Command::RestorePhase(state) => self.apply_restore_phase(*state),
             Command::RestoreBase { part, is_last } => self.apply_base_part(index, part, *is_last),
@@ -247,6 +253,11 @@ impl AppliedState {
     /// Returns the last mark that a leader has logged after a forced recovery.
     pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
         self.recovery_mark.as_deref().copied()
+    }
+
+    /// Returns the highest value of a [`Command::GenerationFence`], or 0.
+    pub fn get_min_generation_sum(&self) -> u64 {
+        self.min_generation_sum
     }
 
     /// Returns whether the group has logged a system record.

@@ -130,6 +130,8 @@ impl AppliedState {
             logical_time: self.logical_time.max(base.logical_time),
             expired_producer_count: self.expired_producer_count.max(base.expired_producer_count),
             restore: self.restore.take(),
+            // That of `base` counts the generations of another cluster.
+            min_generation_sum: self.min_generation_sum,
             ..base
         };
     }

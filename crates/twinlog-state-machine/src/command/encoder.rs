@@ -62,6 +62,13 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Encodes a [`Command::GenerationFence`]. Needs version 6.
+    pub fn encode_generation_fence(&mut self, min_generation_sum: u64) -> Bytes {
+        start_command(&mut self.scratch, KIND_GENERATION_FENCE);
+        put_varint(&mut self.scratch, min_generation_sum);
+        self.finish_command()
+    }
+
     /// Encodes a [`Command::Seal`]. Needs version 5.
     pub fn encode_seal(&mut self, logical_time: u64) -> Bytes {
         start_command(&mut self.scratch, KIND_SEAL);

@@ -35,6 +35,8 @@ const KIND_RECOVERY_MARK: u8 = 11;
 const KIND_SET_CURSOR: u8 = 20;
 const KIND_RESTORE_PHASE: u8 = 30;
 const KIND_RESTORE_BASE: u8 = 31;
+// The kind of version 6.
+const KIND_GENERATION_FENCE: u8 = 12;
 /// An append or a refusal, whose low six bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
@@ -201,6 +203,10 @@ pub enum Command<'a> {
     },
     /// Replaces what the group knows about its forced recoveries.
     RecoveryMark(twinlog_proto::v1::RecoveryMark),
+    /// Raises the sum of the generations that a leader's metadata must have before it may change a channel.
+    GenerationFence {
+        min_generation_sum: u64,
+    },
     /// Raises the logical time of the group.
     Seal {
         logical_time: u64,
@@ -267,6 +273,7 @@ impl<'a> Command<'a> {
                 cursor: (!decoder.remaining.is_empty()).then(|| Cursor::decode(&mut decoder)).transpose()?,
             }),
             KIND_RECOVERY_MARK => crate::recovery_mark::read_recovery_mark(&mut decoder).map(Self::RecoveryMark),
+            KIND_GENERATION_FENCE => Ok(Self::GenerationFence { min_generation_sum: decoder.read_varint()? }),
             KIND_RESTORE_PHASE => decode_restore_state(decoder.remaining).map(Self::RestorePhase),
             KIND_RESTORE_BASE => Ok(Self::RestoreBase { is_last: decoder.read_u8()? != 0, part: decoder.remaining }),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),

@@ -59,7 +59,7 @@ impl Predecessor {
 pub struct Delivery {
     pub source_group: u32,
     pub source_generation: u64,
-    /// Set if the second copy of a debit is only a tail (X20). It needs format version 6.
+    /// Set if the second copy of a debit is only a tail in the same rack (X20). It needs format version 6.
     pub relies_on_tail: bool,
     pub(super) predecessor: Predecessor,
     /// That of the debit of the first credit.
@@ -175,7 +175,7 @@ pub struct Acknowledgement {
     pub(super) rejections: Vec<(u64, Rejection)>,
     /// Set if that entry survives the loss of one disk.
     pub has_two_copies: bool,
-    /// Set if the second copy of that entry is only a tail (X20).
+    /// Set if the second copy of that entry is only a tail in the same rack (X20).
     pub relies_on_tail: bool,
     /// False if `received` is none of the delivery's credits. An outdated leader must not send that.
     pub is_match: bool,

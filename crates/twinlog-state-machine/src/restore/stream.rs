@@ -118,6 +118,8 @@ impl RestoreStream {
             }
             // The expired keys are omitted, and `Open` seals the group.
             Command::ExpireIdempotencyKeys { .. } | Command::Seal { .. } | Command::RestorePhase(_) => {}
+            // It counts the generations of the original cluster.
+            Command::GenerationFence { .. } => {}
             // Compaction can have dropped the first parts, and this base includes all of them.
             Command::RestoreBase { .. } if self.awaits_base_state || self.pending_base.is_some() => {}
             Command::Refusal { .. }

@@ -250,7 +250,10 @@ impl History {
                 // A mark alone raises the timestamp by 1 ms.
                 self.ledger.future_timestamps_ms.extend(Some(timestamp_ms).filter(|ms| *ms > reading.time_ms + 1));
             }
-            Command::TimeMark(_) | Command::RecoveryMark(_) | Command::Seal { .. } => {}
+            Command::TimeMark(_)
+            | Command::RecoveryMark(_)
+            | Command::GenerationFence { .. }
+            | Command::Seal { .. } => {}
             Command::SetCursor { name, cursor } => match cursor.filter(|cursor| cursor.is_holding) {
                 Some(cursor) => drop(self.holding_cursors.insert(name.to_owned(), cursor)),
                 None => drop(self.holding_cursors.remove(name)),

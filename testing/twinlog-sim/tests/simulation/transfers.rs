@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
-use twinlog_cluster::RepairScope;
+use twinlog_cluster::{MetadataChange, MoveGoal, RepairScope};
 use twinlog_consensus::Replica;
 use twinlog_proto::v1::{
     AppendRequest, Credit, CreditState, ErrorCode, ListCreditsRequest, NewRecord, Payer, TrimRequest, call::Request,
@@ -318,6 +318,74 @@ fn tail_of_a_dead_node_follows_a_rack_cut_and_its_end() -> TestResult {
     lose_rack_without_repair(simulation, 6)
 }
 
+/// Kills node 1, and trims group 0 beyond that node's log. Returns a group on other nodes.
+fn trim_beside_dead_node() -> Result<(Simulation, u32), Violation> {
+    let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
+    let (other, _) = fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
+    simulation.set_request_rate(0.0);
+    for _ in 0..50 {
+        assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
+    }
+    assert_eq!(trim_group(&mut simulation, 0, None)?, None);
+    simulation.run_for(60 * SECOND)?;
+    Ok((simulation, other))
+}
+
+#[test]
+fn credits_of_a_trimmed_group_flow_through_a_rack_cut_beside_a_dead_node() -> TestResult {
+    let (mut simulation, other) = trim_beside_dead_node()?;
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
+    simulation.end_fault(cut);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
+    simulation.finish()
+}
+
+#[test]
+fn credits_flow_while_a_dead_node_is_being_replaced() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.trim_all_groups()?;
+    simulation.run_for(10 * SECOND)?;
+    let (other, _) = fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
+    simulation.set_request_rate(0.0);
+    // The move of group 0 does not start, as if it awaited its turn.
+    let goal = MoveGoal { refused_moves: [(0, 3), (0, 5)].into(), ..MoveGoal::default() };
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: 1 }), goal);
+    simulation.run_until("the peer is presumed lost", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.get_replica(NODE_A, 0).is_some_and(|replica| replica.get_replicated_index().0 == 0))
+    })?;
+    simulation.run_for(SECOND)?;
+    for (source, destination) in [(0, other), (other, 0)] {
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+    }
+    assert_eq!(simulation.get_replica(NODE_A, 0).map(|replica| replica.get_tail_index().0), Some(0));
+    simulation.change_cluster(None, MoveGoal::default());
+    simulation.finish()
+}
+
+#[test]
+fn tail_in_the_other_rack_holds_no_trim_and_no_settlement() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
+    let other = find_group_outside(&simulation, 2, [NODE_A, 1]);
+    assert_eq!(execute_transfer(&mut simulation, other, 0)?, Ok(CreditState::Applied));
+    simulation.run_for(2 * SECOND)?;
+    fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;
+    for (source, destination) in [(0, other), (other, 0)] {
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        assert_eq!(trim_group(&mut simulation, other, None)?, None);
+    }
+    let pause = simulation.start_fault(Fault::Pause { node_id: NODE_A });
+    assert_eq!(execute_transfer(&mut simulation, other, 0)?, Ok(CreditState::Pending));
+    assert_eq!(trim_group(&mut simulation, other, None)?, None);
+    simulation.end_fault(pause);
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, other, 0)?, Ok(CreditState::Applied));
+    simulation.finish()
+}
+
 fn take_repair_counts(simulation: &mut Simulation) -> [u64; 3] {
     let statistics = simulation.take_statistics();
     ["planned_reversals", "planned_replays", "incomplete_repairs"].map(|name| statistics.get_count(name))
@@ -438,9 +506,11 @@ fn repair_cursors_outlast_a_failover_and_end_once_every_group_is_paired() -> Tes
     let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
     let other = find_group_outside(&simulation, 4, [NODE_A, 1]);
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
+    let cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Rack(1) });
     simulation.run_for(2 * SECOND)?;
     execute_transfer(&mut simulation, 0, other)?.unwrap();
-    simulation.run_for(2 * SECOND)?;
+    simulation.run_for(4 * SECOND)?;
+    simulation.end_fault(cut);
     simulation.inject_fault(Fault::Stop { node_id: simulation.find_pair(other).unwrap()[0] }, SECOND);
     simulation.run_for(10 * SECOND)?;
     assert_eq!(simulation.list_groups_with_repair_cursor(), [other]);
@@ -452,22 +522,36 @@ fn repair_cursors_outlast_a_failover_and_end_once_every_group_is_paired() -> Tes
     simulation.finish()
 }
 
-#[test]
-fn credit_whose_debit_is_trimmed_stays_pending_while_its_outcome_relies_on_a_tail() -> TestResult {
+/// Trims a debit whose credit for group 0 is pending, and lets that group apply it on a tail. Returns the source too.
+fn trim_pending_debit(fault: Fault) -> Result<(Simulation, u32), Violation> {
     let mut simulation = start_cluster(create_config(0, 6, 18, 0.0))?;
-    let pair = simulation.find_pair(0).unwrap();
-    let source = find_group_outside(&simulation, 18, pair);
-    simulation.start_fault(Fault::Kill { node_id: pair[1] });
-    simulation.run_for(2 * SECOND)?;
-    let kill = simulation.start_fault(Fault::Kill { node_id: pair[0] });
+    let (source, _) = fail_follower(&mut simulation, 18, fault)?;
+    let kill = simulation.start_fault(Fault::Kill { node_id: NODE_A });
     simulation.run_for(2 * SECOND)?;
     assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
     assert_eq!(trim_group(&mut simulation, source, None)?, None);
     simulation.end_fault(kill);
-    simulation.run_for(10 * SECOND)?;
-    let pending_count: u64 =
-        simulation.list_transfer_statuses()?.iter().map(|status| status.pending_credit_count).sum();
-    assert_eq!((simulation.count_credits_in_transit(), pending_count), (0, 1));
+    simulation.run_for(10 * SECOND).map(|()| (simulation, source))
+}
+
+#[test]
+fn credit_whose_debit_is_trimmed_stays_pending_while_its_outcome_relies_on_a_tail() -> TestResult {
+    // Beside a dead node the tail is in the other rack.
+    for (fault, expected_count) in [(RACK_CUT, 1), (Fault::Kill { node_id: 1 }, 0)] {
+        let (mut simulation, _) = trim_pending_debit(fault)?;
+        let pending_count: u64 =
+            simulation.list_transfer_statuses()?.iter().map(|status| status.pending_credit_count).sum();
+        assert_eq!((simulation.count_credits_in_transit(), pending_count), (0, expected_count));
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: a channel settles only in order, so in a rack cut its later credits stay pending too"]
+fn trimmed_debit_delays_no_later_credit_in_a_rack_cut() -> TestResult {
+    let (mut simulation, source) = trim_pending_debit(RACK_CUT)?;
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
     simulation.finish()
 }
 
@@ -487,6 +571,21 @@ fn repair_that_is_killed_within_a_channel_continues_in_the_next_run() -> TestRes
         let counts = plan.channels.iter().map(|channel| channel.reversals.len() + channel.replays.len());
         assert_eq!(counts.sum::<usize>(), expected_count);
         simulation.execute_channel_repair(&plan, 1)?.ok();
+    }
+    simulation.finish()
+}
+
+#[test]
+fn repair_logs_a_generation_fence_in_every_group() -> TestResult {
+    let (mut simulation, _) = lose_entries_of_group(false, |_, _| Ok(()))?;
+    simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+    for group in 0..4 {
+        let request = ListCreditsRequest { group, ..Default::default() };
+        let Some(CallResult::ListCredits(list)) = simulation.execute_request(group, request.into())? else {
+            panic!("group {group} is unavailable")
+        };
+        assert!(list.generation_sum > 0);
+        assert_eq!(list.min_generation_sum, Some(list.generation_sum), "group {group}");
     }
     simulation.finish()
 }

@@ -102,6 +102,10 @@ impl Group {
         if let Err(error) = self.check_generation(context, Some(request.generation)) {
             return self.reject_after_confirmation(context, caller, error);
         }
+        if request.min_generation_sum > 0 {
+            let result = self.log_generation_fence(context, request.min_generation_sum);
+            return self.finish_reconciliation(context, caller, result);
+        }
         let Some(correction) = request.correction else {
             let index = self.log_channel_check(context, request.checked_logical_time);
             let result = index.map(|_| Ok(self.create_reconcile_reply(context)));

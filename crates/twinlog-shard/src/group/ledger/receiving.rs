@@ -225,16 +225,17 @@ impl Group {
             && pending.read_round.is_none_or(|round| self.replica.get_read_status(round) == ReadStatus::Confirmed)
         {
             let entry = EntryLocation { is_new: true, ..pending.required_index.into() };
-            let replication = self.get_replication_state(context);
+            let replication = self.get_channel_replication_state(context);
             let has_two_copies = replication.is_protected(entry);
             if !has_two_copies && self.expects_two_copies(context) {
                 return;
             }
+            let has_two_racks = replication.has_two_copies(entry) || self.has_remote_holder(context);
             let Some(ledger) = &mut self.ledger else { return };
             let Some(pending) = ledger.acknowledgements.pop_front() else { return };
             let PendingAcknowledgement { address: (node_id, tag), mut acknowledgement, .. } = pending;
             acknowledgement.has_two_copies = has_two_copies;
-            acknowledgement.relies_on_tail = has_two_copies && !replication.has_two_copies(entry);
+            acknowledgement.relies_on_tail = has_two_copies && !has_two_racks;
             context.channels.router.send_reply(node_id, tag, &DeliveryReply::Acknowledgement(acknowledgement));
         }
     }

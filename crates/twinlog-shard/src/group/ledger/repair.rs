@@ -5,6 +5,7 @@ mod trim_hold;
 use std::task::Poll;
 
 use twinlog_consensus::LogIndex;
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{self as api, RecoveryMark};
 use twinlog_state_machine::{Correction, Rows, create_recovery_mark};
 use twinlog_storage::StorageError;
@@ -71,6 +72,31 @@ impl Group {
         self.append_untimed_command(context, command)
     }
 
+    /// Returns whether this replica leads with metadata that lacks a forced recovery of which its log knows. It then cannot
+    /// recognize a late message of an ended generation.
+    #[inline]
+    pub fn has_outdated_generations(&self, context: &ShardContext) -> bool {
+        let state = self.leader_state.as_ref().map(|leader| &leader.state);
+        state.is_some_and(|state| context.channels.generation_sum < state.get_min_generation_sum())
+    }
+
+    /// Logs a generation fence, which the metadata must meet already. Returns `None` if the replica accepts no command.
+    pub(in crate::group) fn log_generation_fence(
+        &mut self,
+        context: &mut ShardContext,
+        min_generation_sum: u64,
+    ) -> Option<Result<api::ReconcileReply, api::Error>> {
+        if context.get_format_version() < ClusterVersion::V6 {
+            return Some(Err(api::Error::upgrade_not_finalized("min_generation_sum", ClusterVersion::V6)));
+        }
+        if let Err(error) = context.check_generation_sum(min_generation_sum) {
+            return Some(Err(error));
+        }
+        let command = context.encoder.encode_generation_fence(min_generation_sum);
+        self.append_untimed_command(context, command)?;
+        Some(Ok(self.create_reconcile_reply(context)))
+    }
+
     pub(in crate::group) fn queue_correction(
         &mut self,
         context: &mut ShardContext,
@@ -116,7 +142,8 @@ impl Group {
         if let Some(reply) = context.channels.find_correction_reply(key, self.replica.get_commit_index()) {
             return Some(Ok(reply));
         }
-        if let Err(error) = correction.check_source_generation(&context.metadata) {
+        let fence_result = context.check_generation_sum(self.leader_state.as_ref()?.state.get_min_generation_sum());
+        if let Err(error) = fence_result.and_then(|()| correction.check_source_generation(&context.metadata)) {
             return Some(Err(error));
         }
         let result = self.log_transaction(context, rows, |ledger, _, transaction| {
@@ -130,7 +157,17 @@ impl Group {
 }
 
 impl ShardContext {
+    fn check_generation_sum(&self, min_generation_sum: u64) -> Result<(), api::Error> {
+        let sum = self.channels.generation_sum;
+        if sum < min_generation_sum {
+            let message =
+                format!("the leader's metadata has generation_sum {sum}, expected at least {min_generation_sum}");
+            return Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message));
+        }
+        Ok(())
+    }
+
     pub(super) fn allows_transfers(&self) -> bool {
-        self.get_format_version() >= twinlog_core::ClusterVersion::V5
+        self.get_format_version() >= ClusterVersion::V5
     }
 }

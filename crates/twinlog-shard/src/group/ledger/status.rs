@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use twinlog_consensus::ReadStatus;
+use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS};
 use twinlog_proto::v1 as api;
 use twinlog_state_machine::{OutboxCredit, ReplySize};
@@ -60,7 +61,7 @@ impl Group {
         if self.ledger.as_ref().is_some_and(|ledger| ledger.has_outdated_uncommitted_credit(metadata, commit_index)) {
             return 0;
         }
-        metadata.generations.values().fold(0, |sum, generation| sum.saturating_add(*generation))
+        context.channels.generation_sum
     }
 
     /// Returns the page of committed, pending credits that starts at `from_sequence`.
@@ -76,6 +77,8 @@ impl Group {
             stopped_channels: self.iterate_stopped_channels().collect(),
             recovery: self.find_recovery_mark(context),
             generation_sum: self.sum_enforced_generations(context),
+            min_generation_sum: (context.get_format_version() >= ClusterVersion::V6)
+                .then(|| state.get_min_generation_sum()),
             has_transfers: state.has_ledger(),
             trim_logical_time: state.get_ledger().get_trim_logical_time(),
             ..Default::default()

@@ -4,13 +4,14 @@ mod backfill;
 mod deletion;
 mod prefill;
 mod remote_holder;
+mod replaced_peer;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{
-    Entries, Epoch, HolderProgress, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId, TailId, TailKey,
-    TailRequest,
+    Entries, Epoch, HolderProgress, LogIndex, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId,
+    TailId, TailKey, TailRequest, Term,
 };
 use twinlog_storage::Lookup;
 
@@ -46,6 +47,8 @@ pub(super) struct TailStream {
     prefill: Option<Box<Prefill>>,
     /// Until when the credits of that epoch wait for a holder in the other rack.
     remote_move_deadline: Option<(Epoch, MonotonicTime)>,
+    /// The peer that was last presumed lost, in which term, and its replicated index until then.
+    replaced_peer: Option<Box<(ReplicaId, Term, LogIndex)>>,
 }
 
 struct StartedTail {

@@ -39,6 +39,18 @@ impl Storage {
         Ok(sequence)
     }
 
+    /// Keeps the trimmed entries of `group_id` sendable for about two more seconds, unless the usable space has fallen to
+    /// `tail_disk_percent` of the disk.
+    pub fn delay_compaction(&mut self, group_id: GroupId) {
+        const DELAY_TICK_COUNT: u32 = 4;
+        let (space, config) = (&self.context.space, &self.context.disk.config);
+        let min_usable_bytes = space.get_capacity_bytes() / 100 * config.tail_disk_percent;
+        if u64::try_from(space.get_usable_bytes()).is_ok_and(|usable_bytes| usable_bytes > min_usable_bytes) {
+            self.context.trim_limits.extend_hold(group_id, DELAY_TICK_COUNT);
+            self.context.timers.request_poll();
+        }
+    }
+
     /// Reports that more bytes of a large message from `peer` have arrived, so that its other answers are not overdue.
     pub fn record_transfer_progress(&mut self, peer: NodeId) {
         self.fetcher.record_progress(peer);

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use twinlog_client::{Client, Credit};
-use twinlog_cluster::{ChannelRepair, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair};
+use twinlog_cluster::{
+    ChannelRepair, RepairMode, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair,
+};
 
 use super::transfer_format::{convert_credit_to_json, describe_credit};
 use crate::output::{escape_text, print_json, print_line};
@@ -49,9 +51,10 @@ pub async fn repair_channels(
 ) -> anyhow::Result<()> {
     let caller = async |_, request| client.execute(request, client.get_config().timeout).await;
     let scope = if options.all { RepairScope::AllGroups } else { RepairScope::UncheckedGroups };
+    let mode = if options.dry_run { RepairMode::DryRun } else { RepairMode::Execution };
     let (mut first_conflict_time, mut report, mut compared_channel_count) = (None, Report::new(), 0);
     let plan = loop {
-        let mut result = plan_repair(&caller, client.get_metadata().groups.len() as u32, scope).await;
+        let mut result = plan_repair(&caller, client.get_metadata().groups.len() as u32, scope, mode).await;
         if let Ok(plan) = &result {
             // A later plan omits the groups that a concurrent repair has checked.
             compared_channel_count = plan.compared_channel_count.max(compared_channel_count);
