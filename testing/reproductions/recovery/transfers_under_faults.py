@@ -275,8 +275,12 @@ def recover_without_former_holder(run):
     run.run_step("local fault wipe --target node:0", 1)
     run.run_step("local heal", 6)
     run.run_step(f"local fault kill --target node:{holder}", 2)
-    output = run.recover_groups()
-    run.check_condition(f"node {holder} is unreachable or inactive" in output, "plan: no warning names the holder")
+    result = run.run_step("cluster recover --all-unavailable --keep-node 1 --accept-data-loss --timeout 5s")
+    run.check_condition(result.returncode != 0, "recovery: it has not waited for the holder")
+    run.check_condition(
+        f"node {holder} is unreachable or inactive" in result.stdout, "plan: no warning names the holder"
+    )
+    run.recover_groups(f"--accept-data-loss --stopped-node {holder}")
     run.run_step("local heal", 3)
     run.check_repair()
 

@@ -106,8 +106,9 @@ class LedgerCluster(LocalCluster):
         self.run_command("local", "heal")
         time.sleep(4)
 
-    def recover_group_0(self):
-        return run_printed_command(self, "cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss")
+    def recover_group_0(self, stopped_node_ids=()):
+        flags = ["--accept-data-loss", *(f"--stopped-node={node_id}" for node_id in stopped_node_ids)]
+        return run_printed_command(self, "cluster", "recover", "--group", 0, "--keep-node", 1, *flags)
 
 
 class FundedLedgerCluster(LedgerCluster):

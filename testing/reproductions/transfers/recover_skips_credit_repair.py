@@ -21,9 +21,10 @@ with FundedLedgerCluster(3) as cluster:
     print(f"payment: tail_protected={reply.tail_protected}, {log_pb2.CreditState.Name(reply.credit_states[0])}")
     cluster.lose_rack_a()
     assert wait_until(lambda: cluster.count_paired_groups() == 2, 30), "groups 1 and 2 are not paired after 30 s"
-    for node_id in () if IS_CONTROL else (4, 5):
+    stopped_node_ids = () if IS_CONTROL else (4, 5)
+    for node_id in stopped_node_ids:
         cluster.inject_fault("kill", "--target", f"node:{node_id}")
-    exit_status = cluster.recover_group_0().returncode
+    exit_status = cluster.recover_group_0(stopped_node_ids).returncode
     cluster.run_command("local", "heal")
     cluster.wait_until_paired()
     wait_until(lambda: cluster.get_trial_balance() == 0, 20, 1)

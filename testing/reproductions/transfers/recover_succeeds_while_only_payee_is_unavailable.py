@@ -20,11 +20,10 @@ with LedgerCluster(2) as cluster:
     assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
     cluster.lose_rack_a()
     assert wait_until(lambda: cluster.count_paired_groups() == 1, 30), "group 1 is not paired after 30 s"
-    flags = ["--group", 0, "--keep-node", 1, "--accept-data-loss"]
-    for node_id in () if IS_CONTROL else (2, 3):
+    stopped_node_ids = () if IS_CONTROL else (2, 3)
+    for node_id in stopped_node_ids:
         cluster.inject_fault("kill", "--target", f"node:{node_id}")
-        flags += ["--stopped-node", node_id]
-    exit_status = cluster.run_step("cluster", "recover", *flags, check=False).returncode
+    exit_status = cluster.recover_group_0(stopped_node_ids).returncode
     cluster.run_command("local", "heal")
     cluster.wait_until_paired()
     trial_balance = cluster.get_trial_balance()
