@@ -150,6 +150,7 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
         stored.series.push(part.series);
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
         part.generation_times.iter().for_each(|(generation, time)| stored.exclude_reused_times(*generation, *time));
+        part.skipped_times.drain(..).for_each(|times| manifest.extension.add_skipped_times(times));
         for &(from_ms, to_ms) in &part.clock_steps {
             manifest.extension.add_clock_step(ClockStep { group, from_ms, to_ms });
         }

@@ -23,6 +23,8 @@ pub(super) struct SeriesPart {
     pub generation_times: Vec<(u64, u64)>,
     /// Each leads from a real time to the far higher logical time of a change that the group had by then.
     pub leads: Vec<Range<u64>>,
+    /// The leads of changes whose real time is known, and that follow no other change with a lead.
+    pub skipped_times: Vec<Range<u64>>,
     /// The group's time before and after each large step that `items` have.
     pub clock_steps: Vec<(u64, u64)>,
     /// The page without entries with which the round has started.
@@ -39,6 +41,7 @@ impl SeriesPart {
             lost_times: Vec::new(),
             generation_times: Vec::new(),
             leads: Vec::new(),
+            skipped_times: Vec::new(),
             clock_steps: Vec::new(),
             end_index: status.protected_index,
             status,
@@ -55,10 +58,11 @@ impl SeriesPart {
         series.is_at_recovery |= generation > previous_generation;
         // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
         series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
-        let (mut items, mut clock_steps) = (Vec::with_capacity(page.indexes.len()), Vec::new());
+        let (mut items, mut clock_steps, mut skipped_times) =
+            (Vec::with_capacity(page.indexes.len()), Vec::new(), Vec::new());
         for (index, command) in page.indexes.into_iter().zip(page.commands) {
             let parsed = Command::verify(&command)?;
-            let was_at_recovery = series.is_at_recovery;
+            let (was_at_recovery, previous_change_time) = (series.is_at_recovery, series.changed_logical_time);
             lost_times.extend(series.add_command(index, &parsed)?);
             if was_at_recovery && get_logical_time(&parsed) > 0 {
                 generation_time.get_or_insert((generation, series.logical_time));
@@ -66,9 +70,13 @@ impl SeriesPart {
             if let Command::TimeMark(mark) = parsed {
                 leads.extend(mark.confirmed_unix_ms.and_then(|unix_ms| find_lead(&series, unix_ms)));
                 clock_steps.extend(mark.clock_reading.and_then(find_clock_step));
-            } else if let Some(header) = parsed.get_header() {
+            } else if let Some(lead) = parsed.get_header().and_then(|header| find_lead(&series, header.timestamp_ms)) {
                 // A seal moves only the logical time.
-                leads.extend(find_lead(&series, header.timestamp_ms).filter(|lead| leads.last() != Some(lead)));
+                if previous_change_time <= lead.start + MAX_LOGICAL_LEAD_MS {
+                    skipped_times.push(lead);
+                } else if leads.last() != Some(&lead) {
+                    leads.push(lead);
+                }
             }
             series.byte_count += command.len() as u64;
             items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
@@ -79,6 +87,7 @@ impl SeriesPart {
         self.generation_times.extend(generation_time);
         self.leads.extend(leads);
         self.clock_steps.extend(clock_steps);
+        self.skipped_times.extend(skipped_times);
         Ok(())
     }
 

@@ -224,6 +224,30 @@ fn times_that_a_seal_has_skipped_between_two_runs_cannot_be_selected() -> TestRe
 }
 
 #[test]
+fn idle_times_before_a_lead_can_be_selected() -> TestResult {
+    for is_seal in [false, true] {
+        let mut simulation = start_idle_cluster()?;
+        simulation.run_backup_once()?;
+        simulation.run_for(SECOND * 10)?;
+        let idle_time = take_quiet_time(&mut simulation)?;
+        if is_seal {
+            let logical_time = simulation.get_unix_ms() + 5000;
+            execute_request(&mut simulation, SealRequest { logical_time, ..Default::default() })?;
+        } else {
+            for node_id in [NODE_A, NODE_B] {
+                simulation.start_fault(Fault::WrongClock { node_id, error_ms: 5000 });
+            }
+        }
+        simulation.run_for(SECOND)?;
+        append_record(&mut simulation)?;
+        simulation.end_all_faults();
+        let times = [idle_time, take_quiet_time(&mut simulation)?];
+        assert_eq!(list_selectable(&mut simulation, times)?, [true, false], "is_seal is {is_seal}");
+    }
+    Ok(())
+}
+
+#[test]
 fn snapshot_requires_the_longest_retention_since_its_time() -> TestResult {
     let mut simulation = start_idle_cluster()?;
     let mut times = Vec::new();
