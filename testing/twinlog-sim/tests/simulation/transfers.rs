@@ -349,20 +349,21 @@ fn credits_flow_while_a_dead_node_is_being_replaced() -> TestResult {
     simulation.run_for(2 * SECOND)?;
     simulation.trim_all_groups()?;
     simulation.run_for(10 * SECOND)?;
-    let (other, _) = fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
+    let is_led_by_node_2 = |group: &u32| simulation.find_pair(*group).is_some_and(|[leader, _]| leader == 2);
+    let other = (0..18).find(is_led_by_node_2).expect("node 2 leads a group");
+    fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
     simulation.set_request_rate(0.0);
-    // The move of group 0 does not start, as if it awaited its turn.
-    let goal = MoveGoal { refused_moves: [(0, 3), (0, 5)].into(), ..MoveGoal::default() };
-    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: 1 }), goal);
-    simulation.run_until("the peer is presumed lost", SETTLE_TIMEOUT, |simulation| {
-        Ok(simulation.get_replica(NODE_A, 0).is_some_and(|replica| replica.get_replicated_index().0 == 0))
-    })?;
     simulation.run_for(SECOND)?;
+    // These nodes are slow as destinations of the move, and not as holders.
+    let slow_jobs = [3, 5].map(|node_id| simulation.start_fault(Fault::SlowJobs { node_id, delay: 20 * SECOND }));
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: 1 }), MoveGoal::default());
+    simulation.run_for(2 * SECOND)?;
     for (source, destination) in [(0, other), (other, 0)] {
         assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
     }
-    assert_eq!(simulation.get_replica(NODE_A, 0).map(|replica| replica.get_tail_index().0), Some(0));
-    simulation.change_cluster(None, MoveGoal::default());
+    let leader = simulation.get_replica(NODE_A, 0).unwrap();
+    assert_eq!((leader.get_replicated_index().0, leader.get_tail_index().0), (0, 0), "the move has ended");
+    slow_jobs.into_iter().for_each(|fault| simulation.end_fault(fault));
     simulation.finish()
 }
 
