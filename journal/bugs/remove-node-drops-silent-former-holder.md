@@ -8,4 +8,4 @@ Fix: the leader reports the holders that it knows, and a silent one counts until
 
 Cost: such a node can be removed only after those groups are paired or protected again.
 
-Test: `silent_former_holder_of_an_available_group_counts_until_it_has_a_second_copy`.
+Tests: `silent_former_holder_of_an_available_group_counts_until_it_has_a_second_copy`, `leader_reports_a_silent_former_holder`.

@@ -239,6 +239,19 @@ fn leader_with_outdated_metadata_changes_no_channel_behind_a_generation_fence() 
 }
 
 #[test]
+#[ignore = "expected failure: a generation fence needs format version 6"]
+fn leader_with_outdated_metadata_logs_no_late_credit_before_the_finalization() {
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 5);
+    pair.report_recovery_of_source();
+    pair.execute_call(LEADER, api::ReconcileRequest { generation: 1, min_generation_sum: 2, ..Default::default() });
+    pair.fail_over_to(FOLLOWER);
+    pair.run_for(SECOND);
+    pair.start_call(FOLLOWER, create_delivery());
+    pair.run_for(SECOND);
+    assert_eq!(pair.get_balance(0, "bob"), None);
+}
+
+#[test]
 fn hold_resolves_once_and_returns_its_remainder() {
     let mut pair = ShardPair::start(2);
     let create_capture = |key: &'static str, amount| {

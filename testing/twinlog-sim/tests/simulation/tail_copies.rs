@@ -1,6 +1,6 @@
 //! A tail counts as a copy in recoveries, drains, replacements and repairs.
 
-use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup};
+use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup, find_needed_holder};
 use twinlog_consensus::{GroupState, LogPosition, Replica};
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Violation};
 
@@ -88,6 +88,35 @@ fn holder_of_trimmed_entries_is_not_safe_to_stop_and_keeps_its_tail_in_a_drain()
     let group = get_solo_group(&mut simulation)?;
     assert_eq!((group.holder_node_id, group.is_tail_protected), (Some(HOLDER), true));
     simulation.finish()
+}
+
+/// Returns whether `remove-node` would give up a killed holder whose successor cannot get its entries.
+fn can_remove_silent_former_holder(restarts_leader: bool) -> Result<bool, Violation> {
+    let (mut simulation, _, _) = start_protected_group(0)?;
+    simulation.trim_all_groups()?;
+    simulation.run_for(SECOND * 5)?;
+    simulation.start_fault(Fault::Kill { node_id: HOLDER });
+    simulation.set_request_rate(500.0);
+    simulation.run_for(SECOND * 5)?;
+    simulation.set_request_rate(0.0);
+    simulation.trim_all_groups()?;
+    simulation.run_for(SECOND * 5)?;
+    if restarts_leader {
+        simulation.inject_fault(Fault::Stop { node_id: NODE_A }, SECOND);
+        simulation.run_for(SECOND * 10)?;
+    }
+    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    assert!(!get_solo_group(&mut simulation)?.is_tail_protected);
+    let reports = simulation.collect_reports()?;
+    Ok(find_needed_holder(simulation.get_metadata(), &reports, &[HOLDER].into()).is_none())
+}
+
+#[test]
+fn leader_reports_a_silent_former_holder() -> TestResult {
+    for restarts_leader in [false, true] {
+        assert!(!can_remove_silent_former_holder(restarts_leader)?, "restarts_leader is {restarts_leader}");
+    }
+    Ok(())
 }
 
 fn flip_data_bits(simulation: &mut Simulation, node_id: u32) {

@@ -318,9 +318,9 @@ fn tail_of_a_dead_node_follows_a_rack_cut_and_its_end() -> TestResult {
     lose_rack_without_repair(simulation, 6)
 }
 
-/// Kills node 1, and trims group 0 beyond that node's log. Returns a group on other nodes.
-fn trim_beside_dead_node() -> Result<(Simulation, u32), Violation> {
-    let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
+/// Kills node 1, trims group 0 beyond that node's log, and requires that its credits flow in and after a rack cut.
+fn check_credits_of_trimmed_group_in_cut(config: SimulationConfig) -> TestResult {
+    let mut simulation = start_cluster(config)?;
     let (other, _) = fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
     simulation.set_request_rate(0.0);
     for _ in 0..50 {
@@ -328,12 +328,6 @@ fn trim_beside_dead_node() -> Result<(Simulation, u32), Violation> {
     }
     assert_eq!(trim_group(&mut simulation, 0, None)?, None);
     simulation.run_for(60 * SECOND)?;
-    Ok((simulation, other))
-}
-
-#[test]
-fn credits_of_a_trimmed_group_flow_through_a_rack_cut_beside_a_dead_node() -> TestResult {
-    let (mut simulation, other) = trim_beside_dead_node()?;
     let cut = simulation.start_fault(RACK_CUT);
     simulation.run_for(5 * SECOND)?;
     assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
@@ -341,6 +335,19 @@ fn credits_of_a_trimmed_group_flow_through_a_rack_cut_beside_a_dead_node() -> Te
     simulation.run_for(10 * SECOND)?;
     assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
     simulation.finish()
+}
+
+#[test]
+fn credits_of_a_trimmed_group_flow_through_a_rack_cut_beside_a_dead_node() -> TestResult {
+    check_credits_of_trimmed_group_in_cut(create_config(0, 6, 18, 200.0))
+}
+
+#[test]
+#[ignore = "expected failure: with less than tail_disk_percent free, a leader compacts the entries that a backfill needs"]
+fn credits_of_a_trimmed_group_flow_through_a_rack_cut_on_a_nearly_full_disk() -> TestResult {
+    let mut config = create_config(0, 6, 18, 200.0);
+    config.storage.tail_disk_percent = 100;
+    check_credits_of_trimmed_group_in_cut(config)
 }
 
 #[test]
