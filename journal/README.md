@@ -27,6 +27,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Repair and takeover from a tail](protocol/tail-takeover.md)
 - [When a write has two copies](protocol/two-copy-reports.md)
 - [Ages that one wrong clock cannot change](protocol/wrong-clocks.md)
+- [Who may delete a tail](protocol/deletion-of-tails.md)
 
 ## The node and the commit path
 
@@ -84,6 +85,10 @@ One file for each design decision, with the options that were tried and their fi
 - [Idempotency keys and expiring records](ledger/idempotency-keys.md)
 - [Channels for transfers](ledger/transfer-channels.md)
 - [Conservation through forced recoveries](ledger/channel-repair.md)
+- [Exact snapshots in a backup](ledger/exact-snapshots.md)
+- [Group time](ledger/group-time.md)
+- [A holder in the other rack](ledger/holder-in-the-other-rack.md)
+- [Keeping the records that a repair needs](ledger/records-for-a-repair.md)
 
 ## Witness
 
@@ -113,6 +118,8 @@ One file for each design decision, with the options that were tried and their fi
 - [2,000 nodes on one machine](cluster/design-size.md)
 - [Revoking a certificate](cluster/revocation.md)
 - [Slow nodes](cluster/slow-nodes.md)
+- [Which disks have a group's writes](cluster/copies-of-a-group.md)
+- [Access lists on a node with outdated metadata](cluster/outdated-access-lists.md)
 
 ## Clients
 
@@ -121,6 +128,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Client retries, order and hedging](clients/client-retries.md)
 - [The Java client, and the cost of a submission](clients/java-client.md)
 - [Continuing an interrupted `append --records-file`](clients/resumable-import.md)
+- [Late cursor calls](clients/late-cursor-calls.md)
 
 ## Checks
 
@@ -150,3 +158,5 @@ One file for each design decision, with the options that were tried and their fi
 - [Sixteen contradictions between the documents of 0.3.0](releases/document-contradictions.md)
 - [The work after 0.3.0 that CI refused](releases/refused-work.md)
 - [Releases compared](releases/release-comparison.md)
+- [What remains of the fixes of 0.6.0](releases/remainders-0.6.md)
+- [What the fixes of 0.6.0 cost](releases/cost-of-fixes-0.6.md)

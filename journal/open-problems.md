@@ -4,15 +4,12 @@ Every known fault, failing seed and missed target, with its figure.
 
 ## Next steps
 
-1. **Wrong answers and outages, before any speed work.**
-   - Ages use the current `max_clock_offset`. After it is lowered, also by a restore, an idempotency key can expire early: once after 1.84 s of a 2 s window.
-   - `--histories --seed 2422` fails at fa23ec6f: a read from a time gets an unjustified `OFFSET_OUT_OF_RANGE`. Not diagnosed.
-   - `backup_stalls_after_lost_entries`: the documented remedy for entries that both copies lost before their backup fails.
-   - A backup's snapshot can mix two histories if a logical time is ahead of a recovery, or its first leader dies before it logs the mark. The restore's repair covers those channels.
-   - Snapshots from before a backup's first run can include later cursor commits and producer expiries. A cluster without `--for-restore` answers as an empty ledger until it is locked.
+1. **Wrong answers and outages, before any speed work.** `git grep -l '^# Expected failure' testing/reproductions` and `git grep 'ignore = "expected failure'` list
+   the tests of the open bugs. [What remains of the fixes of 0.6.0](releases/remainders-0.6.md) has the bugs without a test, the tests that became weaker, and the leads.
+   The rest of this page describes 0.5.0.
    - After a disk was full for 6 to 8 s, 4 of 5 pairings took 19 to 22 s.
 2. **Checks that did not run on the final code.** `checks/final-check-0.5.md` has those that did, and the reviews of most changed tests below.
-   - The 100,000 seeds, the storage seeds, the long model scenarios and the fuzzers. The simulator does not run restores, and its two `restore.rs` files are not compiled.
+   - The 100,000 seeds, the storage seeds, the long model scenarios and the fuzzers.
    - `.ci/run --release` as a whole. At c7a5e463, 887 of 903 reproduction runs passed and 14 failed as expected. `many_groups` led to a fix, and the control of `unary_retries_collapse_node` got 68% instead of 80% on a busy machine.
    - The recovery marks and seals of 8e96c5c1 and baa6074b are not in the model. Their tests were not seen to fail without the fixes, no test forces the race of baa6074b,
      and the mutation `backup-continues-a-lost-history` was not run again.
@@ -80,17 +77,16 @@ A proof is two executions that no process can tell apart.
 
 - **A recovery with a loss reverses credits** instead of restoring their debits, which can overdraw a payee. After a trim or corruption inside the lost range, the repair
   is incomplete and exits with 1, and the trial balance can stay wrong. A replayed credit is decided again.
-- A holding cursor, such as the backup's, blocks trims on a full disk too. Entries that both copies lost before their backup stop all later snapshots.
+- A holding cursor, such as the backup's, blocks trims on a full disk too.
   `backup verify` accepts a complete older state. parquet 60.3.0 overflows on a crafted file with a valid checksum.
-- A silent leader stalls a consumer for about 1 s. A group that restarts empty loses its cursors. A late commit recreates a deleted cursor.
-- A node that misses a change of an access list applies the old one until it reaches the witness. All names share idempotency keys and hold IDs.
-  A name that may debit can find a balance from overdrafts. A capture is no row of a statement if the payer's key has no balance.
+- A silent leader stalls a consumer for about 1 s.
+- All names share idempotency keys and hold IDs.
+  A name that may debit can find a balance from overdrafts. A capture is no row of a statement if the payer's key has a value that is no balance.
 - **Loss windows of tails**, as in a pair: a survivor that is reverted with its memory and does not reach its holder, and a takeover of writes from a holder that is reverted with its marker.
 - `tail_protected` is revoked when the holder fails, until the backfill ends. Retained tails keep their space on a full holder. A recovery from several tails needs `--accept-data-loss`.
 - A lost survivor whose holder loses power before it seals the tail needs `--accept-data-loss`. A clone that wins the node record blocks
   its group until it stops. `outside-check-of-tails.md` has more.
 - 2 of 120 simulated cuts at a low load left leaders in both racks, and so does `many-nodes`.
-- An isolated pair with a filling disk trims by its cached limit, although a raise was reported as unconfirmed.
 - A client whose clock is behind by more than `producer_idle_timeout` got unknown outcomes for 56 of 320 appends during failovers. None was applied.
 - `/readyz` succeeds after 30 s if a leader stays unreachable. A wrong volume in place of an unmounted disk looks like a replaced disk.
 - An etcd user without `root` cannot compact. That is reported, and its script was changed to expect the report. `etcd-versions.md` and `metadata-merge.md` have further remainders.
@@ -105,8 +101,8 @@ A proof is two executions that no process can tell apart.
 - Changed after they failed, and not reviewed: the `lost_rack` tests. The simulated one pairs the groups before each loss and has no power loss while the rack is down, and the process
   tests do not report the rack fault to the checker. The simulated rack cut with transfers went from 6 to 18 groups, and from 4 seeds to 2. Three upgrade tests failed once
   beside a run of 600 nodes, and passed without it.
-- Looser after failures: the simulated operator deletes holding cursors on full disks, the checker's hold time has no lower bound under future timestamps, and the replay of a backup
-  accepts later trims and ignores `trim_logical_time`. The `outside-check-of-*.md` files list what was not tested. The choice of holders on other machines has only unit tests.
+- Looser after failures: the simulated operator deletes holding cursors on full disks.
+  The `outside-check-of-*.md` files list what was not tested. The choice of holders on other machines has only unit tests.
 - Ran fewer than 20 times: the process test of the repair, and most new reproductions of the repair, the restore, consumers and access lists.
 - The outside checks ran at about 1,000 calls/s or less, on the CAS service.
 

@@ -1,0 +1,56 @@
+# What remains of the fixes of 0.6.0
+
+The open bugs with a test are in `docs/known-issues.md`. This page has the rest. All testers and second readers were models.
+
+## Open bugs without a test
+
+All but the last are from reading the code.
+
+- A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
+  A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
+- A proxy that holds a keyed append for a whole idempotency window repeats it.
+- `tail --cursor` can skip what the reader of its pipe has buffered. `last_records` counts from up to 250 ms after the call.
+- A client without a call or a consumer finds no node after all nodes are replaced. A fix broke `only_a_lasting_stall_requests_metadata`.
+- A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during an uncorrected jump,
+  and during one of up to 2.5 s.
+- A restore accepts a target at format version 5, on which the outage ages holds. `verify` offers snapshots that need `--allow-lost-keys` without saying so.
+- A restarted leader may forget a silent former holder whose epochs it has compacted. Entries after a corrupt block of a tail go only to the archive.
+- `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
+- Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
+- `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
+  the overload, so a change of the machine's load is the likely cause. That is not shown.
+
+## Tests that a second reader found weaker
+
+| Test | To restore |
+|---|---|
+| `restore::rehearsal` | It accepts any extension of a hold up to twice its own duration. Bound that by the measured outages. |
+| The checkers of `twinlog-tools` and `twinlog-audit` | They accept any extension of a hold. Bound it by the injected downtime. |
+| The simulator's hold check | It takes the steps from the product's marks, and has no upper bound by the true time. |
+| `records_stamped_91_days_in_the_past_stay_for_90_days` | Only unit tests have the boundary at 90 days. |
+| The simulator's `delete_repair_cursors` | It hides `repair_cursor_blocks_catch_up_after_cut`. Delete the cursor only while a fault is active. |
+| The simulator's check of the IDs of rejected credits | It accepts any suffix after a recovery. Compare the exact ID. |
+| The simulator's replay of a backup | It compares no key of a group with `has_lost_keys`. Exempt only the lost ones. |
+| `repair_cursors_outlast_a_failover_*` | It no longer asserts `Applied`. |
+| `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
+
+## Checks that did not run
+
+- The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
+  `tail-corruption`, `tail-memory-reverts`, `tail-rebuild-rejoin` and `tail-snapshot` did not run after the changes to the deletion of tails.
+- The new and the moved mutations ran only with `--dry-run`. No stored cluster of format version 6 exists yet.
+- Never seen to fail without their fix: the unit tests of `reports/copies.rs` and `time_arguments.rs`, the scripted model test of tails, the etcd test of the node's clock,
+  and Java's assertions on `withTimeout`.
+
+## Seeds and leads
+
+- `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
+  by a read of a base that f4c64744 removed.
+- A partial capture with `new_hold` on a closed account shows no rejected remainder in `History`.
+- `--safe-to-stop` checks the space only of holders in the leader's rack, and a tail may move to a holder whose budget is full.
+- `hold_trims_after_recovery` reaches only the groups that have a leader.
+- A solo leader that reboots repeatedly in an idle group may restart the timeout of a hold each time. More than 16 clock steps share the largest shift.
+- A rewind beside other committers retries without a back-off, and `cursor set` times out at a round trip of 1.6 s.
+- A rerun of a finished `replace-rack` that has renamed the rack would remove a node that is draining for maintenance.
+- A base with over 48 MiB of state may pass `verify` and fail its restore. A base may restart without end behind a slow link.
+- One of about 9,000 forked Python children had not finished after 7 s, at a load of 114.
