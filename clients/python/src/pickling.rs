@@ -62,6 +62,7 @@ macro_rules! define_reply_class {
 
             fn __repr__(&self, python: Python<'_>) -> PyResult<String> {
                 let fields = [$(format!("{}={}", stringify!($field), (&self.$field).into_bound_py_any(python)?.repr()?)),*];
+                self.record_read(None);
                 Ok(format!("{}({})", stringify!($class), fields.join(", ")))
             }
         }

@@ -7,98 +7,58 @@
 //! program. So it also counts as discarded if it is dropped after the end of its task, and no field was read.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, PoisonError};
 
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
-/// Returns a reply to its stream if that does not reach the program.
-pub struct DiscardHandler(Mutex<DeliveryState>);
-
-struct DeliveryState {
-    /// `None` once the program has read `records`.
-    restore_reply: Option<Box<dyn FnOnce() + Send>>,
+pub struct DiscardHandler {
+    pub restore_reply: Box<dyn FnOnce() + Send>,
     /// A weak reference to the task that has taken the reply, until the program reads any field.
-    task_reference: Option<Py<PyAny>>,
+    pub task_reference: Option<Py<PyAny>>,
 }
 
 impl DiscardHandler {
-    pub fn new(restore_reply: impl FnOnce() + Send + 'static, task_reference: Option<Py<PyAny>>) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(DeliveryState { restore_reply: Some(Box::new(restore_reply)), task_reference })))
-    }
-
-    /// Restores the unread reply if only garbage refers to it, or a task that no event loop can wait for any more.
-    /// Once the stream has returned the next reply, this one could not be restored in order.
-    pub fn restore_abandoned_reply(&self, python: Python<'_>) -> PyResult<()> {
-        let find_ended_task = || match self.find_task(python)? {
-            Some(task) if !task.is_none() && is_task_done(&task)? => PyResult::Ok(Some(task)),
-            _ => Ok(None),
-        };
-        if find_ended_task()?.is_some() {
-            python.import("gc")?.call_method0("collect")?;
-        }
-        if let Some(task) = find_ended_task()?
-            && task.call_method0("get_loop")?.call_method0("is_closed")?.is_truthy()?
-        {
-            self.restore_reply();
-        }
-        Ok(())
-    }
-
-    /// Returns the task of an unread reply, which is Python's `None` if it no longer exists.
-    fn find_task<'py>(&self, python: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let reference = self.lock_state().task_reference.as_ref().map(|reference| reference.bind(python).clone());
-        reference.map(|reference| reference.call0()).transpose()
-    }
-
     fn is_discarded(&self, python: Python<'_>) -> bool {
-        let has_ended = |task: Bound<'_, PyAny>| task.is_none() || is_task_done(&task).unwrap_or(true);
-        PyErr::occurred(python) || self.find_task(python).map_or(true, |task| task.is_some_and(has_ended))
+        let has_task_ended = |reference: &Py<PyAny>| {
+            let task = reference.bind(python).call0()?;
+            PyResult::Ok(task.is_none() || task.call_method0("done")?.is_truthy()?)
+        };
+        PyErr::occurred(python)
+            || self.task_reference.as_ref().is_some_and(|reference| has_task_ended(reference).unwrap_or(true))
     }
-
-    fn restore_reply(&self) {
-        let mut state = self.lock_state();
-        let (restore_reply, _task_reference) = (state.restore_reply.take(), state.task_reference.take());
-        drop(state);
-        if let Some(restore_reply) = restore_reply {
-            restore_reply();
-        }
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, DeliveryState> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-fn is_task_done(task: &Bound<'_, PyAny>) -> PyResult<bool> {
-    task.call_method0("done")?.is_truthy()
 }
 
 pub struct RecordList {
     records: Py<PyList>,
-    discard_handler: Option<Arc<DiscardHandler>>,
+    /// `None` once the program has read `records`.
+    discard_handler: Mutex<Option<DiscardHandler>>,
 }
 
 impl RecordList {
-    pub fn new(records: Bound<'_, PyList>, discard_handler: Option<Arc<DiscardHandler>>) -> Self {
-        Self { records: records.unbind(), discard_handler }
+    pub fn new(records: Bound<'_, PyList>, discard_handler: Option<DiscardHandler>) -> Self {
+        Self { records: records.unbind(), discard_handler: Mutex::new(discard_handler) }
     }
 
     /// Records that the program has read a field of the reply, which is this list if `is_record_list`.
     pub fn record_read(&self, is_record_list: bool) {
-        if let Some(mut state) = self.discard_handler.as_ref().map(|handler| handler.lock_state()) {
-            state.task_reference = None;
-            state.restore_reply.take_if(|_| is_record_list);
+        if let Some(handler) = self.take_discard_handler().filter(|_| !is_record_list) {
+            let handler = DiscardHandler { restore_reply: handler.restore_reply, task_reference: None };
+            *self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner) = Some(handler);
         }
+    }
+
+    fn take_discard_handler(&self) -> Option<DiscardHandler> {
+        self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 }
 
 impl Drop for RecordList {
     fn drop(&mut self) {
-        if let Some(handler) = &self.discard_handler
+        if let Some(handler) = self.take_discard_handler()
             && Python::try_attach(|python| handler.is_discarded(python)) == Some(true)
         {
-            handler.restore_reply();
+            (handler.restore_reply)();
         }
     }
 }

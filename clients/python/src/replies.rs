@@ -1,7 +1,5 @@
 //! Converts replies to Python objects, and errors to exceptions.
 
-use std::sync::Arc;
-
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
@@ -217,7 +215,7 @@ define_reply_class!(TrimReply { group: u32, generation: u64, start_offset: u64 }
 pub fn convert_result(
     python: Python<'_>,
     result: CallResult,
-    discard_handler: Option<Arc<DiscardHandler>>,
+    discard_handler: Option<DiscardHandler>,
 ) -> PyResult<Py<PyAny>> {
     let api::ReplyHeader { group, generation, .. } = result.get_header().unwrap_or_default();
     let wrap_list = |list| RecordList::new(list, discard_handler);

@@ -1,7 +1,7 @@
 //! The state of a subscription, a consumer or a scan. Waiting and taking are separate steps, so a cancelled wait loses no reply.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures::stream::{BoxStream, Stream, StreamExt};
 use pyo3::exceptions::PyEOFError;
@@ -26,8 +26,6 @@ struct SharedStream {
 struct ReplyBuffer {
     results: VecDeque<CallResult>,
     taken_count: u64,
-    /// That of the last reply that was taken, while the reply exists.
-    discard_handler: Weak<DiscardHandler>,
     has_source_ended: bool,
 }
 
@@ -75,25 +73,21 @@ impl ReplyStream {
     #[pyo3(signature = (task_reference=None))]
     fn take_reply(&self, python: Python<'_>, task_reference: Option<Py<PyAny>>) -> PyResult<Option<Py<PyAny>>> {
         let (stream, runtime) = self.0.get_with_runtime()?;
-        let last_handler = stream.lock_buffer().discard_handler.upgrade();
-        last_handler.map_or(Ok(()), |handler| handler.restore_abandoned_reply(python))?;
         let mut buffer = stream.lock_buffer();
         let Some(result) = buffer.results.pop_front() else {
             return if buffer.has_source_ended { Err(PyEOFError::new_err(())) } else { Ok(None) };
         };
         buffer.taken_count += 1;
         let (taken_count, result_copy) = (buffer.taken_count, result.clone());
+        drop(buffer);
         let stream = Arc::downgrade(stream);
-        let restore_reply = move || {
+        let restore_reply = Box::new(move || {
             let Some(stream) = stream.upgrade().filter(|_| !runtime.is_inherited()) else { return };
             let mut buffer = stream.lock_buffer();
             if buffer.taken_count == taken_count {
                 buffer.results.push_front(result_copy);
             }
-        };
-        let discard_handler = DiscardHandler::new(restore_reply, task_reference);
-        buffer.discard_handler = Arc::downgrade(&discard_handler);
-        drop(buffer);
-        convert_result(python, result, Some(discard_handler)).map(Some)
+        });
+        convert_result(python, result, Some(DiscardHandler { restore_reply, task_reference })).map(Some)
     }
 }

@@ -157,7 +157,7 @@ class ClientTest(unittest.TestCase):
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
                 start_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
                 subscription = client.subscribe(11, start_offset)
-                repr(await asyncio.ensure_future(anext(subscription)))
+                await asyncio.ensure_future(anext(subscription))
                 await asyncio.sleep(0)  # The event loop releases the task.
                 await client.append([NewRecord.put("", "")], group=11)
                 self.assertEqual((await asyncio.ensure_future(anext(subscription))).end_offset, start_offset + 1)
@@ -168,22 +168,45 @@ class ClientTest(unittest.TestCase):
 
         asyncio.run(check_subscription())
 
-    def test_reply_of_an_interrupted_event_loop_is_repeated_while_its_task_exists(self) -> None:
-        async def receive_reply(tasks: list[object]) -> ReadReply:
-            tasks.append(asyncio.current_task())
-            return await anext(subscription)
+    def test_formatted_reply_of_a_task_is_not_repeated(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
+                subscription = client.subscribe(11, start_offset)
+                repr(await asyncio.ensure_future(anext(subscription)))
+                await asyncio.sleep(0)  # The event loop releases the task.
+                await client.append([NewRecord.put("", "")], group=11)
+                self.assertEqual((await anext(subscription)).records[0].offset, start_offset + 1)
+
+        asyncio.run(check_subscription())
+
+    def test_stored_reply_of_a_task_is_not_repeated(self) -> None:
+        self.assertEqual(self.store_unread_replies(), [0, 1])
+
+    def test_stored_reply_of_a_task_causes_no_garbage_collection(self) -> None:
+        self.addCleanup(gc.enable)
+        gc.disable()
+        expected_statistics = gc.get_stats()
+        self.store_unread_replies()
+        self.assertEqual(gc.get_stats(), expected_statistics)
+
+    def store_unread_replies(self) -> list[int]:
+        """Stores 2 replies and their tasks, with one event loop for each. Returns the replies' relative offsets."""
+
+        async def store_reply() -> None:
+            tasks.append(asyncio.ensure_future(anext(subscription)))
+            replies.append(await tasks[-1])
 
         client = asyncio.run(AsyncClient.connect(ENDPOINTS, **OPTIONS))
         self.addCleanup(client.close)
         start_offset = self.client.append([NewRecord.put("", "")], group=11).first_offset
         subscription = client.subscribe(11, start_offset)
-        tasks: list[object] = []  # Like the traceback of a KeyboardInterrupt, this keeps the task and its result.
-        asyncio.run(receive_reply(tasks))
-        stored_replies = []
+        tasks: list[asyncio.Future[ReadReply]] = []
+        replies: list[ReadReply] = []
         for _ in range(2):
+            asyncio.run(store_reply())
             self.client.append([NewRecord.put("", "")], group=11)
-            stored_replies.append(asyncio.run(receive_reply([])))
-        self.assertEqual([reply.records[0].offset for reply in stored_replies], [start_offset, start_offset + 1])
+        return [reply.records[0].offset - start_offset for reply in replies]
 
     def test_skipped_reply_is_not_repeated(self) -> None:
         self.client.append([NewRecord.put("key", "")], group=11)

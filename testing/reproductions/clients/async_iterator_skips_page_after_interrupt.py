@@ -1,3 +1,4 @@
+# Expected failure: a race, in which a traceback keeps the task and its page until after the iterator's next step.
 """Ctrl-C during the wait of an `AsyncClient` iterator can drop a page, and the iterator continues behind it.
 
 Steps, with default settings and no fault:
