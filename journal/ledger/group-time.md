@@ -22,11 +22,12 @@ Only the last was built. The others were rejected on paper.
 - A leader whose clock was 450 ms behind, within `max_clock_offset`, saw no step, because it had not measured the time since the last mark. Its successor had, and expired a hold
   292 ms early (1 of 2,500 seeds, by the new check of true ages). So each leader now logs a mark before its first timestamp.
 - A restarted follower compared its saved time with a mark, although the two clocks were 450 ms apart (2 of 3,000 seeds). Without a confirmation on both sides, the tolerated offsets now count as a step.
+- A confirmed origin was taken to mean that all nodes continue the same time. See [failover-between-clocks-expires-holds.md](../bugs/failover-between-clocks-expires-holds.md).
 
 ## Costs and limits
 
 - Format version 6: 10 more bytes in a mark, and one mark for each leadership that writes.
 - After a step each open hold is logged again, with a new timer. A failover between clocks that differ by over 50 ms is a step, and so is the reboot of a solo leader.
 - Steps of up to 50 ms are ignored, so that the noise of synchronized clocks logs no hold again.
-- A successor that never had a reading of a slow, confirmed leader can still count their offset, at most `max_clock_offset`, as elapsed. No seed has shown that.
+- A successor whose process never had a reading of a leader with an earlier time can still count their difference as elapsed. No seed has shown that.
 - If both replicas reboot while both racks step, the step looks like downtime to every clock and log. It counts as elapsed, or else no power loss of the site could.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: failover_from_a_leader_whose_clock_has_omitted_a_pause_expires_no_hold
 """A failover between two nodes whose confirmed times differ counts the difference as age, and expires holds and keys.
 
 Steps for each case, with 8 groups, of which group 0 is on the nodes 0 and 1, and an idempotency window of 10 minutes:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: failover_after_an_earlier_step_of_both_racks_extends_no_hold
 """Long after one step of the clocks, each change of the leader extends every open hold, and logs it again.
 
 Steps, with 2 nodes, 1 group and default settings:

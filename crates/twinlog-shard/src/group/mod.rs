@@ -259,10 +259,16 @@ impl Group {
 
     fn perform_write(&mut self, context: &mut ShardContext, write_id: WriteId, write: DiskWrite) {
         let result = match write {
-            DiskWrite::AppendEntries(entries) => context.storage.append_entries(self.id, &entries),
+            DiskWrite::AppendEntries(entries) => {
+                self.clock.record_appended_entries(&entries, context.clock.get_uptime_ms(context.now));
+                context.storage.append_entries(self.id, &entries)
+            }
             DiskWrite::Truncate { last_kept_index } => context.storage.truncate_log(self.id, last_kept_index),
             DiskWrite::SaveHardState(state) => context.storage.save_hard_state(self.id, encode_hard_state(&state)),
-            DiskWrite::InstallSnapshot => context.storage.install_snapshot(self.id),
+            DiskWrite::InstallSnapshot => {
+                self.clock.record_snapshot();
+                context.storage.install_snapshot(self.id)
+            }
         };
         if let Some(sequence) = context.require_success(self.id, result) {
             context.scheduler.push_unflushed_write(UnflushedWrite { sequence, handle: self.get_handle(), write_id });

@@ -52,6 +52,9 @@ pub(crate) struct ReportExtension {
     /// The recipient must send a frame at once.
     #[prost(bool, tag = "4")]
     pub is_ping: bool,
+    /// How far the sender's estimate of the time is ahead of `unix_ms`, if it has a confirmed origin. Version 6.
+    #[prost(sint64, optional, tag = "5")]
+    pub estimate_offset_ms: Option<i64>,
     /// The limits that the sender's memory sets on all producers of a group, and on one of them.
     #[prost(uint32, optional, tag = "10")]
     pub max_group_producer_bytes: Option<u32>,

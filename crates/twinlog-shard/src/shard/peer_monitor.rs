@@ -310,6 +310,9 @@ impl Shard {
                     report.extension.expected_silence_ms =
                         (report.silence - peer.detector.get_unexpected_silence(now)).as_millis() as u32;
                 }
+                if format_version >= twinlog_core::ClusterVersion::V6 {
+                    report.extension.estimate_offset_ms = context.clock.get_estimate_offset_ms(context.now);
+                }
                 context.clock.fill_report(context.now, node_id, &mut report);
                 link.output_frames(format_version, report, &mut context.outputs);
             }

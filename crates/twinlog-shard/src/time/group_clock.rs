@@ -1,7 +1,7 @@
 //! Measures the time since a group's last time mark, which only a running process can do.
 
-use twinlog_consensus::Term;
-use twinlog_state_machine::TimeMark;
+use twinlog_consensus::{Entry, LogIndex, Term};
+use twinlog_state_machine::{Command, TimeMark, get_command};
 
 /// A moment at which a mark already existed.
 #[derive(Clone, Copy)]
@@ -18,23 +18,42 @@ pub(crate) struct GroupClock {
     observation: Option<Observation>,
     /// The last mark that this replica has logged, and its term.
     own_mark: Option<(TimeMark, Term)>,
+    /// The index of the last mark that this process has appended to the log, and the uptime in ms at that write.
+    appended_mark: Option<(LogIndex, u64)>,
 }
 
 impl GroupClock {
     /// Returns the time that has certainly passed since `mark`, the last one in the log of the leader of `term`.
     pub fn get_elapsed_ms(&self, mark: Option<TimeMark>, term: Term, uptime_ms: u64) -> u64 {
-        match self.observation {
+        let observed_ms = match self.observation {
             Some(seen) if Some(seen.mark) == mark && seen.own_term.is_none_or(|own_term| own_term == term) => {
                 uptime_ms - seen.uptime_ms
             }
             _ => 0,
+        };
+        let appended_mark = self.appended_mark.filter(|(index, _)| mark.is_some_and(|mark| mark.index == *index));
+        observed_ms.max(appended_mark.map_or(0, |(_, appended_at_ms)| uptime_ms - appended_at_ms))
+    }
+
+    /// Starts to measure the age of the last mark in `entries`, which replace the log from their first index on.
+    pub fn record_appended_entries(&mut self, entries: &[Entry], uptime_ms: u64) {
+        if let Some(entry) = entries.iter().rfind(|entry| matches!(get_command(entry), Some(Command::TimeMark(_)))) {
+            self.appended_mark = Some((entry.index, uptime_ms));
+        } else {
+            self.appended_mark.take_if(|(index, _)| entries.first().is_some_and(|entry| entry.index <= *index));
         }
+    }
+
+    /// Records that a snapshot replaces the log. It can have another mark at the index of the appended one.
+    pub fn record_snapshot(&mut self) {
+        self.appended_mark = None;
     }
 
     /// Records that this replica, the leader of `term`, has logged `mark` now.
     pub fn record_own_mark(&mut self, mark: TimeMark, term: Term, uptime_ms: u64) {
         self.observation = Some(Observation { mark, uptime_ms, own_term: Some(term) });
         self.own_mark = Some((mark, term));
+        self.appended_mark = None;
     }
 
     /// Returns whether this replica has logged `mark` as the leader of `term`.

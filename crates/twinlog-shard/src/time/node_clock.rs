@@ -56,6 +56,8 @@ pub(crate) struct NodeClock {
     plausible_origins_ms: Option<RangeInclusive<i64>>,
     /// The lowest origin that a clock of either rack has had while the time was confirmed.
     min_confirmed_origin_ms: Option<i64>,
+    /// The lowest origin of a peer's estimate. Any peer can have logged a time mark with it, however wrong it is.
+    min_peer_estimate_origin_ms: Option<i64>,
     /// Whether this process has had a confirmation, and not only the saved time of an earlier one.
     has_been_confirmed: bool,
     /// By how much pauses have advanced the estimate since the time was last confirmed.
@@ -83,6 +85,7 @@ impl NodeClock {
             is_confirmed: false,
             plausible_origins_ms: Some(i64::MIN..=i64::MAX),
             min_confirmed_origin_ms: None,
+            min_peer_estimate_origin_ms: None,
             has_been_confirmed: false,
             unconfirmed_pause_ms: 0,
             has_plausible_clock: false,
@@ -144,9 +147,17 @@ impl NodeClock {
         self.is_confirmed.then(|| self.estimate_unix_ms(now))
     }
 
-    /// Returns the time of the slowest clock that this node has seen confirmed, without any later step forward.
+    /// Returns the time of the slowest clock that this node has seen confirmed or in use by a peer, without any later
+    /// step forward.
     pub fn get_min_unix_ms(&self, now: Now) -> Option<u64> {
-        Some(self.get_uptime_ms(now).saturating_add_signed(self.min_confirmed_origin_ms?.min(self.own_origin_ms)))
+        let origin_ms = self.min_confirmed_origin_ms?.min(self.own_origin_ms);
+        let origin_ms = origin_ms.min(self.min_peer_estimate_origin_ms.unwrap_or(i64::MAX));
+        Some(self.get_uptime_ms(now).saturating_add_signed(origin_ms))
+    }
+
+    /// Returns how far the estimate is ahead of the wall clock, if it has a confirmed origin.
+    pub fn get_estimate_offset_ms(&self, now: Now) -> Option<i64> {
+        self.has_confirmed_origin().then(|| self.estimate_unix_ms(now).wrapping_sub(now.unix_ms).cast_signed())
     }
 
     /// Returns whether this process has compared its clock with the other rack's, and found them in agreement.
@@ -197,7 +208,14 @@ impl NodeClock {
             return;
         }
         let reading = Reading { origin_ms, max_delay_ms: round_trip_ms.max(0), received_at_ms: uptime_ms as i64 };
-        if peer.reading.replace(reading).is_none() {
+        let is_first_reading = peer.reading.replace(reading).is_none();
+        if let Some(offset_ms) = report.estimate_offset_ms {
+            let estimate_ms = report.unix_ms.wrapping_add_signed(offset_ms);
+            let origin_ms = self.compute_origin_ms(now, estimate_ms) + reading.max_delay_ms;
+            self.min_peer_estimate_origin_ms =
+                Some(origin_ms.min(self.min_peer_estimate_origin_ms.unwrap_or(i64::MAX)));
+        }
+        if is_first_reading {
             self.compare_clocks(now);
         }
     }
@@ -243,6 +261,9 @@ impl NodeClock {
         self.own_origin_ms += advance_ms;
         self.estimated_origin_ms += advance_ms;
         self.unconfirmed_pause_ms += advance_ms;
+        if let Some(origin_ms) = &mut self.min_peer_estimate_origin_ms {
+            *origin_ms += advance_ms;
+        }
         if let Some(origins_ms) = &mut self.plausible_origins_ms {
             *origins_ms = *origins_ms.start()..=origins_ms.end().saturating_add(advance_ms);
         }

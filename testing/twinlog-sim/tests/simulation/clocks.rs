@@ -192,3 +192,36 @@ fn step_of_both_racks_deletes_nothing_early() -> TestResult {
     assert!(simulation.get_start_offset(0) > 0);
     simulation.finish()
 }
+
+#[test]
+fn failover_from_a_leader_whose_clock_has_omitted_a_pause_expires_no_hold() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    let pause = HOLD_TIMEOUT * 2;
+    simulation.run_for(SECOND * 2)?;
+    let fault = simulation.start_fault(Fault::Pause { node_id: NODE_A });
+    simulation.run_for(pause)?;
+    simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: -(pause.as_millis() as i64) });
+    simulation.end_fault(fault);
+    simulation.run_for(SECOND * 40)?;
+    assert_eq!(simulation.find_pair(0), Some([NODE_A, NODE_B]));
+    open_hold(&mut simulation, "order")?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_A });
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND, 1)
+}
+
+#[test]
+fn failover_after_an_earlier_step_of_both_racks_extends_no_hold() -> TestResult {
+    let mut config = SimulationConfig { request_rate: 0.0, transfer_share: 1.0, ..SimulationConfig::new(1, 2, 1) };
+    config.shard.maintenance_interval = SECOND * 20;
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 2)?;
+    set_clocks(&mut simulation, 60_000)?;
+    open_hold(&mut simulation, "order")?;
+    simulation.run_for(SECOND * 8)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_A });
+    simulation.run_for(HOLD_TIMEOUT - SECOND * 9)?;
+    assert_eq!(simulation.sum_metric("expired_holds")?, 0);
+    simulation.run_for(SECOND * 2)?;
+    assert_eq!(simulation.sum_metric("expired_holds")?, 1);
+    simulation.finish()
+}
