@@ -41,20 +41,24 @@ pub fn sync_stdout() -> io::Result<()> {
     Ok(())
 }
 
-/// Returns how many bytes are in standard output if it is a pipe, and otherwise 0. Fails if the reader has closed the pipe,
-/// because it may have dropped what it has read.
-pub fn count_unread_stdout_bytes() -> anyhow::Result<u64> {
-    let count_bytes = || {
-        let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        if !file.metadata()?.file_type().is_fifo() {
-            return Ok(0);
-        }
-        let (byte_count, mut descriptors) = (rustix::io::ioctl_fionread(&file)?, [PollFd::new(&file, PollFlags::OUT)]);
-        poll(&mut descriptors, Some(&Timespec::default()))?;
-        let is_closed = descriptors[0].revents().contains(PollFlags::ERR);
-        if is_closed { Err(io::ErrorKind::BrokenPipe.into()) } else { Ok(byte_count) }
-    };
-    count_bytes().map_err(convert_stdout_error)
+/// The state of standard output as a pipe.
+#[derive(Default)]
+pub struct PipeState {
+    pub unread_bytes: u64,
+    /// The reader has closed the pipe, so `unread_bytes` is final.
+    pub is_closed: bool,
+}
+
+/// Returns the state of standard output. Anything but a pipe counts as open and empty.
+pub fn get_stdout_pipe_state() -> io::Result<PipeState> {
+    let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if !file.metadata()?.file_type().is_fifo() {
+        return Ok(PipeState::default());
+    }
+    let mut descriptors = [PollFd::new(&file, PollFlags::OUT)];
+    poll(&mut descriptors, Some(&Timespec::default()))?;
+    let is_closed = descriptors[0].revents().contains(PollFlags::ERR);
+    Ok(PipeState { unread_bytes: rustix::io::ioctl_fionread(&file)?, is_closed })
 }
 
 /// Locks standard output for bulk output. The caller flushes the writer.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: client_with_metadata_from_before_the_finalization_uses_cursor_versions
 """A client that has connected before `finalize-upgrade` sends no `cursor_version`, so its late commit undoes a rewind.
 
 Steps, on 2 nodes with default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: forwarded_deletion_with_an_unanswered_attempt_reports_that_the_cursor_existed
 """`delete_cursor` returns False for a cursor that it has deleted, if a forwarding node repeats the call at a failover.
 
 Steps, on 2 nodes with default settings:

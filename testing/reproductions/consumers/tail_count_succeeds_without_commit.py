@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: tail_commits_its_count_if_the_reader_empties_and_closes_the_pipe
 """`tail --cursor NAME --count N | PROGRAM` exits with 0 and commits nothing, if PROGRAM reads its N lines and exits.
 
 Steps, with default settings and no fault:

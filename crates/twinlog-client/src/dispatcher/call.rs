@@ -187,7 +187,7 @@ impl PendingCall {
         }
     }
 
-    /// Returns whether `error` has issued the `cursor_version` with which the call must be sent again.
+    /// Returns whether `error` has issued or refused a `cursor_version`, so that the call must be sent again.
     pub fn adopt_cursor_version(&mut self, error: &Error) -> bool {
         let has_unknown_outcome = self.has_unknown_outcome();
         let state = self.cursor_handshake.as_mut().zip(self.message.request.as_mut());
@@ -196,8 +196,8 @@ impl PendingCall {
 
     /// Makes the successful `result` of one attempt, which still counts as unresolved, describe all attempts.
     pub fn correct_result(&self, result: &mut CallResult) {
-        if let Some(handshake) = self.cursor_handshake {
-            handshake.correct_result(result, self.unresolved_attempt_count > 1);
+        if let Some(request) = &self.message.request {
+            request.correct_deletion_result(result, self.unresolved_attempt_count > 1);
         }
     }
 

@@ -21,7 +21,7 @@ enum Recovery {
     /// Send fewer calls to the same node, with recomputed sequence and generation fields.
     Resend,
     ReplaceProducer,
-    /// Send the call to the same node at once, with the `cursor_version` that the leader has issued.
+    /// Send the call to the same node at once, with the `cursor_version` that the leader has issued, or without one.
     UseCursorVersion,
 }
 
@@ -38,7 +38,9 @@ fn choose_recovery(call: &mut PendingCall, error: &Error) -> Option<Recovery> {
         ErrorCode::ProducerExpired if has_assigned_sequence => Recovery::ReplaceProducer,
         ErrorCode::DataDamaged if has_assigned_sequence && error.producer_start_index > 0 => Recovery::ReplaceProducer,
         ErrorCode::GenerationMismatch if call.has_assigned_generation => Recovery::Resend,
-        ErrorCode::ConditionFailed if call.adopt_cursor_version(error) => Recovery::UseCursorVersion,
+        ErrorCode::ConditionFailed | ErrorCode::InvalidArgument if call.adopt_cursor_version(error) => {
+            Recovery::UseCursorVersion
+        }
         _ => return None,
     };
     call.can_resend().then_some(recovery)
@@ -151,7 +153,9 @@ impl Dispatcher {
         state.producer.next_start_index = state.producer.next_start_index.max(error.producer_start_index);
         state.producer.min_first_attempt_ms = state.producer.min_first_attempt_ms.max(error.min_first_attempt_ms);
         if recovery == Recovery::UseCursorVersion {
-            self.record_leader_answer(group, node_id, &error.header.unwrap_or_default());
+            if let Some(header) = &error.header {
+                self.record_leader_answer(group, node_id, header);
+            }
             return self.send_waiting_calls(group);
         }
         if let Some(header) = &error.header {

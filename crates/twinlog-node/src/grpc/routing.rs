@@ -131,6 +131,7 @@ impl RoutedCall<'_> {
                 CallResult::Error(create_stopping_error())
             }
         };
+        self.request.correct_deletion_result(&mut result, self.has_unknown_outcome);
         // The key or sequence of a mismatched request belongs to another one, so none of its attempts applies.
         if let CallResult::Error(error) = &mut result
             && self.has_unknown_outcome
@@ -156,11 +157,10 @@ impl RoutedCall<'_> {
     /// Gets the `cursor_version` that the caller has omitted, since this node's own attempts can arrive late too.
     async fn change_cursor(&mut self, mut node_id: u32, mut handshake: CursorHandshake) -> CallResult {
         loop {
-            let mut result = self.find_leader(node_id).await;
+            let result = self.find_leader(node_id).await;
             if !matches!(&result, CallResult::Error(error)
                 if handshake.adopt_version(&mut self.request, error, self.has_unknown_outcome))
             {
-                handshake.correct_result(&mut result, self.has_unknown_outcome);
                 return result;
             }
             if let Err(error) = self.times.get_remaining_ms(Instant::now()) {

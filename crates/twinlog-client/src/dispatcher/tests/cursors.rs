@@ -58,6 +58,18 @@ fn deletion_continues_with_the_version_of_a_new_leader() {
 }
 
 #[test]
-fn cluster_of_format_version_5_gets_no_cursor_version() {
-    answer_attempt(&mut submit_deletion(5), None, None);
+fn client_with_metadata_from_before_the_finalization_uses_cursor_versions() {
+    let mut client = submit_deletion(5);
+    answer_attempt(&mut client, Some(0), Some(create_version_refusal(1, 7)));
+    answer_attempt(&mut client, Some(7), None);
+}
+
+#[test]
+fn cursor_version_is_omitted_once_after_a_refusal_and_only_before_format_version_6() {
+    let refusal = || Some(CallResult::Error(Error::invalid_argument("unknown field")));
+    for (format_version, expected_versions) in [(5, &[Some(0), None][..]), (6, &[Some(0)])] {
+        let mut client = submit_deletion(format_version);
+        expected_versions.iter().for_each(|version| answer_attempt(&mut client, *version, refusal()));
+        client.assert_error(0, ErrorCode::InvalidArgument, Outcome::NotApplied);
+    }
 }

@@ -1,6 +1,6 @@
 //! `twinlog tail` for several groups, with a cursor, or for records with two copies.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io::Write;
 use std::time::Duration;
@@ -12,7 +12,9 @@ use twinlog_client::{Client, ConsumeRequest, CursorCommitter, ErrorCode, GroupPo
 use super::record_format::{
     RecordSource, warn_of_partial_end, warn_of_partial_start, write_export_line, write_text_line,
 };
-use crate::output::{convert_stdout_error, count_unread_stdout_bytes, open_buffered_stdout, sync_stdout};
+use crate::output::{
+    PipeState, StdoutClosed, convert_stdout_error, get_stdout_pipe_state, open_buffered_stdout, sync_stdout,
+};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const PIPE_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -64,12 +66,19 @@ struct OutputCommitter {
     committer: CursorCommitter,
     /// The size and the next position of each flushed page that may still be in the pipe.
     unread_pages: RefCell<VecDeque<(u64, GroupPosition)>>,
+    /// All records of `--count` are flushed.
+    is_output_complete: Cell<bool>,
 }
 
 impl OutputCommitter {
     /// Records the positions of the pages that are no longer in the pipe. Returns whether others remain.
     fn record_read_pages(&self) -> anyhow::Result<bool> {
-        let (mut unread_bytes, mut pages) = (count_unread_stdout_bytes()?, self.unread_pages.borrow_mut());
+        let PipeState { mut unread_bytes, is_closed } = get_stdout_pipe_state().map_err(convert_stdout_error)?;
+        // A reader that closes the pipe before the end of the output may have dropped what it has read.
+        if is_closed && (unread_bytes > 0 || !self.is_output_complete.get()) {
+            return Err(StdoutClosed.into());
+        }
+        let mut pages = self.unread_pages.borrow_mut();
         let is_read = |(page_bytes, _): &(u64, GroupPosition)| {
             let is_read = unread_bytes == 0;
             unread_bytes = unread_bytes.saturating_sub(*page_bytes);
@@ -98,18 +107,25 @@ pub async fn print_consumed_records(
         return print_pages(client, request, printer, None).await;
     }
     let committer = CursorCommitter::new(client.clone(), &request.cursor);
-    let committer = OutputCommitter { committer, unread_pages: RefCell::default() };
+    let committer =
+        OutputCommitter { committer, unread_pages: RefCell::default(), is_output_complete: Cell::new(false) };
     let deliver_pages = async {
         print_pages(client, request, printer, Some(&committer)).await?;
+        committer.is_output_complete.set(true);
         while committer.record_read_pages()? {
             tokio::time::sleep(PIPE_POLL_INTERVAL).await;
         }
         anyhow::Ok(())
     };
-    tokio::select! {
-        result = deliver_pages => result?,
-        result = commit_periodically(&committer) => result?,
-    }
+    let result = tokio::select! {
+        result = deliver_pages => result,
+        result = commit_periodically(&committer) => result,
+    };
+    anyhow::ensure!(
+        !result.as_ref().is_err_and(|error| error.is::<StdoutClosed>()),
+        "the reader has closed standard output before its end, so the next run repeats the records since the cursor's last commit"
+    );
+    result?;
     sync_stdout().map_err(convert_stdout_error)?;
     committer.committer.commit_positions().await.context("cannot commit the cursor")
 }

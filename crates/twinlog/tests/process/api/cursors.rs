@@ -1,6 +1,7 @@
 //! Named cursors: their calls, their hold on history, and `twinlog cursor`.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
+use std::time::Duration;
 
 use twinlog_client::limits::{MAX_HOLDING_CURSORS, MAX_PLAIN_CURSORS};
 use twinlog_tools::wait::wait_until;
@@ -210,7 +211,9 @@ async fn tail_commits_no_record_that_remains_in_its_pipe() {
     let tail = "tail --group 0 --cursor billing --timeout 2m --count 10";
     let mut child = shell.create_command(tail).spawn().unwrap();
     child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-    assert!(child.wait().unwrap().success());
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("the next run repeats"));
     assert_eq!(describe_cursors(&client).await, [""; 0]);
     assert_eq!(shell.get_text(tail).lines().count(), 10);
     assert_eq!(describe_cursors(&client).await, ["billing=10@1"]);
@@ -231,4 +234,41 @@ async fn cursor_that_a_forced_recovery_has_lost_stops_its_consumer() {
     shell.assert_fails(tail, "GENERATION_MISMATCH");
     shell.get_text("cursor set billing --to stored --group 0");
     assert_eq!(shell.get_json(tail)["offset"], 0);
+}
+
+#[tokio::test]
+async fn tail_commits_its_count_if_the_reader_empties_and_closes_the_pipe() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    append_records(&client, 10).await;
+    for offset in 1..=5 {
+        let mut child = shell.create_command("tail --group 0 --cursor billing --timeout 2m --count 1").spawn().unwrap();
+        let mut stdout = child.stdout.take().unwrap();
+        // The delay after the first byte lets `tail` see a pipe that is not empty yet.
+        stdout.read_exact(&mut [0]).unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        BufReader::new(stdout).read_line(&mut String::new()).unwrap();
+        assert!(child.wait().unwrap().success());
+        assert_eq!(describe_cursors(&client).await, [format!("billing={offset}@1")]);
+    }
+}
+
+#[tokio::test]
+async fn forwarded_deletion_with_an_unanswered_attempt_reports_that_the_cursor_existed() {
+    // The follower must still take the paused node for the leader when the call arrives.
+    let settings = ["fence", "campaign", "disk_stall", "link"].map(|name| format!("shard.{name}_timeout=8s"));
+    let cluster = start_with_settings(&settings.each_ref().map(String::as_str), ClusterSetup::default()).await;
+    let client = cluster.connect_client().await;
+    client.commit_cursor(create_commit("billing", 0)).await.unwrap();
+    let leader_node_id = find_leader(&client).await;
+    let mut follower = connect_stub(&cluster, leader_node_id ^ 1);
+    let mut deletion = DeleteCursorRequest { name: "billing".into(), cursor_version: Some(0), ..Default::default() };
+    deletion.cursor_version =
+        Some(Error::from(follower.delete_cursor(deletion.clone()).await.unwrap_err()).cursor_version);
+    // This leaves the state of an attempt that the leader has replicated and not answered.
+    assert!(follower.delete_cursor(deletion.clone()).await.unwrap().into_inner().deleted);
+    cluster.inject(&format!("pause --target node:{leader_node_id}")).await;
+    let mut request = tonic::Request::new(deletion);
+    request.set_timeout(CONDITION_TIMEOUT);
+    assert!(follower.delete_cursor(request).await.unwrap().into_inner().deleted);
 }
