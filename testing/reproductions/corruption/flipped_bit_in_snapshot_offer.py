@@ -30,8 +30,9 @@ from support import (
 )
 from namespace_support import IS_CONTROL, ProxiedCluster, read_records
 
-# The encoded state of a group: its version, idempotency_start_index, last_timestamp_ms, next_offset = 101 and start_offset = 0.
-STATE_PATTERN = re.compile(rb"\x80\x00\x02[\x00-\x7f][\x80-\xff]{5}[\x00-\x7f]\x65\x00")
+# The encoded state of a group: its version, idempotency_start_index, last_timestamp_ms, from version 5 on
+# forgotten_attempt_ms = 0, next_offset = 101 and start_offset = 0.
+STATE_PATTERN = re.compile(rb"\x80\x00[\x02\x05\x06][\x00-\x7f][\x80-\xff]{5}[\x00-\x7f]\x00?\x65\x00")
 has_seen_offer = threading.Event()
 
 

@@ -151,6 +151,16 @@ def check_restricted_streams(group, stub):
             check_promise("streamed record", is_correct and b"secret" not in record.SerializeToString(), record)
 
 
+def has_expected_hold(account, change, transfer):
+    """At the end of a closed account's hold, new_hold is the rejected credit of its remainder."""
+    ended_amount = change.closed_hold.amount + change.expired_hold.amount
+    remainder = ended_amount - sum(credit.amount for credit in transfer.credits)
+    if not change.record.tombstone or remainder <= 0:
+        return change.new_hold.id == transfer.new_hold.id
+    expected = (b"rejected/%d/%d" % (account[0], change.record.offset + 1), account[1], remainder)
+    return (change.new_hold.id, change.new_hold.key, change.new_hold.amount) == expected
+
+
 def check_time_ranges(start_offsets):
     for account, _ in itertools.product(ACCOUNTS, range(8)):
         records, start_offset = list_records(account), start_offsets[account[0]]
@@ -204,7 +214,7 @@ with AccessCluster(GROUP_COUNT) as cluster:
         for change in read_history(account, 1000)[0]:
             is_cause = change.idempotency_key and not change.record.HasField("source_group")
             transfer = requests[change.idempotency_key].transfer if is_cause else log_pb2.Transfer()
-            is_equal = list(change.credits) == list(transfer.credits) and change.new_hold.id == transfer.new_hold.id
+            is_equal = list(change.credits) == list(transfer.credits) and has_expected_hold(account, change, transfer)
             check_promise("cause", is_equal and change.closed_hold.id == transfer.hold_id, change)
     for group in range(GROUP_COUNT):
         check_restricted_streams(group, shop[0])
