@@ -2,6 +2,15 @@
 
 The open bugs with a test are in `docs/known-issues.md`. This page has the rest. All testers and second readers were models.
 
+## Open bugs whose fix is designed
+
+- `restored_hold_declines_repeated_payment` is a regression of b561ea11, which stays because the old bug lost every repeated capture. No code was tried. No single expiry time serves
+  both a repeated capture and a repeated payment that has spent the expired amount. So `Open` would mark the holds whose original deadline has passed, indexed by payer. A payment that
+  fits only with them would get a retryable, unlogged error instead of `OVERDRAFT`. Expiring them at once is unsound, since a capture may still be repeated. This needs a change of the state's format.
+- `queued_backfill_loses_entries_to_compaction` and `leader_restart_compacts_entries_for_backfill` are outages that the holder in the other rack has caused. It stays, because the old bug
+  reversed credits. The delay of the compaction ends 2 s after a holder fails, and is only in memory. It should last while a solo leader with transfers has the entries after its peer's index.
+- `restore_until_omits_payments_after_unnoticed_correction`: the logged steps must sum to within 1 s of zero, which downtime or small steps prevent.
+
 ## Open bugs without a test
 
 All but the last are from reading the code.
@@ -13,6 +22,8 @@ All but the last are from reading the code.
 - A client without a call or a consumer finds no node after all nodes are replaced. A fix broke `only_a_lasting_stall_requests_metadata`.
 - A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during an uncorrected jump,
   and during one of up to 2.5 s.
+- A successor that restarts, and then leads without a clock reading of the former leader, counts the difference of their times as age. Saving the lowest estimate of a peer would fix that.
+  One that receives the last time mark late extends holds by that delay.
 - A restore accepts a target at format version 5, on which the outage ages holds. `verify` offers snapshots that need `--allow-lost-keys` without saying so.
 - A restarted leader may forget a silent former holder whose epochs it has compacted. Entries after a corrupt block of a tail go only to the archive.
 - `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
@@ -32,10 +43,16 @@ All but the last are from reading the code.
 | The simulator's check of the IDs of rejected credits | It accepts any suffix after a recovery. Compare the exact ID. |
 | The simulator's replay of a backup | It compares no key of a group with `has_lost_keys`. Exempt only the lost ones. |
 | `repair_cursors_outlast_a_failover_*` | It no longer asserts `Applied`. |
+| Two tests of withdrawals in `metadata/access.rs` | They now run only at format version 6. Run them at 5 too. |
+| `recover_skips_credit_repair` | As before, it accepts any failure. Assert that the group was recovered. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
+
+These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, which expects the exit status 1; the two tests that replace `cluster_of_format_version_5_gets_no_cursor_version`;
+and the Python tests of dropped replies in e7c824aa.
 
 ## Checks that did not run
 
+- No tester has tried the commits after fe44623a.
 - The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
   `tail-corruption`, `tail-memory-reverts`, `tail-rebuild-rejoin` and `tail-snapshot` did not run after the changes to the deletion of tails.
 - The new and the moved mutations ran only with `--dry-run`. No stored cluster of format version 6 exists yet.
@@ -50,6 +67,9 @@ All but the last are from reading the code.
 - `--safe-to-stop` checks the space only of holders in the leader's rack, and a tail may move to a holder whose budget is full.
 - `hold_trims_after_recovery` reaches only the groups that have a leader.
 - A solo leader that reboots repeatedly in an idle group may restart the timeout of a hold each time. More than 16 clock steps share the largest shift.
+- With `disk_full` on both replicas of an unrelated group, a repair failed once with "can still commit credits".
+- While a dead peer is being replaced, its holder counts as safe to stop, although credits rely on that tail.
+- The list of a P-521 root is rejected with a wrong cause. A restore can fail with "Cancel is not allowed in the phase Open" instead of "the cluster has data".
 - A rewind beside other committers retries without a back-off, and `cursor set` times out at a round trip of 1.6 s.
 - A rerun of a finished `replace-rack` that has renamed the rack would remove a node that is draining for maintenance.
 - A base with over 48 MiB of state may pass `verify` and fail its restore. A base may restart without end behind a slow link.
