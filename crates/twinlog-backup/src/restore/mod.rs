@@ -15,7 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use twinlog_client::Client;
-use twinlog_proto::v1::{RestoreReply, RestoreRequest, RestoreSource, RestoreStep};
+use twinlog_proto::v1::{RestorePhase, RestoreReply, RestoreRequest, RestoreSource, RestoreState, RestoreStep};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::loader::{add_items, is_backup_cursor};
@@ -156,8 +156,11 @@ async fn reject_foreign_data(target: &Target, replies: &[RestoreReply]) -> Resul
     let Some(group) = replies.iter().position(|reply| get_source(reply).is_none() && reply.end_offset > 0) else {
         return Ok(());
     };
+    let can_cancel = |state: RestoreState| {
+        matches!(state.phase(), RestorePhase::None | RestorePhase::Loading) && state.position.is_none()
+    };
     if let Some(source) = replies.iter().find_map(get_source)
-        && replies.iter().all(|reply| reply.state.is_none_or(|state| state.position.is_none()))
+        && replies.iter().all(|reply| reply.state.is_none_or(can_cancel))
     {
         target.send_to_all_groups(create_request(RestoreStep::Cancel, source)).await?;
     }

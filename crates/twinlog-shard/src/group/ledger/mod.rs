@@ -64,10 +64,11 @@ pub(crate) struct LedgerLeader {
 }
 
 impl Group {
-    /// Creates the [`LedgerLeader`] of a leader that has none.
+    /// Creates the [`LedgerLeader`] of a leader that has none, unless the group awaits a restore. A credit would end
+    /// the lock of an empty group.
     pub(super) fn start_ledger(&mut self, context: &mut ShardContext) {
         let (None, Some(leader)) = (&self.ledger, &self.leader_state) else { return };
-        if leader.state.is_locked_for_restore() {
+        if self.awaits_restore(context) {
             return;
         }
         let handle = context.channels.create_handle(self.id);
