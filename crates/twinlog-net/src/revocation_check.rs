@@ -21,6 +21,9 @@ use x509_parser::{
 
 use crate::{crypto::create_crypto_provider, validity::read_validity};
 
+/// Bounds the signature checks of a chain that is linked to the CA file, whose count is quadratic.
+const MAX_LINKED_INTERMEDIATE_COUNT: usize = 16;
+
 /// The revocations of one CA file.
 #[derive(Debug, Default)]
 pub(crate) struct Revocations {
@@ -29,12 +32,13 @@ pub(crate) struct Revocations {
     ca_certificates: Vec<CaCertificate>,
 }
 
-/// A certificate of the CA file. A CA is a subject with a key, and its ID is the index of its first certificate.
+/// A certificate of the CA file or of a chain. A CA is a subject with a key, and its ID is the index of its first certificate.
 #[derive(Debug)]
 struct CaCertificate {
+    encoded: CertificateDer<'static>,
     anchor: TrustAnchor<'static>,
     authority_id: usize,
-    /// The CAs of the file that have issued it. Empty for a root.
+    /// The known CAs that have issued it. Empty for a root.
     issuer_ids: Vec<usize>,
     /// `None` for a root, which is trusted until it leaves the file.
     expiry_time: Option<UnixTime>,
@@ -76,6 +80,14 @@ impl Revocations {
         if lists.is_empty() {
             return Ok(revocations);
         }
+        revocations.ca_certificates = revocations.link_certificates(encoded_certificates)?;
+        Ok(revocations)
+    }
+
+    /// Finds the issuers of each of `encoded_certificates` among the others.
+    fn link_certificates(&self, encoded_certificates: &[CertificateDer<'_>]) -> Result<Vec<CaCertificate>, String> {
+        let certificates = parse_certificates(encoded_certificates)?;
+        let mut linked_certificates = Vec::new();
         let find_authority_id = |certificate: &X509Certificate<'_>| {
             let identity = (certificate.subject().as_raw(), get_public_key(certificate));
             certificates
@@ -87,24 +99,27 @@ impl Revocations {
             let is_intermediate = !is_root(certificate);
             let issuers = certificates.iter().filter(|issuer| is_intermediate && is_issued_by(certificate, issuer));
             let expiry_time = read_validity(encoded).map_err(|error| error.to_string())?.end;
-            revocations.ca_certificates.push(CaCertificate {
+            linked_certificates.push(CaCertificate {
+                encoded: encoded.clone().into_owned(),
                 anchor: anchor_from_trusted_cert(encoded).map_err(|error| error.to_string())?.to_owned(),
                 authority_id: find_authority_id(certificate),
                 issuer_ids: issuers.map(find_authority_id).collect(),
                 expiry_time: is_intermediate.then_some(expiry_time),
-                is_listed: revocations.is_listed(certificate),
-                has_issuer_list: revocations.lists.iter().any(|list| list.covers_certificate(certificate)),
+                is_listed: self.is_listed(certificate),
+                has_issuer_list: self.lists.iter().any(|list| list.covers_certificate(certificate)),
             });
         }
-        Ok(revocations)
+        Ok(linked_certificates)
     }
 
-    /// Returns the IDs of the CAs of the file that are revoked at `time`.
-    fn find_revoked_authorities(&self, time: UnixTime) -> HashSet<usize> {
+    /// Returns the IDs of the CAs that are revoked at `time`. `certificates` starts with those of the file. The others
+    /// are unverified, so they can revoke a CA, but cannot keep one trusted.
+    fn find_revoked_authorities(&self, certificates: &[CaCertificate], time: UnixTime) -> HashSet<usize> {
+        let file_certificates = &certificates[..self.ca_certificates.len()];
         let is_expired = |certificate: &CaCertificate| certificate.expiry_time.is_some_and(|expiry| expiry < time);
         let mut revoked_ids = HashSet::new();
         // A list omits expired certificates, so it cannot show that one is unrevoked.
-        while let Some(certificate) = self.ca_certificates.iter().find(|certificate| {
+        while let Some(certificate) = certificates.iter().find(|certificate| {
             !revoked_ids.contains(&certificate.authority_id)
                 && (certificate.is_listed
                     || (certificate.has_issuer_list && is_expired(certificate))
@@ -113,7 +128,7 @@ impl Revocations {
             revoked_ids.insert(certificate.authority_id);
         }
         // Another certificate keeps a CA trusted. In a second pass, so that revoked CAs cannot certify each other.
-        while let Some(certificate) = self.ca_certificates.iter().find(|certificate| {
+        while let Some(certificate) = file_certificates.iter().find(|certificate| {
             revoked_ids.contains(&certificate.authority_id)
                 && !(certificate.is_listed || is_expired(certificate) || certificate.has_issuer_among(&revoked_ids))
         }) {
@@ -150,9 +165,19 @@ impl Revocations {
         }
         let unlisted = intermediates.iter().zip(&chain[1..]).filter(|(_, parsed)| !self.is_listed(parsed));
         let unlisted = Vec::from_iter(unlisted.map(|(encoded, _)| CertificateDer::from(encoded.as_ref())));
-        let revoked_ids = self.find_revoked_authorities(time);
+        let mut revoked_ids = self.find_revoked_authorities(&self.ca_certificates, time);
         if unlisted.len() == intermediates.len() && revoked_ids.is_empty() {
             return Ok(());
+        }
+        // Only the chain can show that an intermediate whose issuer is not in the file is below a revoked CA.
+        if self.ca_certificates.iter().any(|other| other.expiry_time.is_some() && other.issuer_ids.is_empty()) {
+            if intermediates.len() > MAX_LINKED_INTERMEDIATE_COUNT {
+                return Err(CertificateError::Revoked);
+            }
+            let file_certificates = self.ca_certificates.iter().map(|other| other.encoded.clone());
+            let encoded = Vec::from_iter(file_certificates.chain(intermediates.iter().cloned()));
+            let linked = self.link_certificates(&encoded).map_err(|_| CertificateError::BadEncoding)?;
+            revoked_ids.extend(self.find_revoked_authorities(&linked, time));
         }
         let trusted = self.ca_certificates.iter().filter(|other| !revoked_ids.contains(&other.authority_id));
         let anchors = Vec::from_iter(trusted.map(|other| other.anchor.clone()));

@@ -213,6 +213,36 @@ async fn chain_is_refused_only_if_its_path_needs_the_revoked_certificate() {
 }
 
 #[tokio::test]
+async fn revoked_intermediate_in_a_chain_revokes_the_cas_of_the_file_below_it() {
+    let root = create_root();
+    let policy = create_authority(create_parameters("policy", 2), Some(&root));
+    let regional = create_authority(create_parameters("regional", 4), Some(&policy));
+    let issuing = create_authority(create_parameters("issuing", 5), Some(&regional));
+    let [renewed, untrusted] = [&root, &create_authority(create_parameters("other root", 1), None)]
+        .map(|issuer| recertify_authority(("policy", &policy), issuer, 3, 3600));
+    let identity = issue_certificate(&issuing, 9) + &issuing.pem() + &regional.pem();
+    let cases = [
+        (root.pem() + &regional.pem(), policy.pem(), true),
+        (root.pem() + &issuing.pem(), policy.pem(), true),
+        (issuing.pem(), policy.pem(), true),
+        (root.pem() + &policy.pem() + &issuing.pem(), String::new(), true),
+        (root.pem() + &issuing.pem(), policy.pem() + &untrusted, true),
+        (root.pem() + &issuing.pem(), policy.pem() + &renewed, false),
+        (root.pem() + &renewed + &issuing.pem(), policy.pem(), false),
+        (root.pem() + &issuing.pem(), policy.pem() + &renewed.repeat(14), true),
+    ];
+    for (index, (certificates, chain, expected)) in cases.into_iter().enumerate() {
+        let identity = identity.clone() + &chain;
+        assert_eq!(
+            is_revoked(&(certificates.clone() + &create_list(&root, 2)), &identity).await,
+            expected,
+            "case {index}"
+        );
+        assert!(!is_revoked(&(certificates + &create_list(&root, 8)), &identity).await, "control {index}");
+    }
+}
+
+#[tokio::test]
 async fn lists_of_both_keys_of_an_intermediate_outside_the_ca_file_apply() {
     let (root, old_key) = create_hierarchy();
     let new_key = create_authority(create_parameters("issuing", 3), Some(&root));
