@@ -20,7 +20,7 @@ These were compared on paper, and only the last was built.
 ## What stays
 
 - One group on one copy delays the release in all groups that have the cursor, also in those that exchange no credit with it.
-- A tail in the other rack sets no cursor ([why](../bugs/repair-cursor-blocks-catch-up.md)). The loss of it and its survivor is like that of both replicas.
+- The holder of the tail does not count as a replica, wherever it is ([why](../bugs/tail-leaves-other-rack-without-repair-cursor.md)). So the cursor also exists beside one dead node, until that returns or is replaced.
 - If retention has reached the cursor of a source, its log cannot prove that no earlier debit is missing. The repair reports the channel as incomplete, although
   `--accept-incomplete` then corrects everything. A proof needs the predecessor of each such credit, which is a second lookup.
 - A group that loses both replicas needs the whole history of its partners. The cursor keeps only what they still have at the recovery.

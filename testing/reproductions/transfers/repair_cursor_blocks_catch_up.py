@@ -1,4 +1,4 @@
-# Covered by: tail_in_the_other_rack_holds_no_trim_and_no_settlement
+# Expected failure: the cursor waits for the pairing, and that for space, until the operator deletes the cursor
 """After one node's outage, the cursor `credits-repair` and a returned replica without space wait for each other permanently.
 
 Steps, on 4 nodes with 4 groups and a retention size of 8 MB. The disks are tmpfs of 200 MiB, and 140 MiB on node 1:

@@ -98,7 +98,7 @@ impl Simulation {
     }
 
     /// Gives up the records that leaders keep for a repair, as the runbook says for a full disk.
-    fn delete_repair_cursors(&mut self) -> Result<(), Violation> {
+    pub fn delete_repair_cursors(&mut self) -> Result<(), Violation> {
         for group in self.list_groups_with_repair_cursor() {
             let request = DeleteCursorRequest {
                 group,

@@ -326,6 +326,8 @@ fn check_credits_of_trimmed_group_in_cut(config: SimulationConfig) -> TestResult
     for _ in 0..50 {
         assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
     }
+    // The cursor would hold the trim, since group 0 has exchanged credits while it relied on a tail.
+    simulation.delete_repair_cursors()?;
     assert_eq!(trim_group(&mut simulation, 0, None)?, None);
     simulation.run_for(60 * SECOND)?;
     let cut = simulation.start_fault(RACK_CUT);
@@ -375,6 +377,24 @@ fn credits_flow_while_a_dead_node_is_being_replaced() -> TestResult {
 }
 
 #[test]
+fn tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner() -> TestResult {
+    for is_source_on_tail in [true, false] {
+        let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
+        let other = find_group_outside(&simulation, 2, [NODE_A, 1]);
+        assert_eq!(execute_transfer(&mut simulation, other, 0)?, Ok(CreditState::Applied));
+        simulation.run_for(2 * SECOND)?;
+        fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;
+        let (source, destination) = if is_source_on_tail { (0, other) } else { (other, 0) };
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(trim_group(&mut simulation, other, None)?, Some(ErrorCode::HeldByCursor), "source {source}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: every tail sets credits-repair, because a tail can move into its survivor's rack later"]
 fn tail_in_the_other_rack_holds_no_trim_and_no_settlement() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
     let other = find_group_outside(&simulation, 2, [NODE_A, 1]);
@@ -514,11 +534,9 @@ fn repair_cursors_outlast_a_failover_and_end_once_every_group_is_paired() -> Tes
     let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
     let other = find_group_outside(&simulation, 4, [NODE_A, 1]);
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
-    let cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Rack(1) });
     simulation.run_for(2 * SECOND)?;
     execute_transfer(&mut simulation, 0, other)?.unwrap();
-    simulation.run_for(4 * SECOND)?;
-    simulation.end_fault(cut);
+    simulation.run_for(2 * SECOND)?;
     simulation.inject_fault(Fault::Stop { node_id: simulation.find_pair(other).unwrap()[0] }, SECOND);
     simulation.run_for(10 * SECOND)?;
     assert_eq!(simulation.list_groups_with_repair_cursor(), [other]);
@@ -544,15 +562,22 @@ fn trim_pending_debit(fault: Fault) -> Result<(Simulation, u32), Violation> {
 
 #[test]
 fn credit_whose_debit_is_trimmed_stays_pending_while_its_outcome_relies_on_a_tail() -> TestResult {
-    // Beside a dead node the tail is in the other rack.
-    for (fault, expected_count) in [(RACK_CUT, 1), (Fault::Kill { node_id: 1 }, 0)] {
+    for fault in [RACK_CUT, Fault::Kill { node_id: 1 }] {
         let (mut simulation, _) = trim_pending_debit(fault)?;
         let pending_count: u64 =
             simulation.list_transfer_statuses()?.iter().map(|status| status.pending_credit_count).sum();
-        assert_eq!((simulation.count_credits_in_transit(), pending_count), (0, expected_count));
+        assert_eq!((simulation.count_credits_in_transit(), pending_count), (0, 1));
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: a channel settles only in order, so beside a dead node its later credits stay pending too"]
+fn trimmed_debit_delays_no_later_credit_beside_a_dead_node() -> TestResult {
+    let (mut simulation, source) = trim_pending_debit(Fault::Kill { node_id: 1 })?;
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+    simulation.finish()
 }
 
 #[test]

@@ -37,8 +37,6 @@ pub(crate) struct LedgerLeader {
     sender: CreditSender,
     /// The start of this state, if an earlier leader may have settled credits.
     inherited_at: Option<MonotonicTime>,
-    /// The entries up to this index have had a second copy in a tail in the other rack.
-    remote_tail_index: LogIndex,
     inbox: Inbox,
     /// In ascending order of index.
     acknowledgements: VecDeque<PendingAcknowledgement>,
@@ -81,7 +79,6 @@ impl Group {
             handle,
             sender: CreditSender::new(&leader.state, generation),
             inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
-            remote_tail_index: LogIndex(0),
             inbox: Inbox::default(),
             acknowledgements: VecDeque::new(),
             receiver: CreditReceiver::new(&leader.state, generation, term),

@@ -27,7 +27,7 @@ impl Group {
         holders.iter().copied().find(|holder| holder.replica_id.node_id != peer_node_id)
     }
 
-    pub(in crate::group) fn has_remote_holder(&self, context: &ShardContext) -> bool {
+    fn has_remote_holder(&self, context: &ShardContext) -> bool {
         self.replica.get_holder().is_some_and(|holder| context.holder_candidates.is_remote(holder))
     }
 
