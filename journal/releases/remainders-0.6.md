@@ -9,6 +9,8 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
   fits only with them would get a retryable, unlogged error instead of `OVERDRAFT`. Expiring them at once is unsound, since a capture may still be repeated. This needs a change of the state's format.
 - `queued_backfill_loses_entries_to_compaction` and `leader_restart_compacts_entries_for_backfill` are outages that the holder in the other rack has caused. It stays, because the old bug
   reversed credits. The delay of the compaction ends 2 s after a holder fails, and is only in memory. It should last while a solo leader with transfers has the entries after its peer's index.
+- `repair_cursor_blocks_catch_up` and `trim_of_pending_debit_fills_outbox` are outages that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
+  [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. It would be sound if a holder in the other rack kept its tail until the pairing.
 - `restore_until_omits_payments_after_unnoticed_correction`: the logged steps must sum to within 1 s of zero, which downtime or small steps prevent.
 
 ## Open bugs without a test
@@ -48,11 +50,12 @@ All but the last are from reading the code.
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 
 These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, which expects the exit status 1; the two tests that replace `cluster_of_format_version_5_gets_no_cursor_version`;
-and the Python tests of dropped replies in e7c824aa.
+`check_credits_of_trimmed_group_in_cut`, which now deletes `credits-repair` before its trim; and the Python tests of dropped replies in e7c824aa.
 
 ## Checks that did not run
 
-- No tester has tried the commits after fe44623a.
+- No tester has tried the commits after fe44623a. `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
+  `client_with_metadata_from_before_the_finalization_uses_cursor_versions` did not run on the code before their fixes.
 - The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
   `tail-corruption`, `tail-memory-reverts`, `tail-rebuild-rejoin` and `tail-snapshot` did not run after the changes to the deletion of tails.
 - The new and the moved mutations ran only with `--dry-run`. No stored cluster of format version 6 exists yet.
@@ -61,6 +64,7 @@ and the Python tests of dropped replies in e7c824aa.
 
 ## Seeds and leads
 
+- `segment_spans_weeks` takes much longer, probably because each of its steps of the monotonic clock counts as a pause, after which a node refuses keyed appends for 2 s.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - A partial capture with `new_hold` on a closed account shows no rejected remainder in `History`.
