@@ -3,7 +3,7 @@
 
 Steps, on 2 nodes with TLS and default settings:
 1. A root has issued a policy CA, which has issued an issuing CA. The CA file has the root and the issuing CA.
-   --control omits the issuing CA. The client sends both intermediates in its chain.
+   --control omits the issuing CA. The client sends both intermediates in its chain, and with --omit-policy-ca only the issuing CA.
 2. Append with that client.
 3. The root revokes the only certificate of the policy CA. Append the root's list to the CA file, and wait 5 s.
 4. Append again.
@@ -11,6 +11,7 @@ Steps, on 2 nodes with TLS and default settings:
 Expected: the second append is rejected. Duration: about 15 s.
 """
 
+import sys
 import time
 
 from api_support import TlsCluster
@@ -35,7 +36,9 @@ with TlsCluster() as cluster:
     policy_authority = ChainedAuthority(cluster.directory / "policy", "Policy", root)
     issuing_authority = ChainedAuthority(cluster.directory / "issuing", "Issuing", policy_authority)
     certificate_path, key_path = issuing_authority.issue_certificate("payments", "client")
-    certificate_path.write_text(certificate_path.read_text() + read_certificates(issuing_authority, policy_authority))
+    is_policy_omitted = "--omit-policy-ca" in sys.argv and not IS_CONTROL
+    chain = [issuing_authority, *([] if is_policy_omitted else [policy_authority])]
+    certificate_path.write_text(certificate_path.read_text() + read_certificates(*chain))
     ca_text = ca_path.read_text() + read_certificates(root, *([] if IS_CONTROL else [issuing_authority]))
     replace_file(ca_path, ca_text)
     time.sleep(3)
