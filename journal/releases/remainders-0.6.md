@@ -64,7 +64,8 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 
 ## Seeds and leads
 
-- `segment_spans_weeks` takes much longer, probably because each of its steps of the monotonic clock counts as a pause, after which a node refuses keyed appends for 2 s.
+- `segment_spans_weeks` failed in its one run at ef04844a, in which no record was trimmed, and is marked as an expected failure. Its advances of the clocks probably count as steps, and so not
+  as age. Whether real pauses do that too is not known. It also took 12 minutes, probably because a node refuses keyed appends for 2 s after each advance.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - A partial capture with `new_hold` on a closed account shows no rejected remainder in `History`.
