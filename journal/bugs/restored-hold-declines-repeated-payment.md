@@ -1,8 +1,8 @@
-# A restored hold declines the repeat of a payment (open)
+# A restored hold declined the repeat of a payment
 
-- **Found by** a model tester of the fixes of time, with `restored_hold_declines_repeated_payment.py`.
+- **Found by** a model tester of the fixes of time, with `restored_hold_declines_repeated_payment.py`. No release had the bug.
 - **Symptom.** A hold expired after the snapshot, and a payment spent its amount. The repeat after the restore got a final `OVERDRAFT`.
 - **Cause.** A restored hold [keeps its remaining time](restore-declines-repeat-of-acknowledged-capture.md), and its expiry is no call that an application repeats.
-- **Options, none implemented.** With the original deadlines, every acknowledged capture is lost once the outage exceeds its hold's timeout, which is more common. Refusing overdrafts as retryable would stop all declines of the group for the longest timeout. The fix is to let a debit that would overdraw expire its account's overdue restored holds, which needs an index of holds by account.
-- **Until then.** The procedure has the application void such a hold in its order, as the script's control does.
-- **Test.** The reproduction, as an expected failure.
+- **Fix.** A debit that fits only with such holds expires the earliest of them, and so does a new hold with the ID of one. See [overdue-holds.md](../ledger/overdue-holds.md).
+- **Cost.** One retry for such a request. After a restore, declines wait until the group has logged the new deadlines. The state has about 40 bytes and the ID for each overdue hold.
+- **Tests.** `repeated_payment_expires_only_the_earliest_overdue_holds_that_it_needs`, `successor_expires_more_overdue_holds_than_fit_into_one_entry`.

@@ -4,9 +4,6 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 
 ## Open bugs whose fix is designed
 
-- `restored_hold_declines_repeated_payment` is a regression of b561ea11, which stays because the old bug lost every repeated capture. No code was tried. No single expiry time serves
-  both a repeated capture and a repeated payment that has spent the expired amount. So `Open` would mark the holds whose original deadline has passed, indexed by payer. A payment that
-  fits only with them would get a retryable, unlogged error instead of `OVERDRAFT`. Expiring them at once is unsound, since a capture may still be repeated. This needs a change of the state's format.
 - `queued_backfill_loses_entries_to_compaction` and `leader_restart_compacts_entries_for_backfill` are outages that the holder in the other rack has caused. It stays, because the old bug
   reversed credits. The delay of the compaction ends 2 s after a holder fails, and is only in memory. It should last while a solo leader with transfers has the entries after its peer's index.
 - `repair_cursor_blocks_catch_up` and `trim_of_pending_debit_fills_outbox` are outages that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
@@ -26,7 +23,7 @@ All but the last are from reading the code.
   and during one of up to 2.5 s.
 - A successor that restarts, and then leads without a clock reading of the former leader, counts the difference of their times as age. Saving the lowest estimate of a peer would fix that.
   One that receives the last time mark late extends holds by that delay.
-- A restore accepts a target at format version 5, on which the outage ages holds. `verify` offers snapshots that need `--allow-lost-keys` without saying so.
+- `verify` offers snapshots that need `--allow-lost-keys` without saying so.
 - A restarted leader may forget a silent former holder whose epochs it has compacted. Entries after a corrupt block of a tail go only to the archive.
 - `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.

@@ -10,9 +10,9 @@ use crate::command::put_headers;
 use crate::conditions::{BalanceUpdate, BalanceUpdates, KeyState, KeyStates, evaluate_append};
 use crate::request_result::encode_balances;
 use crate::{
-    AppliedState, CommandEncoder, CommandHeader, Fingerprint, IndexKey, IndexQuery, IndexValue, KeyBinding,
-    LeaderState, LogView, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerLimits, ProducerTag, RecordRef, Refusal, RequestId,
-    RequestResult, ResultRef, Transaction, TransactionCounts, Transfer,
+    AppliedState, CommandEncoder, CommandHeader, Fingerprint, HoldConflict, IndexKey, IndexQuery, IndexValue,
+    KeyBinding, LeaderState, LogView, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerLimits, ProducerTag, RecordRef, Refusal,
+    RequestId, RequestResult, ResultRef, Transaction, TransactionCounts, Transfer,
 };
 
 /// A validated append.
@@ -185,6 +185,26 @@ impl<'a> Append<'a> {
     #[inline]
     pub fn evaluate(&self, first_offset: u64, inputs: AppendInputs<'_>) -> Evaluation {
         Evaluation(evaluate_append(self.request, first_offset, inputs.keys))
+    }
+
+    /// Returns the cause of the request's refusal if the expiry of holds can remove it. The transaction of `transfer` is
+    /// discarded.
+    pub fn find_hold_conflict(
+        &self,
+        evaluation: &Evaluation,
+        transfer: Option<(&Transfer<'a>, Transaction<'_>)>,
+    ) -> Option<HoldConflict<'a>> {
+        match &evaluation.0 {
+            &Err(Refusal::Overdraft { index, balance, delta, minimum }) => {
+                Some(HoldConflict::from_overdraft(&self.request.records[index as usize].key, balance, delta, minimum))
+            }
+            Err(_) => None,
+            Ok(updates) => {
+                let (transfer, mut transaction) = transfer?;
+                transaction.skip_request_records(&self.request.records, updates.iter().map(|update| update.balance));
+                transfer.find_hold_conflict(transaction)
+            }
+        }
     }
 
     /// Returns the refusal of a request that has no command: one that cannot be repeated, or one under an idempotency

@@ -19,6 +19,8 @@ pub struct ClockReading {
     pub age_error_ms: u64,
     /// Whether `time_ms` is or continues a confirmed time, so that another node can compare its clock with it.
     pub has_confirmed_origin: bool,
+    /// Whether the step is the outage before a restore.
+    pub follows_restore: bool,
 }
 
 impl ClockReading {
@@ -26,15 +28,18 @@ impl ClockReading {
         put_varint(output, self.time_ms);
         put_signed_varint(output, self.step_ms);
         put_varint(output, self.age_error_ms);
-        output.push(self.has_confirmed_origin.into());
+        output.push(u8::from(self.has_confirmed_origin) | u8::from(self.follows_restore) << 1);
     }
 
     pub(crate) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+        let (time_ms, step_ms) = (decoder.read_varint()?, decoder.read_signed_varint()?);
+        let (age_error_ms, flags) = (decoder.read_varint()?, decoder.read_u8()?);
         Ok(Self {
-            time_ms: decoder.read_varint()?,
-            step_ms: decoder.read_signed_varint()?,
-            age_error_ms: decoder.read_varint()?,
-            has_confirmed_origin: decoder.read_u8()? != 0,
+            time_ms,
+            step_ms,
+            age_error_ms,
+            has_confirmed_origin: flags & 1 != 0,
+            follows_restore: flags & 2 != 0,
         })
     }
 }

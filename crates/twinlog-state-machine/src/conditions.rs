@@ -10,7 +10,7 @@ use crate::{LoggedChange, Refusal};
 pub(crate) struct KeyState {
     pub offset: u64,
     /// `None` if the record has another kind of value.
-    balance: Option<i64>,
+    pub balance: Option<i64>,
 }
 
 impl KeyState {

@@ -30,7 +30,7 @@ mod time_marks;
 
 pub use amount_check::AmountCheck;
 pub use append::{Append, AppendInputs, Evaluation, SequenceConflict};
-pub use applied_state::{AppliedState, LedgerState, OutboxCredit, TrimPoint};
+pub use applied_state::{AppliedState, HoldConflict, HoldLocation, LedgerState, OutboxCredit, TrimPoint};
 pub use clock_reading::ClockReading;
 pub use command::{
     Command, CommandEncoder, CommandHeader, CreditOrigin, LoggedChange, ProducerId, ProducerIds, ProducerTag,

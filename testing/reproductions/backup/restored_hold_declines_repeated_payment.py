@@ -1,4 +1,4 @@
-# Expected failure: no index finds the holds of an account, so a debit cannot expire an overdue restored hold.
+# Covered by: repeated_payment_expires_only_the_earliest_overdue_holds_that_it_needs
 """After a restore, a hold that had expired blocks the repeat of an acknowledged payment, which is declined as final.
 
 Steps, with default settings:

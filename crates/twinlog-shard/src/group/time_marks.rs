@@ -144,6 +144,7 @@ impl Group {
             step_ms: time.step_ms,
             age_error_ms: context.clock.get_age_error_ms(),
             has_confirmed_origin: context.clock.has_confirmed_origin(),
+            follows_restore: self.is_locked_for_restore(),
         });
         let timestamp_ms = select_timestamp_ms(context, time).max(previous_timestamp_ms + 1);
         let confirmed_unix_ms = context.clock.get_confirmed_unix_ms(context.now);

@@ -76,7 +76,13 @@ mod tests {
     #[test]
     fn restarted_node_counts_no_tolerated_offset_as_elapsed_time() {
         let (mut state, time_ms) = (AppliedState::default(), 1_800_000_000_000);
-        let clock_reading = Some(ClockReading { time_ms, step_ms: 0, age_error_ms: 1500, has_confirmed_origin: true });
+        let clock_reading = Some(ClockReading {
+            time_ms,
+            step_ms: 0,
+            age_error_ms: 1500,
+            has_confirmed_origin: true,
+            follows_restore: false,
+        });
         let mark =
             TimeMarkCommand { timestamp_ms: time_ms, elapsed_ms: 0, confirmed_unix_ms: Some(time_ms), clock_reading };
         state.apply(LogIndex(1), &Command::TimeMark(mark));

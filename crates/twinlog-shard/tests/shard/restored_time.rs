@@ -63,6 +63,71 @@ fn restored_hold_keeps_its_remaining_time() {
     }
 }
 
+/// Returns a restored pair in which alice has 0, and holds of 20 with the IDs and timeouts in seconds of `holds`.
+fn restore_holds(holds: &[(&'static str, u64)]) -> ShardPair {
+    let mut source = start_pair(0);
+    source.start_call(LEADER, AppendRequest::new([NewRecord::add_to_balance("alice", 20 * holds.len() as i64, None)]));
+    for &(id, timeout_s) in holds {
+        let request =
+            AppendRequest::new_hold(Payer::new("alice"), NewHold::new(id, 20, Duration::from_secs(timeout_s)));
+        let call_id = source.start_call(LEADER, request.with_idempotency_key(id));
+        source.get_append_reply(call_id);
+    }
+    restore_after_outage(&mut source)
+}
+
+/// Repeats `request` for up to a second while it fails with a retryable error, as a client does.
+fn append_with_retries(pair: &mut ShardPair, key: &'static str, request: AppendRequest) -> Result<(), api::ErrorCode> {
+    for _ in 0..20 {
+        let call_id = pair.start_call(LEADER, request.clone().with_idempotency_key(key));
+        match pair.find_reply(call_id) {
+            Some(Reply::Error(error)) if error.code() == api::ErrorCode::Overloaded => assert!(!error.logged),
+            Some(Reply::Error(error)) => return Err(error.code()),
+            _ => return Ok(()).inspect(|()| assert!(!pair.get_append_reply(call_id).deduplicated)),
+        }
+        pair.run_for(Duration::from_millis(50));
+    }
+    Err(api::ErrorCode::Overloaded)
+}
+
+#[test]
+fn repeated_payment_expires_only_the_earliest_overdue_holds_that_it_needs() {
+    use api::ErrorCode::{HoldExists, HoldNotOpen, Overdraft};
+    let create_debit = |payer, amount| AppendRequest::new_transfer(Payer::new(payer), [Credit::new("shop", amount)]);
+    let create_capture = |id| AppendRequest::new_capture(0, id, [Credit::new("shop", 20)]);
+    let create_hold = |id| AppendRequest::new_hold(Payer::new_external("bob"), NewHold::new(id, 1, WINDOW));
+    let current = ("current", OUTAGE_MS / 1000 + 3600);
+    let mut target =
+        restore_holds(&[("fourth", 400), ("second", 200), current, ("first", 100), ("third", 300), ("last", 500)]);
+    for (key, request, expected) in [
+        ("spends-first", create_debit("alice", 15), Ok(())),
+        ("needs-current", create_debit("alice", 86), Err(Overdraft)),
+        ("other-payer", create_debit("bob", 1), Err(Overdraft)),
+        ("captures-first", create_capture("first"), Err(HoldNotOpen)),
+        ("captures-second", create_capture("second"), Ok(())),
+        ("spends-third", AppendRequest::new([NewRecord::add_to_balance("alice", -25, Some(0))]), Ok(())),
+        ("captures-fourth", create_capture("fourth"), Ok(())),
+        ("reuses-last", create_hold("last"), Ok(())),
+        ("reuses-current", create_hold("current"), Err(HoldExists)),
+        ("spends-last", create_debit("alice", 20), Ok(())),
+        ("overdraws", create_debit("alice", 1), Err(Overdraft)),
+        ("captures-current", create_capture("current"), Ok(())),
+    ] {
+        assert_eq!(append_with_retries(&mut target, key, request), expected, "the request is {key}");
+    }
+}
+
+#[test]
+fn successor_expires_more_overdue_holds_than_fit_into_one_entry() {
+    let ids = Vec::from_iter((0..100).map(|number| (&*format!("hold-{number}").leak(), 100)));
+    let mut target = restore_holds(&ids);
+    target.run_for(Duration::from_secs(1));
+    target.fail_over_to(FOLLOWER);
+    let payment = AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("shop", 2000)]);
+    let call_ids = [(); 5].map(|()| target.start_call(FOLLOWER, payment.clone().with_idempotency_key("payment")));
+    assert_eq!(target.get_append_reply(call_ids[4]).payer_balance, Some(0));
+}
+
 #[test]
 fn restored_idempotency_key_keeps_the_rest_of_its_window() {
     let mut source = start_pair(0);

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use twinlog_consensus::{LogIndex, prefetch_address, prefetch_value};
 use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_varint};
 
+use super::overdue_holds::{HoldConflict, HoldLocation, OverdueHolds};
 use crate::clock_reading::DeadlineShifts;
 use crate::system_record::read_outbox_prefix;
 use crate::{ChannelPosition, ClockReading, CommandHeader, CreditRef, Record, RecordAttributes, Records, SystemRecord};
@@ -91,6 +92,8 @@ pub struct LedgerState {
     hold_clock: HoldClock,
     /// Empty while there is no open hold.
     deadline_shifts: DeadlineShifts,
+    /// Set only after a restore, and never empty.
+    overdue_holds: Option<Box<OverdueHolds>>,
     /// Without rejected credits.
     open_hold_count: u64,
     rejected_ranges: Vec<RejectedRange>,
@@ -105,6 +108,7 @@ impl LedgerState {
             timer_queues: Vec::new(),
             hold_clock: HoldClock { time_ms: 0, timestamp_ms: 0, step_offset: 0 },
             deadline_shifts: DeadlineShifts::new(),
+            overdue_holds: None,
             open_hold_count: 0,
             rejected_ranges: Vec::new(),
             trim_logical_time: 0,
@@ -173,13 +177,38 @@ impl LedgerState {
     }
 
     /// Moves the deadlines in the records below `end_offset` by the step of `reading`, and makes their timers due.
-    pub(super) fn apply_clock_step(&mut self, end_offset: u64, ClockReading { time_ms, step_ms, .. }: ClockReading) {
+    pub(super) fn apply_clock_step(&mut self, end_offset: u64, reading: ClockReading) {
+        let ClockReading { time_ms, step_ms, follows_restore, .. } = reading;
+        if follows_restore && step_ms > 0 && self.open_hold_count > 0 {
+            let last_timers = self.timer_queues.iter().map(|queue| (queue.delay_ms, queue.numbers.end - 1)).collect();
+            self.overdue_holds.get_or_insert_default().start_restore(end_offset, time_ms, last_timers);
+        }
+        self.update_overdue_holds(|index| index.add_step(step_ms));
         if step_ms != 0 && self.open_hold_count > 0 {
             self.deadline_shifts.add_step(end_offset, step_ms);
         }
         if step_ms != 0 && !self.timer_queues.is_empty() {
             self.hold_clock = HoldClock { time_ms, step_offset: end_offset, ..self.hold_clock };
         }
+    }
+
+    /// Returns whether a restored hold may be open after its original deadline.
+    #[inline]
+    pub fn has_overdue_holds(&self) -> bool {
+        self.overdue_holds.is_some()
+    }
+
+    /// Returns the restored holds that must expire to end `conflict`, as far as they are known yet. Returns `None` if
+    /// the refusal is final.
+    pub fn select_overdue_holds(&self, conflict: HoldConflict<'_>) -> Option<Vec<HoldLocation>> {
+        self.overdue_holds.as_ref()?.select_holds(conflict)
+    }
+
+    fn update_overdue_holds(&mut self, update: impl FnOnce(&mut OverdueHolds)) {
+        self.overdue_holds.take_if(|index| {
+            update(index);
+            index.is_empty()
+        });
     }
 
     /// Returns the offset below which timers must be started again at `hold_time_ms`.
@@ -208,8 +237,9 @@ impl LedgerState {
 
     /// Applies the system records of the append at `index`.
     pub(super) fn apply_records(&mut self, index: LogIndex, header: &CommandHeader<'_>, records: Records<'_>) {
-        let mut settled_sequences = Vec::new();
+        let (mut settled_sequences, mut ended_timers) = (Vec::new(), Vec::new());
         for (offset, record) in records.filter(|(_, record)| record.is_system) {
+            let previous_offset = record.change.and_then(|change| change.previous_offset).unwrap_or(0);
             match SystemRecord::parse(record.key, record.value, record.is_tombstone) {
                 Ok(SystemRecord::Outbox { destination_group, generation, term, .. }) => {
                     let mut value = Decoder::new(record.value);
@@ -232,14 +262,18 @@ impl LedgerState {
                     self.add_rejected_credit(offset, header.timestamp_ms);
                 }
                 Ok(SystemRecord::ClosedHold { hold, .. }) if hold.deadline_ms == 0 => {
-                    self.remove_rejected_credit(record.change.and_then(|change| change.previous_offset).unwrap_or(0));
+                    self.remove_rejected_credit(previous_offset);
                 }
+                Ok(SystemRecord::Hold { .. }) if record.change.is_none() => self.open_hold_count += 1,
                 // With a previous record, it only changes the deadline.
-                Ok(SystemRecord::Hold { .. }) => self.open_hold_count += u64::from(record.change.is_none()),
+                Ok(SystemRecord::Hold { id, hold }) => {
+                    self.update_overdue_holds(|index| index.replace_hold(previous_offset, offset, id, hold));
+                }
                 Ok(SystemRecord::ClosedHold { .. }) => {
+                    self.update_overdue_holds(|index| index.remove_hold(previous_offset));
                     self.open_hold_count = self.open_hold_count.saturating_sub(1);
                     if self.open_hold_count == 0 {
-                        self.deadline_shifts = DeadlineShifts::new();
+                        (self.deadline_shifts, self.overdue_holds) = (DeadlineShifts::new(), None);
                     }
                 }
                 Ok(SystemRecord::Timer { delay_ms, number, timer }) => {
@@ -247,12 +281,19 @@ impl LedgerState {
                     if let Some(time_ms) = timer.map(|timer| timer.due_ms.saturating_sub(delay_ms)) {
                         let step_offset = self.get_clock_step_offset(time_ms).min(offset);
                         self.hold_clock = HoldClock { time_ms, timestamp_ms: header.timestamp_ms, step_offset };
-                    } else if self.timer_queues.is_empty() {
-                        self.hold_clock = HoldClock::default();
+                    } else {
+                        ended_timers.extend(self.has_overdue_holds().then_some((delay_ms, number)));
+                        if self.timer_queues.is_empty() {
+                            self.hold_clock = HoldClock::default();
+                        }
                     }
                 }
                 _ => {}
             }
+        }
+        // The tombstone of a timer precedes the new record of its hold, which the index must still get.
+        for (delay_ms, number) in ended_timers {
+            self.update_overdue_holds(|index| index.remove_timer(delay_ms, number));
         }
         if !settled_sequences.is_empty() {
             self.remove_settled_credits(settled_sequences);
@@ -337,6 +378,7 @@ impl LedgerState {
         }
         if format_version >= StoredVersion::V6 {
             self.deadline_shifts.encode(output);
+            self.overdue_holds.iter().for_each(|index| index.encode(output));
         }
     }
 
@@ -384,6 +426,9 @@ impl LedgerState {
         }
         if format_version >= StoredVersion::V6 {
             state.deadline_shifts = DeadlineShifts::decode(decoder)?;
+            if !decoder.remaining.is_empty() {
+                state.overdue_holds = Some(OverdueHolds::decode(decoder)?.into());
+            }
         }
         Ok(state)
     }

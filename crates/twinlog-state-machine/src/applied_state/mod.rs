@@ -3,6 +3,7 @@
 
 mod encoding;
 mod ledger;
+mod overdue_holds;
 mod restore;
 
 use std::collections::BTreeSet;
@@ -13,6 +14,7 @@ use twinlog_proto::v1::RecoveryMark;
 
 pub(crate) use self::ledger::TimerQueue;
 pub use self::ledger::{LedgerState, OutboxCredit};
+pub use self::overdue_holds::{HoldConflict, HoldLocation};
 use self::restore::Restore;
 pub(crate) use self::restore::advance_restore_position;
 use crate::{Command, CommandHeader, Cursors, Producer, ProducerId, RequestResult, TimeMarks, get_command};

@@ -7,10 +7,12 @@ use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use super::rows::Rows;
 use super::transaction::Transaction;
 use crate::applied_state::TimerQueue;
-use crate::{HoldRef, LedgerState, RowKey, SystemRecord, TimerRef};
+use crate::{HoldLocation, HoldRef, LedgerState, RowKey, SystemRecord, TimerRef};
 
 /// A timer takes up to three records: its tombstone, that of its hold, and the balance.
 const MAX_BATCH_TIMER_COUNT: u64 = MAX_APPEND_RECORDS as u64 / 4;
+/// Each takes up to four records, which the timers leave free.
+const MAX_BATCH_RESTORED_HOLD_COUNT: usize = MAX_APPEND_RECORDS / 32;
 /// The delay of the next attempt to read a hold that corruption has destroyed.
 const UNREADABLE_HOLD_DELAY_MS: u64 = 1 << 16;
 /// The delay of the next attempt to read a record that another replica may restore.
@@ -44,6 +46,8 @@ pub struct HoldExpiry {
     step_offset: u64,
     /// A hold that a request has found open after its deadline. Corruption may have destroyed its timer.
     overdue_hold_id: Option<Box<[u8]>>,
+    /// Restored holds that are past their original deadlines, and whose expiry a request waits for.
+    restored_holds: Vec<HoldLocation>,
 }
 
 impl HoldExpiry {
@@ -55,12 +59,23 @@ impl HoldExpiry {
     pub fn is_due(&self, ledger: &LedgerState, hold_time_ms: u64) -> bool {
         let has_stepped = ledger.get_clock_step_offset(hold_time_ms) != self.step_offset;
         let is_queue_due = |queue| has_stepped || self.get_hint(queue).min_due_ms <= hold_time_ms;
-        self.overdue_hold_id.is_some() || ledger.get_timer_queues().iter().any(is_queue_due)
+        self.overdue_hold_id.is_some()
+            || !self.restored_holds.is_empty()
+            || ledger.get_timer_queues().iter().any(is_queue_due)
     }
 
     /// Makes the next batch give the hold `hold_id` a new timer, if it is still open.
     pub fn report_overdue_hold(&mut self, hold_id: &[u8]) {
         self.overdue_hold_id = Some(hold_id.into());
+    }
+
+    /// Makes the next batch expire `holds`, as far as they fit. The retry of their request names the others again.
+    pub fn request_expiry(&mut self, holds: Vec<HoldLocation>) {
+        for hold in holds {
+            if self.restored_holds.len() < MAX_BATCH_RESTORED_HOLD_COUNT && !self.restored_holds.contains(&hold) {
+                self.restored_holds.push(hold);
+            }
+        }
     }
 
     /// Selects timers that may be due at `hold_time_ms`.
@@ -83,6 +98,10 @@ impl HoldExpiry {
     /// Visits the keys that the batch needs, as far as `rows` show them.
     pub fn visit_keys(&self, rows: &Rows, mut visit: impl FnMut(RowKey)) {
         self.overdue_hold_id.iter().for_each(|hold_id| visit(RowKey::for_hold(hold_id)));
+        for HoldLocation { id, .. } in &self.restored_holds {
+            visit(RowKey::for_hold(id));
+            rows.find_hold(id).into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
+        }
         for TimerQueue { delay_ms, numbers } in &self.batch {
             for number in numbers.clone() {
                 visit(RowKey::for_timer(*delay_ms, number));
@@ -118,6 +137,7 @@ impl HoldExpiry {
             has_more |= hint.min_due_ms == 0;
             self.hints.insert(delay_ms, hint);
         }
+        self.restored_holds.drain(..).for_each(|location| expire_restored_hold(transaction, location));
         if let Some(hold_id) = self.overdue_hold_id.take()
             && let Some((hold_offset, _)) = transaction.rows.find_hold(&hold_id)
         {
@@ -175,6 +195,20 @@ impl HoldExpiry {
             }
             None => {}
         }
+    }
+}
+
+/// Moves the deadline of a hold to the present and expires it, unless the hold has changed since its selection.
+fn expire_restored_hold(transaction: &mut Transaction<'_>, HoldLocation { id, offset }: HoldLocation) {
+    let rows = transaction.rows;
+    if let Some((_, hold)) = rows.find_hold(&id).filter(|row| row.0 == offset)
+        && !transaction.has_closed_hold(offset)
+        && !rows.awaits_repair(&RowKey::for_balance(hold.credit.key))
+    {
+        let hold = HoldRef { deadline_ms: transaction.hold_time_ms.max(1), ..hold };
+        let offset = transaction.replace_hold(&id, offset, hold);
+        transaction.close_hold(&id, (offset, hold), 0);
+        transaction.counts.expired_holds += 1;
     }
 }
 

@@ -148,6 +148,10 @@ impl<'a> Transaction<'a> {
         self.key_states[self.find_balance(key)].is_some()
     }
 
+    pub(super) fn get_balance(&self, key: &[u8]) -> Option<i64> {
+        self.key_states[self.find_balance(key)].map_or(Some(0), |state| state.balance)
+    }
+
     /// Logs `record` with the result of `change` as its value, and returns that.
     pub(super) fn change_balance(&mut self, record: RecordRef<'_>, change: api::BalanceChange) -> Result<i64, Refusal> {
         let position = self.find_balance(record.key);

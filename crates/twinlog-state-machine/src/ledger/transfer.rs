@@ -8,7 +8,7 @@ use twinlog_proto::v1::{self as api, CreditState, transfer::Funding};
 use super::delivery::get_credit_state;
 use super::rows::Rows;
 use super::transaction::Transaction;
-use crate::{CreditOrigin, CreditRef, LedgerState, RecordRef, Refusal, RowKey, SystemRecord};
+use crate::{CreditOrigin, CreditRef, HoldConflict, LedgerState, RecordRef, Refusal, RowKey, SystemRecord};
 
 /// A validated transfer out of `group`.
 pub struct Transfer<'a> {
@@ -159,6 +159,17 @@ impl<'a> Transfer<'a> {
             outcome.credits.push((origin.sequence, state));
         }
         Ok(outcome)
+    }
+
+    /// Evaluates the transfer, and returns the cause of its refusal if the expiry of holds can remove that.
+    pub(crate) fn find_hold_conflict(&self, mut transaction: Transaction<'_>) -> Option<HoldConflict<'a>> {
+        match (self.evaluate(&mut transaction).err()?, &self.request.funding) {
+            (Refusal::HoldExists, _) => Some(HoldConflict::HoldId(&self.request.new_hold.as_ref()?.id)),
+            (Refusal::PayerOverdraft { minimum }, Some(Funding::Payer(api::Payer { key, .. }))) => {
+                Some(HoldConflict::from_overdraft(key, transaction.get_balance(key)?, -self.compute_debit(), minimum))
+            }
+            _ => None,
+        }
     }
 
     /// Moves the outcome of the transfer from the `balances` of a restored reply to its own fields.

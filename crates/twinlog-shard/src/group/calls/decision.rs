@@ -116,6 +116,9 @@ impl Group {
         } else {
             append.evaluate(first_offset, inputs)
         };
+        if self.get_leader_state().get_ledger().has_overdue_holds() {
+            self.check_overdue_holds(context, &append, &evaluation, transfer.as_ref()).map_err(EarlyExit::Refuse)?;
+        }
         if let Some(error) = append.get_unlogged_refusal(&evaluation) {
             return Err(self.answer_with_error(context, error));
         }

@@ -2,6 +2,9 @@
 
 use std::task::Poll;
 
+use twinlog_proto::v1 as api;
+use twinlog_state_machine::{Append, CommandHeader, Evaluation, Rows, Transaction, Transfer};
+
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -44,6 +47,35 @@ impl Group {
                 self.record_timer_entry();
             }
         }
+    }
+
+    /// Fails with a retryable error if restored holds that are past their original deadlines may be the only cause of
+    /// the refusal of `append`, and starts their expiry.
+    #[cold]
+    pub(in crate::group) fn check_overdue_holds<'a>(
+        &mut self,
+        context: &mut ShardContext,
+        append: &Append<'a>,
+        evaluation: &Evaluation,
+        transfer: Option<&(Transfer<'a>, Box<Rows>)>,
+    ) -> Result<(), api::Error> {
+        let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return Ok(()) };
+        let header = CommandHeader::new(context.get_format_version(), state.get_last_timestamp_ms());
+        let transfer = transfer.map(|(transfer, rows)| (transfer, Transaction::new(self.id.0, state, rows, header)));
+        let conflict = append.find_hold_conflict(evaluation, transfer);
+        let Some(holds) = conflict.and_then(|conflict| state.get_ledger().select_overdue_holds(conflict)) else {
+            return Ok(());
+        };
+        if let Some(ledger) = &mut self.ledger {
+            ledger.expiry.request_expiry(holds);
+            ledger.is_expiry_due = true;
+        }
+        self.mark_ready(context);
+        let message = format!(
+            "group {} first expires the restored holds that block this request and are past their original deadlines",
+            self.id
+        );
+        Err(api::Error::not_applied(api::ErrorCode::Overloaded, message).with_header(self.create_header(context)))
     }
 
     pub(in crate::group) fn report_overdue_hold(&mut self, hold_id: &[u8]) {

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
+use futures::{StreamExt, TryStreamExt, stream};
 use twinlog_backup::{
     RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
 };
@@ -18,6 +19,8 @@ use crate::output::{print_json, print_line};
 use crate::time_arguments::parse_snapshot_time_ms;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONCURRENT_GROUP_COUNT: usize = 256;
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Fill a new, empty cluster from a backup, or continue an interrupted restore
@@ -95,7 +98,32 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     repair_result.context(
         "the groups are restored, but the trial balance can be wrong until this command or `twinlog credits repair` succeeds",
-    )
+    )?;
+    let groups = stream::iter(0..summary.group_count as u32).map(Ok);
+    let deadline = Instant::now() + timeout;
+    groups
+        .try_for_each_concurrent(CONCURRENT_GROUP_COUNT, |group| wait_for_pending_credits(&client, group, deadline))
+        .await
+        .context("the groups are restored. Repeat no payment until `twinlog credits pending` lists no restored credit")
+}
+
+/// Waits until the credits that `group` has debited so far have arrived. The repeat of a payment can depend on them.
+async fn wait_for_pending_credits(client: &Client, group: u32, deadline: Instant) -> anyhow::Result<()> {
+    let mut end_offset = None;
+    loop {
+        let error = match client.list_pending_credits(group).await {
+            Ok(list) => {
+                let end_offset = *end_offset.get_or_insert(list.end_offset);
+                let Some(record) = list.records.iter().find(|record| record.offset < end_offset) else { return Ok(()) };
+                anyhow!("the credit at offset {} of group {group} is still pending", record.offset)
+            }
+            Err(error) => error.into(),
+        };
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
+    }
 }
 
 async fn has_begun_restore(client: &Client, timeout: Duration) -> bool {

@@ -12,7 +12,7 @@ use twinlog_state_machine::{CommandEncoder, RestoreStream};
 use twinlog_tools::wait::wait_until;
 
 use super::fixture::{TestBackup, assert_failure, start_locked_cluster, wait_for_report};
-use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster};
+use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster, read_retained_records};
 
 fn create_payment() -> AppendRequest {
     AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("bob", 5)])
@@ -112,4 +112,23 @@ async fn restored_group_keeps_its_records_until_all_groups_are_repaired() {
     let cursors = client.list_cursors(ListCursorsRequest::default()).await.unwrap().cursors;
     let cursors = Vec::from_iter(cursors.iter().map(|cursor| (&cursor.name[..], cursor.offset, cursor.holding)));
     assert_eq!(cursors, [("credits-repair", 0, true)]);
+}
+
+#[tokio::test]
+async fn restore_ends_after_the_pending_credits_of_its_snapshot_have_arrived() {
+    let directory = TempDir::new().unwrap();
+    let (backup, original) = (TestBackup::new_in_directory(&directory), TestCluster::start(2, 2).await);
+    let client = original.connect_client().await;
+    let deposit = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("alice", 5).with_group(0)]);
+    client.append(AppendRequest { group: Some(1), ..deposit }.with_idempotency_key("deposit")).await.unwrap();
+    let has_credit = async || client.get_offset_range(0).await.unwrap().end > 0;
+    wait_until("the credit arrives", CONDITION_TIMEOUT, has_credit).await.unwrap();
+    backup.copy_once(&original).await;
+    let debit_time = read_retained_records(&client, 1).await[0].logical_time;
+
+    let cluster = start_locked_cluster(2).await;
+    let client = cluster.connect_client().await;
+    wait_for_report(backup.start_restore(&cluster, &["--until", &debit_time.to_string()])).await;
+    let payment = AppendRequest { group: Some(0), ..create_payment() }.with_idempotency_key("order");
+    assert_eq!(client.append(payment).await.unwrap().payer_balance, Some(0));
 }
