@@ -21,8 +21,8 @@ use x509_parser::{
 
 use crate::{crypto::create_crypto_provider, validity::read_validity};
 
-/// Bounds the signature checks of a chain that is linked to the CA file, whose count is quadratic.
-const MAX_LINKED_INTERMEDIATE_COUNT: usize = 16;
+/// The least path length constraint that allows a CA of the file and its issuer below a CA.
+const MIN_INDIRECT_PATH_LENGTH: u32 = 2;
 
 /// The revocations of one CA file.
 #[derive(Debug, Default)]
@@ -30,12 +30,15 @@ pub(crate) struct Revocations {
     lists: Vec<RevocationList>,
     /// Empty if `lists` is.
     ca_certificates: Vec<CaCertificate>,
+    /// The CAs that are no trust anchors, because a list may revoke a CA above them that the file lacks.
+    unlinked_ids: HashSet<usize>,
+    /// Set unless `unlinked_ids` is empty.
+    pub missing_issuer_error: Option<String>,
 }
 
-/// A certificate of the CA file or of a chain. A CA is a subject with a key, and its ID is the index of its first certificate.
+/// A certificate of the CA file. A CA is a subject with a key, and its ID is the index of its first certificate.
 #[derive(Debug)]
 struct CaCertificate {
-    encoded: CertificateDer<'static>,
     anchor: TrustAnchor<'static>,
     authority_id: usize,
     /// The known CAs that have issued it. Empty for a root.
@@ -80,13 +83,58 @@ impl Revocations {
         if lists.is_empty() {
             return Ok(revocations);
         }
-        revocations.ca_certificates = revocations.link_certificates(encoded_certificates)?;
+        revocations.ca_certificates = revocations.link_certificates(encoded_certificates, &certificates)?;
+        revocations.find_unlinked_authorities(&certificates);
         Ok(revocations)
     }
 
+    /// A client can omit the issuer of a CA of the file from its chain, and nothing else has that issuer's serial number.
+    fn find_unlinked_authorities(&mut self, certificates: &[X509Certificate<'_>]) {
+        let pairs = || self.ca_certificates.iter().zip(certificates);
+        for (linked, certificate) in pairs() {
+            let mut same_authority = self.ca_certificates.iter().filter(|ca| ca.authority_id == linked.authority_id);
+            if same_authority.any(|other| other.expiry_time.is_none() || !other.issuer_ids.is_empty()) {
+                continue;
+            }
+            let subtree_ids = self.find_subtree_ids(linked.authority_id);
+            let may_revoke_issuer = |list: &RevocationList| {
+                let mut signers =
+                    pairs().filter(|(_, signer)| list.public_key.as_deref() == Some(get_public_key(signer)));
+                let may_be_above = |(signer, parsed): (&CaCertificate, _)| {
+                    !subtree_ids.contains(&signer.authority_id) && allows_indirect_path(parsed)
+                };
+                !list.serial_numbers.is_empty()
+                    && !list.covers_certificate(certificate)
+                    && (list.public_key.is_none() || signers.any(may_be_above))
+            };
+            if self.lists.iter().any(may_revoke_issuer) {
+                let (subject, issuer) = (certificate.subject(), certificate.issuer());
+                self.missing_issuer_error = Some(format!(
+                    "a revocation list may revoke {issuer}, the issuer of its CA {subject}, which cannot be enforced; \
+                     add the certificate of {issuer}, or remove that of {subject}"
+                ));
+                self.unlinked_ids.extend(subtree_ids);
+            }
+        }
+    }
+
+    /// Returns `authority_id` and the IDs of the CAs below it.
+    fn find_subtree_ids(&self, authority_id: usize) -> HashSet<usize> {
+        let mut ids = HashSet::from([authority_id]);
+        while let Some(certificate) =
+            self.ca_certificates.iter().find(|other| !ids.contains(&other.authority_id) && other.has_issuer_among(&ids))
+        {
+            ids.insert(certificate.authority_id);
+        }
+        ids
+    }
+
     /// Finds the issuers of each of `encoded_certificates` among the others.
-    fn link_certificates(&self, encoded_certificates: &[CertificateDer<'_>]) -> Result<Vec<CaCertificate>, String> {
-        let certificates = parse_certificates(encoded_certificates)?;
+    fn link_certificates(
+        &self,
+        encoded_certificates: &[CertificateDer<'_>],
+        certificates: &[X509Certificate<'_>],
+    ) -> Result<Vec<CaCertificate>, String> {
         let mut linked_certificates = Vec::new();
         let find_authority_id = |certificate: &X509Certificate<'_>| {
             let identity = (certificate.subject().as_raw(), get_public_key(certificate));
@@ -95,12 +143,11 @@ impl Revocations {
                 .take_while(|other| (other.subject().as_raw(), get_public_key(other)) != identity)
                 .count()
         };
-        for (encoded, certificate) in encoded_certificates.iter().zip(&certificates) {
+        for (encoded, certificate) in encoded_certificates.iter().zip(certificates) {
             let is_intermediate = !is_root(certificate);
             let issuers = certificates.iter().filter(|issuer| is_intermediate && is_issued_by(certificate, issuer));
             let expiry_time = read_validity(encoded).map_err(|error| error.to_string())?.end;
             linked_certificates.push(CaCertificate {
-                encoded: encoded.clone().into_owned(),
                 anchor: anchor_from_trusted_cert(encoded).map_err(|error| error.to_string())?.to_owned(),
                 authority_id: find_authority_id(certificate),
                 issuer_ids: issuers.map(find_authority_id).collect(),
@@ -112,14 +159,12 @@ impl Revocations {
         Ok(linked_certificates)
     }
 
-    /// Returns the IDs of the CAs that are revoked at `time`. `certificates` starts with those of the file. The others
-    /// are unverified, so they can revoke a CA, but cannot keep one trusted.
-    fn find_revoked_authorities(&self, certificates: &[CaCertificate], time: UnixTime) -> HashSet<usize> {
-        let file_certificates = &certificates[..self.ca_certificates.len()];
+    /// Returns the IDs of the CAs that are revoked at `time`.
+    fn find_revoked_authorities(&self, time: UnixTime) -> HashSet<usize> {
         let is_expired = |certificate: &CaCertificate| certificate.expiry_time.is_some_and(|expiry| expiry < time);
         let mut revoked_ids = HashSet::new();
         // A list omits expired certificates, so it cannot show that one is unrevoked.
-        while let Some(certificate) = certificates.iter().find(|certificate| {
+        while let Some(certificate) = self.ca_certificates.iter().find(|certificate| {
             !revoked_ids.contains(&certificate.authority_id)
                 && (certificate.is_listed
                     || (certificate.has_issuer_list && is_expired(certificate))
@@ -128,7 +173,7 @@ impl Revocations {
             revoked_ids.insert(certificate.authority_id);
         }
         // Another certificate keeps a CA trusted. In a second pass, so that revoked CAs cannot certify each other.
-        while let Some(certificate) = file_certificates.iter().find(|certificate| {
+        while let Some(certificate) = self.ca_certificates.iter().find(|certificate| {
             revoked_ids.contains(&certificate.authority_id)
                 && !(certificate.is_listed || is_expired(certificate) || certificate.has_issuer_among(&revoked_ids))
         }) {
@@ -165,26 +210,23 @@ impl Revocations {
         }
         let unlisted = intermediates.iter().zip(&chain[1..]).filter(|(_, parsed)| !self.is_listed(parsed));
         let unlisted = Vec::from_iter(unlisted.map(|(encoded, _)| CertificateDer::from(encoded.as_ref())));
-        let mut revoked_ids = self.find_revoked_authorities(&self.ca_certificates, time);
-        if unlisted.len() == intermediates.len() && revoked_ids.is_empty() {
-            return Ok(());
+        let mut excluded_ids = self.find_revoked_authorities(time);
+        let check_path = |excluded_ids: &HashSet<usize>, error: CertificateError| {
+            let trusted = self.ca_certificates.iter().filter(|other| !excluded_ids.contains(&other.authority_id));
+            let anchors = Vec::from_iter(trusted.map(|other| other.anchor.clone()));
+            let algorithms = create_crypto_provider().signature_verification_algorithms.all;
+            let end_entity = EndEntityCert::try_from(certificate).map_err(|_| CertificateError::BadEncoding)?;
+            let path = end_entity.verify_for_usage(algorithms, &anchors, &unlisted, time, usage, None, None);
+            path.map(drop).map_err(|_| error)
+        };
+        if unlisted.len() < intermediates.len() || !excluded_ids.is_empty() {
+            check_path(&excluded_ids, CertificateError::Revoked)?;
         }
-        // Only the chain can show that an intermediate whose issuer is not in the file is below a revoked CA.
-        if self.ca_certificates.iter().any(|other| other.expiry_time.is_some() && other.issuer_ids.is_empty()) {
-            if intermediates.len() > MAX_LINKED_INTERMEDIATE_COUNT {
-                return Err(CertificateError::Revoked);
-            }
-            let file_certificates = self.ca_certificates.iter().map(|other| other.encoded.clone());
-            let encoded = Vec::from_iter(file_certificates.chain(intermediates.iter().cloned()));
-            let linked = self.link_certificates(&encoded).map_err(|_| CertificateError::BadEncoding)?;
-            revoked_ids.extend(self.find_revoked_authorities(&linked, time));
+        if !self.unlinked_ids.is_empty() {
+            excluded_ids.extend(&self.unlinked_ids);
+            check_path(&excluded_ids, CertificateError::UnknownIssuer)?;
         }
-        let trusted = self.ca_certificates.iter().filter(|other| !revoked_ids.contains(&other.authority_id));
-        let anchors = Vec::from_iter(trusted.map(|other| other.anchor.clone()));
-        let algorithms = create_crypto_provider().signature_verification_algorithms.all;
-        let end_entity = EndEntityCert::try_from(certificate).map_err(|_| CertificateError::BadEncoding)?;
-        let path = end_entity.verify_for_usage(algorithms, &anchors, &unlisted, time, usage, None, None);
-        path.map(drop).map_err(|_| CertificateError::Revoked)
+        Ok(())
     }
 
     fn is_listed(&self, certificate: &X509Certificate<'_>) -> bool {
@@ -206,7 +248,15 @@ impl RevocationList {
     fn new(list: &CertificateRevocationList<'_>, certificates: &[X509Certificate<'_>]) -> Result<Self, String> {
         let issuer = list.issuer().as_raw();
         let public_key = certificates.iter().map(get_public_key).find(|key| is_list_signed_by(list, key));
-        if public_key.is_none() && certificates.iter().any(|certificate| certificate.subject().as_raw() == issuer) {
+        let named_certificates = Vec::from_iter(certificates.iter().filter(|other| other.subject().as_raw() == issuer));
+        if public_key.is_none() && !named_certificates.is_empty() {
+            if !named_certificates.into_iter().all(has_supported_key) {
+                return Err(format!(
+                    "its CA {} has a key of an unsupported type, so its revocation list cannot be verified; the \
+                     supported types are RSA, P-256, P-384 and Ed25519",
+                    list.issuer()
+                ));
+            }
             if !has_supported_algorithm(list.tbs_cert_list.as_ref(), list.issuer()) {
                 return Err(format!(
                     "its revocation list of {} has the unsupported signature algorithm {}, or unsupported parameters; \
@@ -276,11 +326,25 @@ fn is_root(certificate: &X509Certificate<'_>) -> bool {
     is_issued_by(certificate, certificate)
 }
 
+fn allows_indirect_path(certificate: &X509Certificate<'_>) -> bool {
+    let constraints = certificate.basic_constraints().ok().flatten();
+    let path_length = constraints.and_then(|extension| extension.value.path_len_constraint);
+    path_length.is_none_or(|length| length >= MIN_INDIRECT_PATH_LENGTH)
+}
+
 /// No handshake verifies the signature of a trust anchor, so it can have any algorithm. The name alone then decides.
 fn is_issued_by(certificate: &X509Certificate<'_>, issuer: &X509Certificate<'_>) -> bool {
     certificate.issuer().as_raw() == issuer.subject().as_raw()
         && (!has_supported_algorithm(certificate.tbs_certificate.as_ref(), certificate.issuer())
+            || !has_supported_key(issuer)
             || is_certificate_signed_by(certificate, get_public_key(issuer)))
+}
+
+fn has_supported_key(certificate: &X509Certificate<'_>) -> bool {
+    create_crypto_provider().signature_verification_algorithms.all.iter().any(|algorithm| {
+        let expected = algorithm.public_key_alg_id();
+        certificate.public_key().raw.windows(expected.len()).any(|bytes| bytes == expected.as_ref())
+    })
 }
 
 /// Searches `signed_bytes` for the identifier, which directly precedes `issuer`. x509-parser does not keep its encoding.

@@ -136,14 +136,15 @@ impl TlsContext {
             (None, _, _) => return Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
             _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
         };
-        let authorities = load_authorities(ca_path)?;
+        let authorities = load_authorities(ca_path, TrustedAuthorities::parse_pem)?;
         let own_certificate = identity_paths.map(|(cert, key)| OwnCertificate::load(cert, key)).transpose()?;
         Self::new(authorities, own_certificate.map(Arc::new)).map(Some)
     }
 
     /// Returns a context with the same own certificate, and the CAs of `ca_path`.
     pub fn reload_authorities(&self, ca_path: &Path) -> Result<Self, NetError> {
-        Self::new(load_authorities(ca_path)?, self.own_certificate.clone())
+        let authorities = load_authorities(ca_path, TrustedAuthorities::parse_pem_with_missing_issuers)?;
+        Self::new(authorities, self.own_certificate.clone())
     }
 
     fn new(authorities: TrustedAuthorities, own_certificate: Option<Arc<OwnCertificate>>) -> Result<Self, NetError> {
@@ -242,8 +243,11 @@ pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError 
     NetError::InvalidFile { path: path.into(), reason: reason.to_string() }
 }
 
-fn load_authorities(path: &Path) -> Result<TrustedAuthorities, NetError> {
-    TrustedAuthorities::parse_pem(&read_file(path)?).map_err(|error| create_file_error(path, error))
+fn load_authorities(
+    path: &Path,
+    parse_pem: fn(&[u8]) -> Result<TrustedAuthorities, String>,
+) -> Result<TrustedAuthorities, NetError> {
+    parse_pem(&read_file(path)?).map_err(|error| create_file_error(path, error))
 }
 
 /// Returns the last common name of the subject of `certificate`, which is the most specific one.

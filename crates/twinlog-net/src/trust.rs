@@ -49,6 +49,13 @@ impl TrustedAuthorities {
 
     /// Parses the `contents` of a CA file.
     pub fn parse_pem(contents: &[u8]) -> Result<Self, String> {
+        let authorities = Self::parse_pem_with_missing_issuers(contents)?;
+        authorities.verifier.revocations.missing_issuer_error.clone().map_or(Ok(authorities), Err)
+    }
+
+    /// Accepts a list that may revoke the missing issuer of a CA, which is then no trust anchor. For a running process,
+    /// whose previous file would trust more.
+    pub fn parse_pem_with_missing_issuers(contents: &[u8]) -> Result<Self, String> {
         Self::new(parse_pem_certificates(contents)?, parse_revocation_lists(contents)?)
             .map_err(|error| error.to_string())
     }

@@ -1,4 +1,4 @@
-# Expected failure: nothing links the revoked serial number to the issuing CA, and the CA file is not rejected.
+# Covered by: revoked_intermediate_outside_the_ca_file_revokes_the_cas_of_the_file_below_it
 """A client keeps its access if neither its chain nor the CA file has the revoked CA above its issuing CA.
 
 The steps are those of revoked_ca_above_trusted_ca_keeps_access with --omit-policy-ca.

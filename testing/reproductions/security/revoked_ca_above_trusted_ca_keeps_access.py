@@ -1,4 +1,4 @@
-# Covered by: revoked_intermediate_in_a_chain_revokes_the_cas_of_the_file_below_it
+# Covered by: revoked_intermediate_outside_the_ca_file_revokes_the_cas_of_the_file_below_it
 """The revocation of an intermediate CA in a client's chain has no effect if the CA file has a CA below it.
 
 Steps, on 2 nodes with TLS and default settings:

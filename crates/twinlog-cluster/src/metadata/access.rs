@@ -195,20 +195,27 @@ mod tests {
 
     #[test]
     fn withdrawal_after_a_rebuild_wins_against_a_lost_grant() {
-        let restricted = edit_access(&create_current_metadata(), "team", AccessChange::WithdrawAll).unwrap();
-        let lost = add_grants(&restricted, &[Grant::new(Read, "a/")]);
-        let stored = edit_access(&build_rebuilt_metadata(&restricted, 7), "team", AccessChange::WithdrawAll).unwrap();
-        assert_eq!(merge_cache(&stored, &lost).access_lists["team"].grants, []);
+        for format_version in [5, 6] {
+            let initial = ClusterMetadata { format_version, ..create_metadata(1, 1) };
+            let restricted = edit_access(&initial, "team", AccessChange::WithdrawAll).unwrap();
+            let lost = add_grants(&restricted, &[Grant::new(Read, "a/")]);
+            let stored =
+                edit_access(&build_rebuilt_metadata(&restricted, 7), "team", AccessChange::WithdrawAll).unwrap();
+            assert_eq!(merge_cache(&stored, &lost).access_lists["team"].grants, []);
+        }
     }
 
     #[test]
     fn withdrawal_covers_narrower_prefixes() {
         let grants =
             [Grant::new(Read, "a/1"), Grant::new(Debit, "a/1"), Grant::new(Debit, "b/"), Grant::new(Write, "c/")];
-        let metadata = add_grants(&create_current_metadata(), &grants);
-        let withdraw = |prefix| edit_access(&metadata, "team", AccessChange::Withdraw(vec![Grant::new(Debit, prefix)]));
-        assert_eq!(withdraw("a/").unwrap().access_lists["team"].grants, [&grants[..1], &grants[2..]].concat());
-        assert!(withdraw("").unwrap_err().contains("write on \"c/\""));
+        for format_version in [5, 6] {
+            let metadata = add_grants(&ClusterMetadata { format_version, ..create_metadata(1, 1) }, &grants);
+            let withdraw =
+                |prefix| edit_access(&metadata, "team", AccessChange::Withdraw(vec![Grant::new(Debit, prefix)]));
+            assert_eq!(withdraw("a/").unwrap().access_lists["team"].grants, [&grants[..1], &grants[2..]].concat());
+            assert!(withdraw("").unwrap_err().contains("write on \"c/\""));
+        }
     }
 
     #[test]

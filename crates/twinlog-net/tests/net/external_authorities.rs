@@ -212,8 +212,30 @@ async fn chain_is_refused_only_if_its_path_needs_the_revoked_certificate() {
     assert!(is_revoked(&ca_text, &identity).await);
 }
 
+/// Returns whether a running client accepts the server `identity` once `list` is appended to its CA file `certificates`.
+async fn is_accepted_after_reload(certificates: &str, list: &str, identity: &str) -> bool {
+    let directory = TempDir::new().unwrap();
+    let [ca_path, new_path] = ["ca.pem", "new.pem"].map(|name| directory.path().join(name));
+    fs::write(&ca_path, certificates).unwrap();
+    let client = Network::new(&TlsOptions { ca: Some(ca_path.clone()), ..TlsOptions::default() }).unwrap();
+    let (listener, address) = create_listener(&load_network(certificates, identity).unwrap()).await;
+    let server = tokio::spawn(futures::StreamExt::collect::<Vec<_>>(listener));
+    client.connect(&address, ServerIdentity::Node).await.unwrap();
+    fs::write(&new_path, [certificates, list].concat()).unwrap();
+    fs::rename(new_path, ca_path).unwrap();
+    let wait_for_reload = async {
+        while client.count_revoked_certificates() == 0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait_for_reload).await.expect("the client loads the list");
+    let result = client.connect(&address, ServerIdentity::Node).await;
+    server.abort();
+    result.inspect_err(|error| assert!(error.to_string().contains("invalid peer certificate"), "{error}")).is_ok()
+}
+
 #[tokio::test]
-async fn revoked_intermediate_in_a_chain_revokes_the_cas_of_the_file_below_it() {
+async fn revoked_intermediate_outside_the_ca_file_revokes_the_cas_of_the_file_below_it() {
     let root = create_root();
     let policy = create_authority(create_parameters("policy", 2), Some(&root));
     let regional = create_authority(create_parameters("regional", 4), Some(&policy));
@@ -221,24 +243,55 @@ async fn revoked_intermediate_in_a_chain_revokes_the_cas_of_the_file_below_it() 
     let [renewed, untrusted] = [&root, &create_authority(create_parameters("other root", 1), None)]
         .map(|issuer| recertify_authority(("policy", &policy), issuer, 3, 3600));
     let identity = issue_certificate(&issuing, 9) + &issuing.pem() + &regional.pem();
+    // The certificates of the file, the rest of the chain, and whether the chain is accepted with and without the
+    // revocation of `policy`.
     let cases = [
-        (root.pem() + &regional.pem(), policy.pem(), true),
-        (root.pem() + &issuing.pem(), policy.pem(), true),
-        (issuing.pem(), policy.pem(), true),
-        (root.pem() + &policy.pem() + &issuing.pem(), String::new(), true),
-        (root.pem() + &issuing.pem(), policy.pem() + &untrusted, true),
-        (root.pem() + &issuing.pem(), policy.pem() + &renewed, false),
-        (root.pem() + &renewed + &issuing.pem(), policy.pem(), false),
-        (root.pem() + &issuing.pem(), policy.pem() + &renewed.repeat(14), true),
+        (root.pem() + &issuing.pem(), String::new(), [false, false]),
+        (root.pem() + &regional.pem() + &issuing.pem(), String::new(), [false, false]),
+        (root.pem() + &regional.pem(), policy.pem(), [false, true]),
+        (root.pem() + &issuing.pem(), policy.pem(), [false, true]),
+        (issuing.pem(), policy.pem(), [false, false]),
+        (root.pem() + &policy.pem() + &issuing.pem(), String::new(), [false, true]),
+        (root.pem() + &issuing.pem(), policy.pem() + &untrusted, [false, true]),
+        (root.pem() + &issuing.pem(), policy.pem() + &renewed, [true, true]),
+        (root.pem() + &renewed + &issuing.pem(), policy.pem(), [true, true]),
     ];
-    for (index, (certificates, chain, expected)) in cases.into_iter().enumerate() {
-        let identity = identity.clone() + &chain;
-        assert_eq!(
-            is_revoked(&(certificates.clone() + &create_list(&root, 2)), &identity).await,
-            expected,
-            "case {index}"
-        );
-        assert!(!is_revoked(&(certificates + &create_list(&root, 8)), &identity).await, "control {index}");
+    let (root, identity) = (&root, &identity);
+    let checks = cases.iter().enumerate().map(|(index, (certificates, chain, expected))| async move {
+        for (serial_number, expected) in [2, 8].into_iter().zip(expected) {
+            let (list, identity) = (create_list(root, serial_number), identity.clone() + chain);
+            let is_accepted = is_accepted_after_reload(certificates, &list, &identity).await;
+            assert_eq!(is_accepted, *expected, "case {index}, serial_number {serial_number}");
+        }
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[test]
+fn list_that_may_revoke_a_missing_issuer_is_rejected_at_the_start() {
+    let root = create_root();
+    let policy = create_authority(create_parameters("policy", 2), Some(&root));
+    let issuing = create_authority(create_parameters("issuing", 3), Some(&policy));
+    let subordinate = create_authority(create_parameters("subordinate", 4), Some(&issuing));
+    let identity = issue_certificate(&issuing, 9);
+    for certificates in [String::new(), root.pem()] {
+        let error = load_network(&(certificates + &issuing.pem() + &create_list(&root, 2)), &identity).map(drop);
+        assert!(error.unwrap_err().contains("add the certificate of CN=policy"));
+    }
+
+    // The CA of `tls init` can have no CA below it.
+    let directory = TempDir::new().unwrap();
+    let own_authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    own_authority.issue_certificate("client", Role::Client, &[], 1).unwrap();
+    own_authority.revoke_certificate(&own_authority.get_paths("client").0).unwrap();
+    for other_blocks in [
+        root.pem() + &policy.pem() + &create_list(&root, 2),
+        create_list(&policy, 8),
+        create_list(&issuing, 8),
+        subordinate.pem() + &create_list(&subordinate, 8),
+        fs::read_to_string(own_authority.get_own_paths().0).unwrap(),
+    ] {
+        assert_eq!(load_network(&(issuing.pem() + &other_blocks), &identity).unwrap().count_revoked_certificates(), 1);
     }
 }
 
@@ -262,6 +315,17 @@ fn set_unsupported_algorithm(text: &str) -> String {
     }
     assert_ne!(bytes, block.contents());
     pem::encode(&pem::Pem::new(block.tag(), bytes))
+}
+
+/// `openssl` has written a root with a P-521 key and its list, both with SHA-256.
+#[test]
+fn list_of_an_unsupported_key_is_rejected_with_that_cause() {
+    let (root, identity) = (create_root(), issue_certificate(&create_root(), 2));
+    let error = load_network(include_str!("fixtures/p521.pem"), &identity).map(drop).unwrap_err();
+    assert!(error.contains("has a key of an unsupported type"), "{error}");
+    // It is still recognized as a root.
+    let certificate = pem::encode(&pem::parse(include_str!("fixtures/p521.pem")).unwrap());
+    load_network(&(certificate + &root.pem() + &create_list(&root, 2)), &identity).unwrap();
 }
 
 #[test]
