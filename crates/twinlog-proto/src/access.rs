@@ -9,8 +9,16 @@ pub const DEFAULT_ACCESS_NAME: &str = "*";
 
 impl AccessOperation {
     /// Every operation that can be granted.
-    pub const ALL: [Self; 7] =
-        [Self::Read, Self::Write, Self::Credit, Self::Debit, Self::TransferIn, Self::TransferOut, Self::Cursor];
+    pub const ALL: [Self; 8] = [
+        Self::Read,
+        Self::Write,
+        Self::Credit,
+        Self::Debit,
+        Self::TransferIn,
+        Self::TransferOut,
+        Self::Cursor,
+        Self::Id,
+    ];
 
     /// Returns the name on the command line.
     pub fn get_short_name(self) -> &'static str {
@@ -23,6 +31,7 @@ impl AccessOperation {
             Self::TransferIn => "transfer-in",
             Self::TransferOut => "transfer-out",
             Self::Cursor => "cursor",
+            Self::Id => "id",
         }
     }
 
@@ -54,6 +63,11 @@ impl AccessList {
     /// Returns whether the grants allow `operation` on `key`, and so on every key that starts with it.
     pub fn allows_operation(&self, operation: AccessOperation, key: &[u8]) -> bool {
         self.iterate_prefixes(operation).any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Returns whether the name may use no idempotency key and open no hold.
+    pub fn denies_all_ids(&self) -> bool {
+        self.restricts_ids && self.iterate_prefixes(AccessOperation::Id).next().is_none()
     }
 
     /// Iterates over the grants, each with a version at or after the edit that has last granted it.

@@ -89,7 +89,12 @@ impl Transfer {
     pub(crate) fn estimate_memory_bytes(&self) -> usize {
         let funding_bytes = self.funding.as_ref().map_or(0, Funding::encoded_len);
         let credit_bytes: usize = self.credits.iter().map(Credit::estimate_memory_bytes).sum();
-        size_of_val(self) + funding_bytes + credit_bytes + self.new_hold.as_ref().map_or(0, |hold| hold.id.len())
+        let prefix_bytes: usize = self.hold_key_prefixes.iter().map(|prefix| size_of_val(prefix) + prefix.len()).sum();
+        size_of_val(self)
+            + funding_bytes
+            + credit_bytes
+            + prefix_bytes
+            + self.new_hold.as_ref().map_or(0, |hold| hold.id.len())
     }
 }
 

@@ -81,6 +81,7 @@ pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &Cluster
             let (operation, prefix) = (grant.operation().get_short_name(), quote_argument(&grant.prefix));
             format!("twinlog cluster access grant {name} {operation} --prefix={prefix}")
         }));
+        commands.extend(list.denies_all_ids().then(|| format!("twinlog cluster access withdraw {name} id --prefix=")));
     }
     ensure!(
         commands.is_empty(),

@@ -4,6 +4,7 @@
 //! every request and reply, so a new one does not compile until it is classified.
 
 mod admin_log;
+mod pages;
 mod replies;
 mod requests;
 mod restriction;

@@ -8,15 +8,19 @@ use twinlog_proto::v1::{
     ClusterMetadata, Cursor, Error, ErrorCode, NodeStatus, Record, call_reply::Result as CallResult, system_record::Row,
 };
 
+use super::pages::PageFilter;
 use super::restriction::Restriction;
 
-/// What the result of an append must not show. Other results name their keys, and are filtered by the latest grants.
-#[derive(Clone, Copy, Default)]
+/// What the filter of a result must know about its request. The keys in a result are filtered by the latest grants.
+#[derive(Default)]
 #[must_use]
 pub(crate) struct ReplyFilter {
     pub(super) hides_balances: bool,
     pub(super) hides_payer_balance: bool,
     pub(super) hides_other_requests: bool,
+    /// Set if the append has several debits with a minimum, of which one has a hidden balance. The first such record.
+    pub(super) hidden_overdraft_index: Option<u32>,
+    pub(super) page_filter: Option<Box<PageFilter>>,
 }
 
 impl ReplyFilter {
@@ -38,13 +42,31 @@ impl ReplyFilter {
             CallResult::Error(error) if self.hides_other_requests && error.code() == ErrorCode::IdempotencyMismatch => {
                 error.message = "the idempotency_key or the sequence belongs to another request".into();
             }
+            CallResult::Error(error) if self.hides_other_requests => self.filter_refusal(error),
             _ => {
                 if let Some(restriction) = Restriction::find(connection, &get_metadata())
                     && let Err(error) = restriction.filter_read_result(result)
                 {
                     *result = CallResult::Error(error);
                 }
+                if let Some(page_filter) = &self.page_filter {
+                    page_filter.apply_to_result(result);
+                }
             }
+        }
+    }
+
+    /// The index of an overdraft would show that a hidden balance covers an earlier debit.
+    fn filter_refusal(&self, error: &mut Error) {
+        match (error.code(), self.hidden_overdraft_index) {
+            (ErrorCode::Overdraft, Some(index)) => {
+                error.failed_index = index;
+                error.message = format!("record {index}, or a later debit: the balance would be below its minimum");
+            }
+            (ErrorCode::BalanceOverflow, _) => {
+                error.message += ", or the limit of 2^61 to 2^62 for a caller without read on a changed balance";
+            }
+            _ => {}
         }
     }
 }
@@ -112,7 +134,18 @@ impl Restriction<'_> {
 
     /// Keeps the offsets consecutive, so that a reader can still detect a gap.
     fn redact_records(self, records: &mut [Record]) {
-        for record in records.iter_mut().filter(|record| !self.may_read_record(record)) {
+        for record in records {
+            match get_owner_key(record) {
+                Some(key) if self.may_read(key) => continue,
+                Some(_) => {}
+                // Such as the timer of a hold, whose key is unknown here.
+                None => {
+                    if !self.may_read(b"") {
+                        record.writer.clear();
+                    }
+                    continue;
+                }
+            }
             let Record { offset, timestamp, logical_time, last_in_append, .. } = *record;
             let system = Some(Box::default());
             *record =

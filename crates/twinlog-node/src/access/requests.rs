@@ -1,19 +1,26 @@
 //! Decides whether a caller may make a request.
 
+use std::ops::Range;
+
 use twinlog_net::{ConnectionInfo, Permission};
 use twinlog_proto::limits::MAX_APPEND_RECORDS;
-use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Read, TransferIn, TransferOut, Write};
+use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Id, Read, TransferIn, TransferOut, Write};
 use twinlog_proto::v1::{
     AppendRequest, ClusterMetadata, Error, ErrorCode, ScanScope, Transfer, call::Request, transfer::Funding,
 };
 use twinlog_shard::AdminRequest;
 
+use super::pages::PageFilter;
 use super::replies::ReplyFilter;
 use super::restriction::Restriction;
 
 /// The largest `add` to a key that the caller may not read. A whole append of these overflows no balance within ±2^62.
 /// Otherwise the `failed_index` of refused appends would allow a binary search for the balance.
 const MAX_UNREADABLE_DELTA: u64 = (1 << 62) / MAX_APPEND_RECORDS as u64;
+
+/// An overflow at a known limit would reveal the balance from the sum of the applied credits. With a limit that is drawn
+/// from this range for each attempt, balances that differ by d differ by d / 2^61 in the probability of a refusal.
+const BALANCE_LIMITS: Range<u64> = 1 << 61..1 << 62;
 
 /// Returns the permission that `method` of the `Admin` service needs.
 pub(crate) fn get_admin_permission(method: &str) -> Permission {
@@ -104,11 +111,15 @@ impl Restriction<'_> {
             Request::Trim(_) | Request::Restore(_) | Request::Deliver(_) => self.require_grant(Write, b"", "all keys"),
             Request::GetLeader(_) => Ok(()),
         };
-        result.map(|()| ReplyFilter::default())
+        result?;
+        let page_filter = if self.may_read(b"") { None } else { PageFilter::take_from_request(request).map(Box::new) };
+        Ok(ReplyFilter { page_filter, ..ReplyFilter::default() })
     }
 
     fn check_append(self, append: &mut AppendRequest) -> Result<ReplyFilter, Error> {
         let mut filter = ReplyFilter { hides_other_requests: !self.may_read(b""), ..ReplyFilter::default() };
+        self.check_ids(append)?;
+        let (mut minimum_count, mut has_hidden_minimum) = (0, false);
         for (index, record) in append.records.iter().enumerate() {
             // A balance that expires is deleted later.
             let operation = match record.add.filter(|_| !record.expires) {
@@ -117,8 +128,13 @@ impl Restriction<'_> {
                 None => Write,
             };
             self.require_grant(operation, &record.key, format_args!("records[{index}]"))?;
+            if record.add.is_some_and(|change| change.minimum.is_some()) {
+                minimum_count += 1;
+                filter.hidden_overdraft_index.get_or_insert(index as u32);
+            }
             if let Some(change) = record.add.filter(|_| !self.may_read(&record.key)) {
                 filter.hides_balances = true;
+                has_hidden_minimum |= change.minimum.is_some();
                 if change.delta.unsigned_abs() > MAX_UNREADABLE_DELTA {
                     self.require_grant(Read, &record.key, format_args!("the delta beyond 2^52 of records[{index}]"))?;
                 }
@@ -133,11 +149,28 @@ impl Restriction<'_> {
                 .get_key()
                 .map_or(Ok(()), |key| self.require_grant(Read, key, format_args!("conditions[{index}]")))?;
         }
+        let mut has_hidden_payee = false;
         if let Some(transfer) = &mut append.transfer {
             self.check_transfer(transfer)?;
             filter.hides_payer_balance = transfer.get_payer().is_some_and(|payer| !self.may_read(&payer.key));
+            minimum_count += usize::from(transfer.get_payer().is_some());
+            has_hidden_payee = transfer.credits.iter().any(|credit| !self.may_read(&credit.key));
+        }
+        // The payer is debited last, so its outcome changes no index.
+        filter.hidden_overdraft_index.take_if(|_| !has_hidden_minimum || minimum_count == 1);
+        if filter.hides_balances || filter.hides_payer_balance || has_hidden_payee {
+            append.balance_limit = rand::random_range(BALANCE_LIMITS);
         }
         Ok(filter)
+    }
+
+    /// All writers of a group share its idempotency keys and hold IDs, so the first to use one excludes the others.
+    fn check_ids(self, append: &AppendRequest) -> Result<(), Error> {
+        let hold_id = append.transfer.as_ref().and_then(|transfer| Some(&transfer.new_hold.as_ref()?.id));
+        let key = Some(&append.idempotency_key).filter(|key| !key.is_empty());
+        let ids = [key.zip(Some("idempotency_key")), hold_id.zip(Some("transfer.new_hold.id"))];
+        let mut ids = ids.into_iter().flatten().filter(|_| self.list.restricts_ids);
+        ids.try_for_each(|(id, field)| self.require_grant(Id, id, field))
     }
 
     fn check_transfer(self, transfer: &mut Transfer) -> Result<(), Error> {

@@ -131,3 +131,125 @@ fn history_omits_the_holds_of_other_keys() {
     ReplyFilter::default().filter_result(&connection, || create_metadata("team", &[(Read, "a/")]).into(), &mut result);
     assert_eq!(result, create_result(None));
 }
+
+/// Returns the request that the leader gets from a caller with `grants`, and what the caller gets of `result`.
+fn filter_call(
+    grants: &[(AccessOperation, &'static str)],
+    request: impl Into<Request>,
+    mut result: CallResult,
+) -> (Request, CallResult) {
+    let (connection, metadata, mut request) =
+        (create_connection(Role::Client, "team"), create_metadata("team", grants), request.into());
+    let filter = authorize_call(&connection, &metadata, &mut request).unwrap();
+    filter.filter_result(&connection, || metadata.into(), &mut result);
+    (request, result)
+}
+
+#[test]
+fn system_record_without_a_key_has_a_writer_only_for_a_reader_of_all_keys() {
+    let create_result = |writer: &str| {
+        let timer = Record { system: Some(Box::default()), writer: writer.into(), ..Default::default() };
+        CallResult::Read(ReadReply { records: vec![timer], ..Default::default() })
+    };
+    for (prefix, expected_writer) in [("a/", ""), ("", "fraud")] {
+        let (_, result) = filter_call(&[(Read, prefix)], ReadRequest::default(), create_result("fraud"));
+        assert_eq!(result, create_result(expected_writer));
+    }
+}
+
+#[test]
+fn byte_limit_of_a_read_counts_only_readable_records() {
+    // Three appends, whose readable records have 5 bytes each.
+    let records = [("a/1", false), ("a/2", true), ("b/1", true), ("a/3", false), ("a/4", true)];
+    let create_record = |(offset, (key, last_in_append)): (u64, (&'static str, bool))| {
+        let value = if key.starts_with('a') { "12" } else { "123456789" };
+        Record { offset, key: key.into(), value: value.into(), last_in_append, ..Default::default() }
+    };
+    let page =
+        ReadReply { records: (0..).zip(records).map(create_record).collect(), next_offset: 5, ..Default::default() };
+    for (max_bytes, expected_count, is_incomplete) in
+        [(1, 1, true), (9, 1, true), (10, 3, false), (19, 3, false), (20, 5, false), (0, 5, false)]
+    {
+        let read = ReadRequest { max_bytes, ..Default::default() };
+        let (request, result) = filter_call(&[(Read, "a/")], read, CallResult::Read(page.clone()));
+        assert_eq!(request, ReadRequest::default().into());
+        let reply = ReadReply::try_from(result).unwrap();
+        let expected = (expected_count, expected_count as u64, is_incomplete);
+        assert_eq!((reply.records.len(), reply.next_offset, reply.incomplete), expected, "max_bytes {max_bytes}");
+    }
+}
+
+#[test]
+fn leader_does_not_page_holds_by_the_id_prefix_of_a_restricted_caller() {
+    let create_result = |holds: &[(&'static str, &'static str)]| {
+        let records = holds.iter().map(|&(id, key)| {
+            let hold = Hold { id: id.into(), key: key.into(), ..Default::default() };
+            Record {
+                system: Some(SystemRecord { row: Some(system_record::Row::Hold(hold)) }.into()),
+                ..Default::default()
+            }
+        });
+        CallResult::Scan(ScanReply { records: records.collect(), ..Default::default() }.into())
+    };
+    let scan = ScanRequest { scope: ScanScope::Holds.into(), ..Default::default() };
+    let page = create_result(&[("x1", "b/1"), ("x2", "a/1"), ("y1", "a/1")]);
+    let filtered = filter_call(&[(Read, "a/")], ScanRequest { prefix: "x".into(), ..scan.clone() }, page);
+    assert_eq!(filtered, (scan.into(), create_result(&[("x2", "a/1")])));
+}
+
+#[test]
+fn overdraft_does_not_show_that_a_hidden_balance_covers_an_earlier_debit() {
+    let append = AppendRequest::new([
+        NewRecord::add_to_balance("a/1", -1, None),
+        NewRecord::add_to_balance("a/2", -1, Some(0)),
+        NewRecord::add_to_balance("a/3", -1, Some(0)),
+    ]);
+    for (readable_prefix, are_errors_equal) in [("a/3", true), ("a/", false)] {
+        let [first, second] = [1, 2].map(|failed_index| {
+            let error = Error { failed_index, ..Error::not_applied(ErrorCode::Overdraft, failed_index.to_string()) };
+            filter_call(&[(Debit, "a/"), (Read, readable_prefix)], append.clone(), CallResult::Error(error)).1
+        });
+        assert_eq!(first == second, are_errors_equal, "{first:?}, {second:?}");
+        assert!(matches!(first, CallResult::Error(error) if error.failed_index == 1));
+    }
+}
+
+#[test]
+fn change_of_a_hidden_balance_gets_a_new_limit_in_each_attempt() {
+    let payer = Funding::Payer(Payer { key: "a/1".into(), minimum: 0 });
+    for request in [create_append(NewRecord::add_to_balance("b/1", 1, None)), create_transfer(payer)] {
+        let get_limit = |prefix| match filter_call(
+            &[(Write, ""), (Read, prefix)],
+            request.clone(),
+            CallResult::Append(Default::default()),
+        ) {
+            (Request::Append(append), _) => append.balance_limit,
+            _ => unreachable!(),
+        };
+        let limits = ["a/"; 2].map(get_limit);
+        assert!(limits[0] != limits[1] && limits.iter().all(|limit| limit.ilog2() == 61), "{limits:?}");
+        assert_eq!(get_limit(""), 0);
+    }
+}
+
+#[test]
+fn name_with_a_grant_of_ids_uses_no_other_idempotency_key_or_hold_id() {
+    let (connection, mut metadata) = (
+        create_connection(Role::Client, "team"),
+        create_metadata("team", &[(Write, "a/"), (AccessOperation::Id, "own-")]),
+    );
+    let create_hold = |key: &'static str, hold_id: &'static str| {
+        let hold = NewHold { id: hold_id.into(), ..Default::default() };
+        AppendRequest::new_hold(Payer { key: "a/1".into(), minimum: 0 }, hold).with_idempotency_key(key).into()
+    };
+    let requests = [
+        create_append(NewRecord::put("a/1", "")),
+        create_hold("own-1", "own-2"),
+        create_hold("order-1", "own-2"),
+        create_hold("own-1", "order-2"),
+    ];
+    for (restricts_ids, expected) in [(true, [true, true, false, false]), (false, [true; 4])] {
+        metadata.access_lists.get_mut("team").unwrap().restricts_ids = restricts_ids;
+        assert_eq!(requests.each_ref().map(|request| is_allowed(&connection, &metadata, request)), expected);
+    }
+}

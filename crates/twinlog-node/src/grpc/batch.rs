@@ -277,7 +277,7 @@ impl BatchSession<'_> {
         let index = self.pending_calls.insert(PendingCall {
             id,
             kind,
-            reply_filter: call.reply_filter,
+            reply_filter: std::mem::take(&mut call.reply_filter),
             memory_bytes,
             times: call.times,
             encoded_call,

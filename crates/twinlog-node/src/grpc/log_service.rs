@@ -127,13 +127,13 @@ where
         let message = reader.read_only_message().await?;
         let (message_bytes, request) = (message.len(), Some(decode_request::<T>(message)?.into()));
         let call = Call { id: 0, timeout_ms, request };
-        let call =
+        let mut call =
             submit_call(caller, Origin::Client, &*caller.get_backend().metadata.get_usable()?, call, arrival_time)?;
         let is_long_call = matches!(&call.request, call::Request::Read(read) if read.wait_ms > 0);
         let _permit = is_long_call.then(|| caller.admit_long_call()).transpose()?;
         let _charge = caller.get_budget().force_charge(call.memory_bytes.max(message_bytes));
         let (kind, is_write) = (CallKind::from_request(&call.request), call.request.is_write());
-        let reply_filter = call.reply_filter;
+        let reply_filter = std::mem::take(&mut call.reply_filter);
         let result = tokio::select! {
             biased;
             result = execute_call(caller, Origin::Client, call) => result,

@@ -131,8 +131,8 @@ async fn repeat_read(caller: &Caller, read: ReadRequest) -> Result<ReadReply, Er
     loop {
         wait_for_budget(caller).await?;
         let (call, now) = (Call { id: 0, timeout_ms: READ_TIMEOUT_MS, request: Some(read.into()) }, Instant::now());
-        let call = submit_call(caller, Origin::Client, &*caller.get_backend().metadata.get_usable()?, call, now)?;
-        let reply_filter = call.reply_filter;
+        let mut call = submit_call(caller, Origin::Client, &*caller.get_backend().metadata.get_usable()?, call, now)?;
+        let reply_filter = std::mem::take(&mut call.reply_filter);
         let result = execute_call(caller, Origin::Client, call).await;
         match ReadReply::try_from(finish_call(caller, CallKind::Read, reply_filter, now.elapsed(), result)) {
             // Other subscriptions have taken the capacity during the read.

@@ -39,7 +39,7 @@ pub struct NameArguments {
 
 #[derive(clap::Args)]
 pub struct GrantArguments {
-    /// The start of the keys, or for `cursor` of the cursor names. '' selects all, and records without a key
+    /// The start of the keys, for `cursor` of the cursor names, and for `id` of the idempotency keys and hold IDs. '' selects all, and records without a key
     #[arg(long)]
     prefix: OsString,
     #[command(flatten)]
@@ -88,7 +88,10 @@ fn print_lists(metadata: &ClusterMetadata, selected_name: Option<&str>, output: 
         let convert_grant = |grant: &Grant| {
             add_bytes_field(json!({ "operation": grant.operation().get_short_name() }), "prefix", &grant.prefix)
         };
-        let convert_list = |(name, list): (&String, &AccessList)| json!({ "name": name, "grants": Value::from_iter(list.grants.iter().map(convert_grant)) });
+        let convert_list = |(name, list): (&String, &AccessList)| {
+            let grants = Value::from_iter(list.grants.iter().map(convert_grant));
+            json!({ "name": name, "grants": grants, "restricts_ids": list.restricts_ids })
+        };
         return print_json(&json!({ "access_lists": Value::from_iter(lists.into_iter().map(convert_list)) }));
     }
     if lists.is_empty() {
@@ -98,6 +101,8 @@ fn print_lists(metadata: &ClusterMetadata, selected_name: Option<&str>, output: 
         let name = escape_text(name.as_bytes());
         if list.grants.is_empty() {
             print_line(format_args!("{name}\t(nothing)"))?;
+        } else if list.denies_all_ids() {
+            print_line(format_args!("{name}\t(no id)"))?;
         }
         for grants in list.grants.chunk_by(|grant, next_grant| grant.prefix == next_grant.prefix) {
             let operations = Vec::from_iter(grants.iter().map(|grant| grant.operation().get_short_name()));
