@@ -250,10 +250,20 @@ impl<'a> Append<'a> {
         transfer: &Transfer<'_>,
     ) -> (Bytes, Result<(api::AppendReply, TransactionCounts), api::Error>) {
         let (header, first_offset) = (transaction.header, transaction.get_next_offset());
-        let result = evaluation.0.and_then(|updates| {
-            transaction.skip_request_records(&self.request.records, updates.iter().map(|update| update.balance));
-            Ok((transfer.evaluate(&mut transaction)?, updates))
-        });
+        let api::AppendRequest { ref records, balance_limit, .. } = *self.request;
+        let result = match evaluation.0 {
+            Ok(updates) => {
+                transaction.skip_request_records(records, updates.iter().map(|update| update.balance));
+                transfer.evaluate(&mut transaction, balance_limit).map(|outcome| (outcome, updates))
+            }
+            // The refusal of the transfer would otherwise show that a hidden balance covers the debit of a record.
+            Err(overdraft @ Refusal::Overdraft { .. }) if balance_limit != 0 => {
+                transaction.skip_request_records(records, std::iter::repeat(0));
+                let refusal = transfer.evaluate(&mut transaction, balance_limit).err();
+                Err(refusal.filter(|refusal| !matches!(refusal, Refusal::PayerOverdraft { .. })).unwrap_or(overdraft))
+            }
+            Err(refusal) => Err(refusal),
+        };
         let (transfer_outcome, updates) = match result {
             Ok(result) => result,
             Err(refusal) => return self.encode_refusal(encoder, header, refusal),

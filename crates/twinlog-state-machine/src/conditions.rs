@@ -52,7 +52,7 @@ pub(crate) fn evaluate_append(
     if request.records.iter().all(|record| record.add.is_none()) {
         return Ok(BalanceUpdates::new());
     }
-    compute_balances(&request.records, next_offset, keys)
+    compute_balances(request, next_offset, keys)
 }
 
 fn check_condition(
@@ -76,34 +76,47 @@ fn check_condition(
 }
 
 /// Applies the records in order, so that a balance change sees the earlier records of its own append.
+///
+/// With a `balance_limit`, an overdraft is the last cause of a refusal. Any other would show that it has not occurred.
 fn compute_balances(
-    records: &[api::NewRecord],
+    request: &api::AppendRequest,
     first_offset: u64,
     mut keys: KeyStates<'_>,
 ) -> Result<BalanceUpdates, Refusal> {
-    let mut updates = BalanceUpdates::new();
-    for (index, record) in (0..).zip(records) {
+    let (mut updates, mut overdraft) = (BalanceUpdates::new(), None);
+    for (index, record) in (0..).zip(&request.records) {
         // The key of each balance change is examined, so other keys do not matter.
         let Some(position) = find_key(&keys, &record.key) else { continue };
         let (offset, state) = (first_offset + u64::from(index), &mut keys[position].1);
         if let Some(change) = record.add {
-            let update = apply_change(index, change, *state)?;
+            let update = match apply_change(index, change, *state, request.balance_limit) {
+                Err(refusal @ Refusal::Overdraft { .. }) if request.balance_limit != 0 => {
+                    overdraft.get_or_insert(refusal);
+                    apply_change(index, api::BalanceChange { minimum: None, ..change }, *state, request.balance_limit)?
+                }
+                result => result?,
+            };
             *state = Some(KeyState { offset, balance: Some(update.balance) });
             updates.push(update);
         } else {
             *state = (!record.tombstone).then(|| KeyState::new(offset, &record.value));
         }
     }
-    Ok(updates)
+    overdraft.map_or(Ok(updates), Err)
 }
 
+/// `balance_limit` is that of [`api::AppendRequest`].
 pub(crate) fn apply_change(
     index: u32,
     api::BalanceChange { delta, minimum }: api::BalanceChange,
     previous: Option<KeyState>,
+    balance_limit: u64,
 ) -> Result<BalanceUpdate, Refusal> {
     let balance = previous.map_or(Some(0), |state| state.balance).ok_or(Refusal::NotABalance { index })?;
-    let new_balance = balance.checked_add(delta).ok_or(Refusal::BalanceOverflow { index, balance, delta })?;
+    let exceeds_limit =
+        |sum: i64| balance_limit != 0 && sum.signum() == delta.signum() && sum.unsigned_abs() > balance_limit;
+    let new_balance = balance.checked_add(delta).filter(|sum| !exceeds_limit(*sum));
+    let new_balance = new_balance.ok_or(Refusal::BalanceOverflow { index, balance, delta })?;
     if let Some(minimum) = minimum.filter(|minimum| new_balance < *minimum) {
         return Err(Refusal::Overdraft { index, balance, delta, minimum });
     }

@@ -100,6 +100,8 @@ pub struct CreditRef<'a> {
     /// Not negative.
     pub amount: i64,
     pub requires_existing: bool,
+    /// That of the credit's [`api::AppendRequest`]. Needs version 6 unless it is 0.
+    pub balance_limit: u64,
     /// In the encoding of [`crate::RecordRef::headers`].
     pub headers: &'a [u8],
 }
@@ -108,24 +110,40 @@ impl<'a> CreditRef<'a> {
     /// Appends the encoding of a validated `credit`.
     pub(crate) fn encode_request(credit: &api::Credit, output: &mut Vec<u8>) {
         let amount = credit.amount.cast_signed();
-        CreditRef { key: &credit.key, amount, requires_existing: credit.require_existing, headers: &[] }.encode(output);
+        CreditRef {
+            key: &credit.key,
+            amount,
+            requires_existing: credit.require_existing,
+            balance_limit: 0,
+            headers: &[],
+        }
+        .encode(output);
         put_headers(output, &credit.headers);
     }
 
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         put_varint(output, self.amount.cast_unsigned() << 1 | u64::from(self.requires_existing));
+        if self.balance_limit != 0 {
+            // An empty key announces the limit.
+            output.push(0);
+            put_varint(output, self.balance_limit);
+        }
         twinlog_core::put_prefixed_bytes(output, self.key);
         output.extend_from_slice(self.headers);
     }
 
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut decoder = Decoder::new(bytes);
-        let (amount_and_flag, key) = (decoder.read_varint()?, decoder.read_prefixed_bytes()?);
+        let amount_and_flag = decoder.read_varint()?;
+        let (balance_limit, key) = match decoder.read_prefixed_bytes()? {
+            [] => (decoder.read_varint()?, decoder.read_prefixed_bytes()?),
+            key => (0, key),
+        };
         if key.is_empty() {
             return Err(DecodeError("the key of a credit is empty"));
         }
         let amount = (amount_and_flag >> 1).cast_signed();
-        Ok(Self { key, amount, requires_existing: amount_and_flag & 1 != 0, headers: decoder.remaining })
+        Ok(Self { key, amount, requires_existing: amount_and_flag & 1 != 0, balance_limit, headers: decoder.remaining })
     }
 }
 

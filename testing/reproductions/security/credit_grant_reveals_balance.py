@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: change_of_a_hidden_balance_gets_a_new_limit_in_each_attempt
 """A name with only the grant credit raises a balance to its limit, which reveals it and blocks every later credit.
 
 Steps, on 2 nodes with TLS and default settings:

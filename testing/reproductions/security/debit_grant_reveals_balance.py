@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: overdraft_does_not_show_that_a_hidden_balance_covers_an_earlier_debit
 """A name with only the grant debit finds an exact balance from the failed_index of overdrafts, and leaves no record.
 
 Steps, on 2 nodes with TLS and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: leader_does_not_page_holds_by_the_id_prefix_of_a_restricted_caller
 """The paging of a scan of holds reveals the IDs of holds that the caller may not read.
 
 1. `payments` authorizes an order as in docs/payment-service.md. The hold's ID is a random order ID of 32 hex digits.

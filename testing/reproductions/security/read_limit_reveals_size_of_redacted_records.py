@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: byte_limit_of_a_read_counts_only_readable_records
 """The limit max_bytes of a Read counts redacted records, and so reveals their exact size.
 
 1. `payments` makes the balances of one account 7, 77 and so on up to seven digits, each after a record under `loyalty/`.

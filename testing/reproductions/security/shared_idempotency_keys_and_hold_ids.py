@@ -1,13 +1,15 @@
-# Expected failure: the bug is open.
+# Expected failure: a name without a grant of id may use any ID (journal/cluster/shared-ids.md).
 """A name that is confined to `loyalty/` makes the payments of another name fail, by using their key or hold ID first.
 
 Steps, on 2 nodes with TLS and default settings:
 1. `points` may credit and debit `loyalty/`. It uses the idempotency key `order-1` and the hold ID `order-2`.
-   With --control, it uses `points-1` and `points-2`.
+   With --control, it uses `points-1` and `points-2`. With --restrict-ids, it has a grant of `id` on `points-`.
 2. `payments` uses the same key and the same hold ID for the account `card/1`.
 
 Expected: both calls of `payments` succeed. Duration: about 5 s.
 """
+
+import sys
 
 from access_support import call_method, is_error
 from api_support import TlsCluster
@@ -19,6 +21,8 @@ def send_requests(name, account, id_prefix):
     """Returns the outcomes of a payment and of a hold."""
     cluster.issue_certificate(name, "client")
     cluster.run_command("cluster", "access", "grant", name, "credit,debit", "--prefix", account[:-1].decode())
+    if name == "points" and "--restrict-ids" in sys.argv:
+        cluster.run_command("cluster", "access", "grant", name, "id", "--prefix", "points-")
     stub = log_pb2_grpc.LogStub(cluster.create_channel(0, name))
     hold = {"id": id_prefix + b"-2", "amount": 1, "timeout_ms": 600_000}
     transfer = {"payer": {"key": account, "minimum": NO_MINIMUM}, "new_hold": hold}

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: system_record_without_a_key_has_a_writer_only_for_a_reader_of_all_keys
 """A reader of one prefix sees which certificate has opened each hold on the keys that it may not read.
 
 1. `fraud-team` opens a hold on card/alice.

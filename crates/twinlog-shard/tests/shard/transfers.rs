@@ -496,3 +496,47 @@ fn credit_and_expiry_wait_while_the_time_is_unknown() {
     let Reply::Get(reply) = pair.execute_call(LEADER, request) else { panic!("the get has failed") };
     assert!(reply.results.iter().all(|result| result.record.as_ref().unwrap().timestamp > START_UNIX_MS + DOWNTIME_MS));
 }
+
+#[test]
+fn balance_limit_refuses_an_add_and_rejects_a_credit_in_any_group() {
+    let mut pair = ShardPair::start(2);
+    let create_credits = |amount| [create_credit(0, "alice", amount), create_credit(1, "bob", amount)];
+    for (key, amount, expected) in [("1", 90, Applied), ("2", 11, Rejected), ("3", 10, Applied)] {
+        let request = AppendRequest { balance_limit: 100, ..create_transfer(key, create_credits(amount)) };
+        assert_eq!(pair.execute_transfer(request), Ok(vec![expected; 2]));
+    }
+    let overflow = Err(ErrorCode::BalanceOverflow);
+    for (delta, expected) in [(1, overflow.clone()), (-151, overflow), (-1, Ok(vec![]))] {
+        let request = AppendRequest::new([NewRecord::add_to_balance("alice", delta, None)]);
+        assert_eq!(pair.execute_transfer(AppendRequest { group: Some(0), balance_limit: 50, ..request }), expected);
+    }
+    // The limit is no part of the hold that a rejected credit becomes.
+    let hold_id = pair.list_holds(1).remove(0).id;
+    pair.execute_transfer(AppendRequest::new_void(1, hold_id).with_idempotency_key("void")).unwrap();
+    assert_eq!([pair.get_balance(0, "alice"), pair.get_balance(1, "bob")], [Some(99), Some(111)]);
+}
+
+#[test]
+fn refusal_with_a_balance_limit_does_not_depend_on_whether_a_debit_is_covered() {
+    let mut pair = ShardPair::start(2);
+    let records = [NewRecord::put("alice", "50"), NewRecord::put("debtor", "-50"), NewRecord::put("note", "text")];
+    pair.execute_transfer(AppendRequest { group: Some(0), ..AppendRequest::new(records) }).unwrap();
+    let pay_from = |key, amount| AppendRequest::new_transfer(Payer::new(key), [create_credit(0, "fee", amount)]);
+    let cases = [
+        (AppendRequest::new([NewRecord::add_to_balance("note", 1, None)]), ErrorCode::NotABalance),
+        (AppendRequest::new([NewRecord::add_to_balance("alice", 1002, None)]), ErrorCode::BalanceOverflow),
+        (AppendRequest::new_void(0, "unknown"), ErrorCode::HoldNotOpen),
+        (pay_from("note", 1), ErrorCode::NotABalance),
+        (pay_from("debtor", 1), ErrorCode::Overdraft),
+        (pay_from("debtor", i64::MAX as u64), ErrorCode::Overdraft),
+    ];
+    for (index, (request, expected_code)) in cases.into_iter().enumerate() {
+        for amount in [50, 51] {
+            let mut request = request.clone().with_idempotency_key(format!("{index}-{amount}"));
+            request.records.insert(0, NewRecord::add_to_balance("alice", -amount, Some(0)));
+            let result = pair.execute_transfer(AppendRequest { group: Some(0), balance_limit: 1000, ..request });
+            assert_eq!(result, Err(expected_code), "case {index}, amount {amount}");
+        }
+    }
+    assert_eq!(pair.get_balance(0, "alice"), Some(50));
+}

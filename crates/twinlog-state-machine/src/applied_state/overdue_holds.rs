@@ -180,7 +180,8 @@ mod tests {
         index.start_restore(END_OFFSET, OUTAGE_MS, vec![(7, 1)]);
         index.add_step(OUTAGE_MS as i64);
         for (offset, deadline_ms) in (0..).zip(deadlines_ms) {
-            let credit = CreditRef { key: b"alice", amount: 1, requires_existing: true, headers: &[] };
+            let credit =
+                CreditRef { key: b"alice", amount: 1, requires_existing: true, balance_limit: 0, headers: &[] };
             let hold = HoldRef { deadline_ms: deadline_ms + OUTAGE_MS, credit };
             index.replace_hold(offset, END_OFFSET + offset, deadline_ms.to_string().as_bytes(), hold);
         }

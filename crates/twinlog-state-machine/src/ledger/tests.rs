@@ -11,7 +11,8 @@ use crate::{
     HoldRef, IndexValue, LeaderState, LogView, Record, RowKey, SystemRecord, TimerRef,
 };
 
-const CREDIT: CreditRef = CreditRef { key: b"k", amount: 30, requires_existing: true, headers: b"\x01a\x01b" };
+const CREDIT: CreditRef =
+    CreditRef { key: b"k", amount: 30, requires_existing: true, balance_limit: 0, headers: b"\x01a\x01b" };
 /// The last term of the destination that the source knows.
 const MAX_TERM: u64 = 5;
 const OUTBOX_RECORD: SystemRecord =
@@ -37,8 +38,18 @@ fn system_records_have_their_golden_bytes() {
         (ChannelPosition { sequence: 9, generation: 1, term: 2 }, HoldRef { deadline_ms: 5, credit: CREDIT });
     let timer = Some(TimerRef { due_ms: 5, hold_offset: 6, hold_id: b"h" });
     let origin = CreditOrigin { source_group: 7, sequence: 9 };
-    let cases: [(_, &[u8], &[u8]); 9] = [
+    let cases: [(_, &[u8], &[u8]); 10] = [
         (OUTBOX_RECORD, b"", b"\x07\x01\x02\x3d\x01k\x01a\x01b"),
+        (
+            SystemRecord::Outbox {
+                destination_group: 7,
+                generation: 1,
+                term: 2,
+                credit: CreditRef { balance_limit: 9, ..CREDIT },
+            },
+            b"",
+            b"\x07\x01\x02\x3d\x00\x09\x01k\x01a\x01b",
+        ),
         (
             SystemRecord::Settled { destination_group: 7, position, first_sequence: 8 },
             b"\x01\x07\0\0\0",

@@ -154,8 +154,18 @@ impl<'a> Transaction<'a> {
 
     /// Logs `record` with the result of `change` as its value, and returns that.
     pub(super) fn change_balance(&mut self, record: RecordRef<'_>, change: api::BalanceChange) -> Result<i64, Refusal> {
+        self.change_limited_balance(record, change, 0)
+    }
+
+    /// `balance_limit` is that of [`api::AppendRequest`].
+    pub(super) fn change_limited_balance(
+        &mut self,
+        record: RecordRef<'_>,
+        change: api::BalanceChange,
+        balance_limit: u64,
+    ) -> Result<i64, Refusal> {
         let position = self.find_balance(record.key);
-        let update = apply_change(0, change, self.key_states[position])?;
+        let update = apply_change(0, change, self.key_states[position], balance_limit)?;
         let mut buffer = itoa::Buffer::new();
         let value = buffer.format(update.balance).as_bytes();
         self.key_states[position] = Some(KeyState::from_balance(self.next_offset, update.balance));
@@ -174,7 +184,7 @@ impl<'a> Transaction<'a> {
         let is_closed = credit.requires_existing && !self.has_key(credit.key);
         let record = RecordRef { key: credit.key, headers: credit.headers, origin, ..RecordRef::default() };
         let change = api::BalanceChange { delta: credit.amount, minimum: None };
-        if !is_closed && self.change_balance(record, change).is_ok() {
+        if !is_closed && self.change_limited_balance(record, change, credit.balance_limit).is_ok() {
             self.counts.applied_credits += u64::from(origin.is_some());
             return true;
         }
@@ -213,6 +223,7 @@ impl<'a> Transaction<'a> {
 
     fn add_credit_hold(&mut self, key: &RowKey, credit: CreditRef<'_>, origin: Option<CreditOrigin>) {
         let id = get_hold_id(key.get_record_key()).expect("the key is that of a hold");
+        let credit = CreditRef { balance_limit: 0, ..credit };
         let record = SystemRecord::Hold { id, hold: HoldRef { deadline_ms: 0, credit } };
         self.add_system_record_with(record, RecordRef { origin, ..RecordRef::default() });
         self.counts.rejected_credits += 1;
@@ -226,7 +237,8 @@ impl<'a> Transaction<'a> {
     /// Logs a hold for `key` that expires after `timeout_ms`, and its timer (X17).
     pub(super) fn open_hold(&mut self, key: &[u8], api::NewHold { id, amount, timeout_ms }: &api::NewHold) {
         // The remainder must not reopen an account that has been closed meanwhile.
-        let credit = CreditRef { key, amount: amount.cast_signed(), requires_existing: true, headers: &[] };
+        let credit =
+            CreditRef { key, amount: amount.cast_signed(), requires_existing: true, balance_limit: 0, headers: &[] };
         let hold = HoldRef { deadline_ms: self.hold_time_ms.saturating_add(*timeout_ms), credit };
         let hold_offset = self.next_offset;
         self.add_system_record(SystemRecord::Hold { id, hold });

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use twinlog_consensus::{Generation, Term};
-use twinlog_core::put_signed_varint;
+use twinlog_core::{StoredVersion, put_signed_varint};
 use twinlog_proto::v1::{self as api, CreditState, transfer::Funding};
 
 use super::delivery::get_credit_state;
@@ -107,7 +107,11 @@ impl<'a> Transfer<'a> {
     }
 
     /// Adds the records of the transfer to `transaction`, which is useless after a refusal.
-    pub(crate) fn evaluate(&self, transaction: &mut Transaction<'_>) -> Result<TransferOutcome, Refusal> {
+    pub(crate) fn evaluate(
+        &self,
+        transaction: &mut Transaction<'_>,
+        balance_limit: u64,
+    ) -> Result<TransferOutcome, Refusal> {
         let (rows, debit) = (transaction.rows, self.compute_debit());
         let funding = self.request.funding.as_ref().expect("a valid transfer has a funding");
         if let Some(api::NewHold { id, .. }) = &self.request.new_hold
@@ -119,7 +123,7 @@ impl<'a> Transfer<'a> {
         let mut outcome = TransferOutcome::default();
         let payer_key = match funding {
             Funding::Payer(payer) => {
-                outcome.payer_balance = Some(debit_payer(transaction, payer, debit)?);
+                outcome.payer_balance = Some(debit_payer(transaction, payer, debit, balance_limit)?);
                 &payer.key[..]
             }
             Funding::HoldId(hold_id) => {
@@ -140,7 +144,10 @@ impl<'a> Transfer<'a> {
         for (credit, &destination_group) in self.request.credits.iter().zip(&self.destination_groups) {
             body.clear();
             CreditRef::encode_request(credit, &mut body);
-            let credit = CreditRef::parse(&body).expect("a valid credit has a key");
+            let mut credit = CreditRef::parse(&body).expect("a valid credit has a key");
+            if destination_group == self.group || transaction.header.format_version >= StoredVersion::V6 {
+                credit.balance_limit = balance_limit;
+            }
             let origin = transaction.get_local_origin();
             let state = if destination_group != self.group {
                 transaction.add_system_record(SystemRecord::Outbox {
@@ -163,7 +170,7 @@ impl<'a> Transfer<'a> {
 
     /// Evaluates the transfer, and returns the cause of its refusal if the expiry of holds can remove that.
     pub(crate) fn find_hold_conflict(&self, mut transaction: Transaction<'_>) -> Option<HoldConflict<'a>> {
-        match (self.evaluate(&mut transaction).err()?, &self.request.funding) {
+        match (self.evaluate(&mut transaction, 0).err()?, &self.request.funding) {
             (Refusal::HoldExists, _) => Some(HoldConflict::HoldId(&self.request.new_hold.as_ref()?.id)),
             (Refusal::PayerOverdraft { minimum }, Some(Funding::Payer(api::Payer { key, .. }))) => {
                 Some(HoldConflict::from_overdraft(key, transaction.get_balance(key)?, -self.compute_debit(), minimum))
@@ -206,11 +213,18 @@ impl<'a> Transfer<'a> {
     }
 }
 
-fn debit_payer(transaction: &mut Transaction<'_>, payer: &api::Payer, debit: i64) -> Result<i64, Refusal> {
+fn debit_payer(
+    transaction: &mut Transaction<'_>,
+    payer: &api::Payer,
+    debit: i64,
+    balance_limit: u64,
+) -> Result<i64, Refusal> {
     let change = api::BalanceChange { delta: -debit, minimum: Some(payer.minimum) };
     let result = transaction.change_balance(RecordRef { key: &payer.key, ..RecordRef::default() }, change);
     result.map_err(|refusal| match refusal {
         Refusal::Overdraft { minimum, .. } => Refusal::PayerOverdraft { minimum },
+        // The choice between the two would test a hidden balance.
+        Refusal::BalanceOverflow { .. } if balance_limit != 0 => Refusal::PayerOverdraft { minimum: payer.minimum },
         Refusal::BalanceOverflow { .. } => Refusal::PayerOverflow,
         _ => Refusal::PayerNotABalance,
     })
