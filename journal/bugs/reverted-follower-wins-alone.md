@@ -1,12 +1,18 @@
-# A replica that is reverted with its memory or marker wins at the witness
+# A node that was reverted with a copy of its restart marker counted as current
 
-- **Found by:** a model tester of pass 3.
-- **Symptom:** Writes with two copies were missing while the peer was down. The guarantees did not name this window.
-- **Cause:** The marker matches the disk, and the node wrote no record after the copy.
-- **Fix:** Open. None is possible for an image with memory. A file copy of the marker could be recognized, but no backup contains it.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Found by:** a model tester of pass 3 (`reverted_follower_wins_alone`), a model-run test of 0.3.0 (`reverted_pair_resumes_without_store`), and a model tester of 0.5.0 (`reverted_holder_elects_peer`).
+- **Symptom:** A follower won at the witness without writes that had two copies. A pair served an old balance. `recover` took a holder's old tail for complete.
+- **Cause:** The marker matched the disk, and the node had written no record after the copy.
+- **Fix:** A second file names the kernel's boot ID, the marker's inode and a bound on its change time. A marker that does not fit counts as a reboot, and still shows a disk that is behind it.
+  The inode alone would miss `cp` onto the existing file, and the change time alone a copy within its margin of 60 ms. The boot ID covers a marker on a disk that is restored block by block.
+  The marker's own layout is unchanged, because 0.5.0 refuses a file of another size.
+- **Cost:** Two writes and one `fstat` on tmpfs, at most every 20 ms. The first start after 0.5.0 counts as a reboot, as does one after `chown` or `chmod` on the marker.
+- **Tests:** `copied_restart_marker_does_not_verify_its_disk`, and the three reproductions. Five other scripts and `survivor_that_is_reverted_with_its_marker_is_old` had used a copied marker
+  in place of a memory image. They now also write a matching origin file, so that they still test the node's record.
 
-## No process can tell
+## What remains: an image with memory
+
+It restores the inode and the change time too. `memory_image_of_follower_wins_alone` is expected to fail.
 
 | | Execution A | Execution B |
 |---|---|---|
@@ -14,5 +20,6 @@
 | 2 | | The pair commits more, and the follower writes no record. |
 | 3 | The leader crashes, and the machine continues. | The leader crashes, and the machine continues from the image. |
 
-Memory, disk and store are equal, and in A the follower must take over. Only a record before each paired commit would tell, and pairs
-must commit without the witness.
+The follower's memory, disk and record are equal. In A it must take over, since the suspension can be too short to notice and the crash is one ordinary fault.
+The leader could write its peer's stamp into its own record. That would shorten the window of a follower without the witness to one period, and was not built. Only a write to the store
+before each paired commit would close it, and a pair must commit without the witness.

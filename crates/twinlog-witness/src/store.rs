@@ -186,6 +186,11 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
+    /// Fails if the store shows that it confirms writes without a flush.
+    async fn check_durability(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Fails if a process of the store may run a release of twinlog that misses some rollbacks of the store.
     async fn check_release(&self) -> Result<(), StoreError> {
         Ok(())

@@ -24,7 +24,7 @@ with FaultCluster(4) as cluster:
     cluster.save_snapshots("node-1")
     lost_offsets = {cluster.append_payment(0, 100, min_copies=2).first_offset for _ in range(2 if IS_CONTROL else 1)}
     cluster.cut_power("node-0", "node-1")
-    cluster.restore_snapshots("node-1", with_marker=True)
+    cluster.restore_memory_image("node-1")
     cluster.set_cuts(1)
     cluster.start_node(1)
     assert cluster.append_payment(1, 7).balances[0] == 8, "the group does not continue from exactly the first payment"

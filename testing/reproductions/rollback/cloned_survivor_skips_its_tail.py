@@ -30,6 +30,7 @@ with FaultCluster(4) as cluster:
     cluster.set_cuts(0, witness=True)
     for directory in (cluster.directory, cluster.marker_directory):
         (directory / "node-0-snapshot").rename(directory / "clone")
+    cluster.adopt_marker("clone")
     answer = cluster.read_balance(cluster.start_with_other_route("clone"), 8, no_forward=True)
 
 is_correct = isinstance(answer, str) or answer[1] == balance

@@ -49,7 +49,7 @@ with FaultCluster() as cluster:
     cluster.stop_process("node-0")
     for node_id in range(2):
         cluster.set_faults(node_id, {"links": [{"remotes": cluster.witness_addresses, **STORE_DELAYS}]})
-    cluster.restore_snapshots("node-0", with_marker=True)
+    cluster.restore_memory_image("node-0")
     cluster.start_node(0)
     cluster.start_node(1)
     later_reply = cluster.try_payment(1, 0, 12)

@@ -36,7 +36,7 @@ with FaultCluster() as cluster:
         cluster.stop_process("node-0")
         cluster.stop_process("node-1")
     assert reply.copies == 1, f"the payment has copies={reply.copies}, expected 1"
-    cluster.restore_snapshots("node-0", with_marker=True)
+    cluster.restore_memory_image("node-0")
     cluster.start_node(1)
     cluster.start_node(0)
     later_reply = cluster.try_payment(0, 0, 8)

@@ -47,7 +47,7 @@ class DefaultMarkerCluster(MixedCluster):
         for descriptor_path in Path(f"/proc/{self.processes[name].pid}/fd").glob("*"):
             with contextlib.suppress(OSError):
                 if (path := os.readlink(descriptor_path)).endswith(".marker"):
-                    self.marker_paths |= {Path(path), Path(f"{path}.time")}
+                    self.marker_paths |= {Path(path), Path(f"{path}.time"), Path(f"{path}.origin")}
 
     def delete_default_markers(self):
         for path in self.marker_paths:

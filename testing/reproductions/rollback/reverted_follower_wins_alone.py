@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: copied_restart_marker_does_not_verify_its_disk
 """One replica that is reverted with its restart marker wins at the witness, without writes that had two copies.
 
 Steps:

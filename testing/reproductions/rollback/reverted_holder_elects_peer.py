@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: copied_restart_marker_does_not_verify_its_disk
 """`cluster recover` without --accept-data-loss loses a protected payment after the holder is reverted with its marker.
 
 Steps, on 4 nodes with 1 group and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: copied_restart_marker_does_not_verify_its_disk
 """Two machines that are reverted with their markers serve an old balance until they have read their records.
 
 Steps:

@@ -30,7 +30,7 @@ with FaultCluster() as cluster:
     replace_directory(cluster.directory / "node-0", cluster.directory / "current")
     cluster.start_node(1)
     print("node 1:", cluster.read_balance(1, 4))
-    cluster.restore_snapshots("node-0", with_marker=True)
+    cluster.restore_memory_image("node-0")
     cluster.set_cuts(0, witness=not IS_CONTROL)
     cluster.start_node(0)
     time.sleep(5)

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: other_volume_is_refused_while_the_disk_is_still_attached
 """A node runs on another volume in place of its disk, and acknowledges a payment there that the real disk then hides.
 
 The script runs in its own mount namespace, so it needs root or user namespaces. Each disk is a tmpfs.

@@ -146,6 +146,17 @@ class FaultCluster(ProcessCluster):
             if with_marker:
                 replace_directory(self.marker_directory / f"{name}-snapshot", self.marker_directory / name)
 
+    def restore_memory_image(self, name):
+        """Restores the snapshot of name as the revert of a virtual machine does, after which its marker is no copy."""
+        self.restore_snapshots(name, with_marker=True)
+        self.adopt_marker(name)
+
+    def adopt_marker(self, name):
+        """Rewrites the origin file of the restart marker of name, so that it has the marker's inode and change time."""
+        for origin_path in (self.marker_directory / name).glob("*.origin"):
+            boot_id, status = origin_path.read_text().split(" ")[0], origin_path.with_suffix("").stat()
+            origin_path.write_text(f"{boot_id} {status.st_ino} {status.st_ctime_ns // 10**6:020}\n")
+
     def append_payment(self, node_id, delta, timeout_s=30, **fields):
         """Adds delta to the balance through node_id, and prints and returns the reply."""
         request = create_payment(0, delta=delta)

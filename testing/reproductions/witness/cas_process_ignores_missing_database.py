@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: missing_tables_beside_a_wal_are_rejected
 """A CAS process whose witness.redb is missing counts its directory as empty, and truncates the WAL files beside it.
 
 Steps, on 2 nodes with 8 groups and default settings:

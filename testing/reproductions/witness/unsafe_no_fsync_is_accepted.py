@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: etcd_without_fsync_fails_the_durability_check
 """`cluster init` accepts an etcd with --unsafe-no-fsync, which can lose confirmed fences, although its HTTP port shows the flag.
 
 Steps:

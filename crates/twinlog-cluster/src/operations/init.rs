@@ -105,6 +105,7 @@ async fn initialize_store(
     if stored.is_none() {
         witness.check_conditional_writes().await?;
         witness.check_prefix().await?;
+        witness.check_durability().await?;
         // Nodes start as soon as they find the metadata, so the registers come first.
         create_registers(witness, &metadata).await?;
         install_metadata(witness, None, metadata.clone()).await?;

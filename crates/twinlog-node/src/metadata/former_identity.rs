@@ -123,6 +123,7 @@ mod tests {
             storage_id: replica_id.storage_id,
             configured_path: String::new(),
             path_in_file_system: String::new(),
+            file_system_id: String::new(),
         };
         witness.write_directory_record(0, &directory).await.unwrap();
         write_record(&witness, 1).await;

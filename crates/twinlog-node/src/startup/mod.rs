@@ -2,6 +2,7 @@
 
 mod address_check;
 mod disk_class;
+mod file_system_id;
 mod mount_check;
 mod mount_table;
 mod old_disk_flag;

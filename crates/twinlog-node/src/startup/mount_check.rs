@@ -2,7 +2,8 @@
 //!
 //! Both look like a replaced disk: the node has another storage ID, or an old copy of its directory. But a new disk
 //! takes the mount point of the old one, so the directory keeps its path within its file system.
-//! A missing or an additional mount changes that path.
+//! A missing or an additional mount changes that path. Another volume at the same mount point does not, but the node's own
+//! file system is then still attached.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,6 +16,7 @@ use twinlog_witness::{DirectoryRecord, MetadataSummary, Witness, WitnessError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk_class::{DiskClass, DiskEvidence, ListedMount, RecordedMount, classify_disk};
+use super::file_system_id::{find_file_system_id, is_file_system_present};
 use super::mount_table::is_path_ambiguous;
 use crate::{NodeConfig, NodeError, disk::resolve_path};
 
@@ -39,7 +41,12 @@ impl MountCheck {
         let configured_path = resolve_path(&config.data_dir).unwrap_or_default().display().to_string();
         Self {
             node_id,
-            own_record: DirectoryRecord { storage_id, configured_path, path_in_file_system: path },
+            own_record: DirectoryRecord {
+                storage_id,
+                configured_path,
+                path_in_file_system: path,
+                file_system_id: find_file_system_id(&config.data_dir),
+            },
             abandoned_storage_id: config.abandoned_storage_id.map(StorageId),
             is_old_disk: config.is_old_disk,
             witness,
@@ -140,7 +147,8 @@ impl MountCheck {
         let Some(stored) = stored else { return RecordedMount::Missing };
         let has_same_storage_id = stored.storage_id == self.own_record.storage_id;
         let may_be_other_mount = stored.path_in_file_system != self.own_record.path_in_file_system
-            || (!has_same_storage_id && is_path_ambiguous(&stored.path_in_file_system));
+            || (!has_same_storage_id
+                && (is_path_ambiguous(&stored.path_in_file_system) || self.is_on_other_volume(stored)));
         if may_be_other_mount
             && stored.configured_path == self.own_record.configured_path
             && self.abandoned_storage_id != Some(stored.storage_id)
@@ -149,6 +157,11 @@ impl MountCheck {
         } else {
             RecordedMount::Unchanged
         }
+    }
+
+    /// Returns whether the file system of `stored` is not this directory's, and has not been removed as a replaced disk is.
+    fn is_on_other_volume(&self, stored: &DirectoryRecord) -> bool {
+        stored.file_system_id != self.own_record.file_system_id && is_file_system_present(&stored.file_system_id)
     }
 
     fn compare_listed_mount(&self, metadata: &ClusterMetadata) -> ListedMount {
@@ -196,10 +209,10 @@ impl MountCheck {
             (DiskClass::Accepted, _) => return Ok(()),
             (DiskClass::WrongMount, stored) => (
                 format!(
-                    "does not hold this node's data, and a mount has changed: the data is at {} in its file system, and \
-                     this directory is at {}. Mount the disk that has the data, or unmount the one that hides it. To \
-                     give up that data",
-                    stored.path_in_file_system, own.path_in_file_system
+                    "does not hold this node's data, and a mount has changed: the data is at {} in file system {:?}, \
+                     and this directory is at {} in {:?}. Mount the disk that has the data, or unmount the one that hides \
+                     it. To give up that data",
+                    stored.path_in_file_system, stored.file_system_id, own.path_in_file_system, own.file_system_id
                 ),
                 stored.storage_id,
             ),

@@ -10,6 +10,7 @@ use std::{
 use rustix::fs::{Mode, OFlags};
 
 const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
+const ESCAPES: [(&str, &str); 4] = [("\\", r"\134"), (" ", r"\040"), ("\t", r"\011"), ("\n", r"\012")];
 /// No path of the mount table contains this, because its spaces are escaped.
 const HIDDEN_COUNT_PREFIX: &str = " (hidden file systems: ";
 
@@ -39,6 +40,24 @@ pub(super) fn is_path_ambiguous(path_in_file_system: &str) -> bool {
     path_in_file_system.contains(HIDDEN_COUNT_PREFIX)
 }
 
+pub(super) struct MountPoint {
+    pub path: PathBuf,
+    /// `MAJOR:MINOR`.
+    pub device: String,
+    pub file_system_type: String,
+}
+
+/// Returns nothing if the mount table is unreadable.
+pub(super) fn list_mount_points() -> Vec<MountPoint> {
+    let parse_line = |line: &str| {
+        let [_, _, device, _, path, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
+        let file_system_type = line.split_once(" - ")?.1.split(' ').next()?.to_owned();
+        let path = ESCAPES.iter().rfold(path.to_owned(), |path, (character, escape)| path.replace(escape, character));
+        Some(MountPoint { path: path.into(), device: device.into(), file_system_type })
+    };
+    read_proc_file(MOUNT_TABLE_PATH).unwrap_or_default().lines().filter_map(parse_line).collect()
+}
+
 /// Returns the ID of the mount through which the kernel reaches `directory`. `statx` has it only since Linux 5.8.
 fn read_mount_id(directory: &Path) -> io::Result<String> {
     // `DIRECTORY` triggers an automount.
@@ -60,8 +79,7 @@ fn read_proc_file(path: &str) -> io::Result<String> {
 
 /// `mount_id` is the mount through which the kernel reaches `path`.
 fn look_up_path(mount_table: &str, mount_id: &str, path: &str) -> String {
-    let escapes = [('\\', r"\134"), (' ', r"\040"), ('\t', r"\011"), ('\n', r"\012")];
-    let path = escapes.iter().fold(path.to_owned(), |path, (character, escape)| path.replace(*character, escape));
+    let path = ESCAPES.iter().fold(path.to_owned(), |path, (character, escape)| path.replace(character, escape));
     // An automounted disk always hides its trigger, which holds no data.
     let data_mount_lines = mount_table.lines().filter(|line| !line.contains(" - autofs "));
     let mounts: Vec<_> = data_mount_lines.filter_map(|line| parse_mount(line, Path::new(&path))).collect();

@@ -119,6 +119,10 @@ impl FileSystem for FaultyFileSystem {
         self.inner.read_restart_marker()
     }
 
+    fn is_restart_marker_copied(&self) -> bool {
+        self.inner.is_restart_marker_copied()
+    }
+
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()> {
         self.inner.write_restart_marker(marker)
     }

@@ -2,6 +2,7 @@
 
 mod aligned_buffer;
 mod faulty;
+mod marker_origin;
 mod real;
 mod simulated;
 
@@ -58,6 +59,10 @@ pub trait FileSystem: Send + Sync {
     }
     /// Returns the restart marker (R10), which is empty after a reboot.
     fn read_restart_marker(&self) -> io::Result<Vec<u8>>;
+    /// Returns whether the marker that this process found at its start was a copy, and so can be as old as the disk.
+    fn is_restart_marker_copied(&self) -> bool {
+        false
+    }
     /// Overwrites the first `marker.len()` bytes of the restart marker, and keeps the rest.
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()>;
     /// Returns a monotonic time, with which a job limits the duration of its reads.

@@ -14,7 +14,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{File, FileSystem, MARKER_BYTES, MARKER_WITH_HISTORY_BYTES, OpenMode};
+use super::{File, FileSystem, MARKER_BYTES, MARKER_WITH_HISTORY_BYTES, OpenMode, marker_origin::MarkerOrigin};
 use crate::OpenError;
 
 /// How a kernel, a file system or a seccomp filter rejects an optional system call.
@@ -28,7 +28,7 @@ pub struct RealFileSystem {
     /// Holds the lock, which ends with the process. Names are resolved relative to it, so that no write reaches
     /// a disk that is mounted at the directory's path later.
     directory: fs::File,
-    restart_marker: Option<fs::File>,
+    restart_marker: Option<(fs::File, MarkerOrigin)>,
 }
 
 impl RealFileSystem {
@@ -51,7 +51,9 @@ impl RealFileSystem {
                 fs::TryLockError::Error(error) => error,
             })?;
             match marker.metadata()?.len() as usize {
-                0 | MARKER_BYTES | MARKER_WITH_HISTORY_BYTES => Ok(marker),
+                0 | MARKER_BYTES | MARKER_WITH_HISTORY_BYTES => {
+                    MarkerOrigin::open(restart_marker_path, &marker).map(|origin| (marker, origin))
+                }
                 size => Err(io::Error::other(format!(
                     "it has {size} bytes, but a restart marker has {MARKER_BYTES} or {MARKER_WITH_HISTORY_BYTES}"
                 ))),
@@ -71,7 +73,7 @@ impl RealFileSystem {
         Ok(Self { directory, restart_marker: None })
     }
 
-    fn get_restart_marker(&self) -> io::Result<&fs::File> {
+    fn get_restart_marker(&self) -> io::Result<&(fs::File, MarkerOrigin)> {
         self.restart_marker.as_ref().ok_or_else(|| io::Error::other("the directory is open without a restart marker"))
     }
 }
@@ -158,15 +160,20 @@ impl FileSystem for RealFileSystem {
     }
 
     fn read_restart_marker(&self) -> io::Result<Vec<u8>> {
-        let file = self.get_restart_marker()?;
+        let (file, _) = self.get_restart_marker()?;
         let mut marker = vec![0; super::PAGE_BYTES];
         let length = FileExt::read_at(file, &mut marker, 0)?;
         marker.truncate(length);
         Ok(marker)
     }
 
+    fn is_restart_marker_copied(&self) -> bool {
+        self.restart_marker.as_ref().is_some_and(|(_, origin)| origin.is_copy())
+    }
+
     fn write_restart_marker(&self, marker: &[u8]) -> io::Result<()> {
-        self.get_restart_marker()?.write_all_at(marker, 0)
+        let (file, origin) = self.get_restart_marker()?;
+        origin.record_write(|| file.write_all_at(marker, 0))
     }
 }
 

@@ -64,17 +64,27 @@ impl Storage {
         let is_file_unused = writer.get_position() == 0;
 
         let mut history = StartHistory::decode(&marker_bytes);
-        let marker_status = match marker {
+        let mut marker_status = match marker {
             _ if is_new => DiskStatus::Intact,
             Some(marker) => marker.check_disk(&history, identity.storage_id, writer_boot_id, last_sequence),
             None => DiskStatus::Unverified,
         };
+        // A copy of a marker still shows that a disk is behind it, but not that a disk is current.
+        let is_untrusted_copy =
+            marker.is_some() && marker_status != DiskStatus::RolledBack && file_system.is_restart_marker_copied();
+        if is_untrusted_copy {
+            marker_status = DiskStatus::Unverified;
+        }
         // It is R17 that checks a disk which the history makes unverified.
         history.record_start(options.boot_id, writer_boot_id, last_sequence);
         // Only the history that this start replaces shows that such a marker is from a diverged copy.
         let is_marker_void = marker_status == DiskStatus::Unverified
             && marker.is_some_and(|marker| marker.storage_id == identity.storage_id && marker.sequence > last_sequence);
-        file_system.write_restart_marker(&history.encode(if is_marker_void { &[] } else { &marker_bytes }))?;
+        file_system.write_restart_marker(&history.encode(if is_marker_void || is_untrusted_copy {
+            &[]
+        } else {
+            &marker_bytes
+        }))?;
         // For another status, the first flush updates the marker, and that flush makes the replicas' status durable.
         if marker_status == DiskStatus::Intact {
             let (storage_id, boot_id) = (identity.storage_id, options.boot_id);

@@ -404,3 +404,31 @@ fn invalid_setting_is_named() {
     let error = TestNode::try_open(Arc::new(SimulatedFileSystem::default()), config, 0, 0).err().unwrap();
     assert_eq!(error.to_string(), "storage setting block_bytes is 0, but must be between 64 and 1048576");
 }
+
+#[test]
+fn copied_restart_marker_does_not_verify_its_disk() {
+    let get_status = |directory: &Path| open_real_node(directory, 0).unwrap().recovery.disk_status;
+    for replaces_files in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        open_real_node(directory.path(), 0).unwrap().create_group(GROUP);
+        assert_eq!(get_status(directory.path()), DiskStatus::Intact);
+        let paths = fs::read_dir(directory.path().join("run")).unwrap().map(|entry| entry.unwrap().path());
+        let copies = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        if replaces_files {
+            fs::rename(directory.path().join("run"), directory.path().join("former")).unwrap();
+            fs::create_dir(directory.path().join("run")).unwrap();
+        } else {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        copies.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+        // Neither a process that ends before it has read the marker, nor one that ends before its first flush, adopts the copy.
+        drop(RealFileSystem::open(&directory.path().join("data"), &directory.path().join("run/marker")).unwrap());
+        for _ in 0..2 {
+            let file_system =
+                RealFileSystem::open(&directory.path().join("data"), &directory.path().join("run/marker"));
+            let options = OpenOptions { node_id: NodeId(0), boot_id: BootId(rand::random()), random_seed: [0; 32] };
+            let opened = Storage::open(Arc::new(file_system.unwrap()), StorageConfig::new_for_simulation(), options);
+            assert_eq!(opened.unwrap().1.disk_status, DiskStatus::Unverified, "replaces_files: {replaces_files}");
+        }
+    }
+}

@@ -20,6 +20,8 @@ pub struct DirectoryRecord {
     pub configured_path: String,
     /// The directory's path from the root of its file system. A mount at or above `configured_path` changes it.
     pub path_in_file_system: String,
+    /// Identifies that file system, or is empty. Release 0.5.0 ignores this field, and writes records without it.
+    pub file_system_id: String,
 }
 
 impl Witness {
@@ -27,7 +29,17 @@ impl Witness {
     pub async fn read_directory_record(&self, node_id: u32) -> Result<Option<DirectoryRecord>, StoreError> {
         let key = get_directory_key(node_id);
         let stored = self.read_value(key.clone()).await?;
-        Ok(stored.and_then(|stored| decode_value(&key, &stored.value).ok()))
+        Ok(stored.and_then(|stored| {
+            decode_value(&key, &stored.value).ok().or_else(|| {
+                let (storage_id, configured_path, path_in_file_system) = decode_value(&key, &stored.value).ok()?;
+                Some(DirectoryRecord {
+                    storage_id,
+                    configured_path,
+                    path_in_file_system,
+                    file_system_id: String::new(),
+                })
+            })
+        }))
     }
 
     /// Replaces the record of `node_id`.
@@ -99,6 +111,11 @@ impl Store for DelayedStore {
         self.store.check_prefix().await
     }
 
+    async fn check_durability(&self) -> Result<(), StoreError> {
+        self.permission.wait().await;
+        self.store.check_durability().await
+    }
+
     async fn check_release(&self) -> Result<(), StoreError> {
         self.permission.wait().await;
         self.store.check_release().await
@@ -106,5 +123,19 @@ impl Store for DelayedStore {
 
     async fn refuses_cas_on_absent_key(&self) -> bool {
         self.store.refuses_cas_on_absent_key().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    #[tokio::test]
+    async fn record_without_a_file_system_id_is_readable() {
+        let (witness, key) = (Witness::new(Arc::new(MemoryStore::default())), get_directory_key(0));
+        witness.replace_value(key.clone(), encode_bound_value(&key, &(StorageId(5), "/data", "/"))).await.unwrap();
+        let record = witness.read_directory_record(0).await.unwrap().unwrap();
+        assert_eq!((record.storage_id, &*record.path_in_file_system, &*record.file_system_id), (StorageId(5), "/", ""));
     }
 }

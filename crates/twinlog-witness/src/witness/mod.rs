@@ -106,10 +106,16 @@ impl Witness {
         Ok(self.store.check_prefix().await?)
     }
 
-    /// Fails unless the store meets what this release requires of it: [`Store::check_prefix`] and [`Store::check_release`].
+    /// See [`Store::check_durability`].
+    pub async fn check_durability(&self) -> Result<(), WitnessError> {
+        Ok(self.store.check_durability().await?)
+    }
+
+    /// Fails unless the store meets what this release requires of it: both checks above, and [`Store::check_release`].
     /// Values are opaque to the CAS service and never reach a relay, so their format requires no release of either.
     pub async fn check_before_finalization(&self) -> Result<(), WitnessError> {
         self.check_prefix().await?;
+        self.check_durability().await?;
         Ok(self.store.check_release().await?)
     }
 

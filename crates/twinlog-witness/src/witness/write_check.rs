@@ -107,6 +107,10 @@ impl Store for ObservedStore {
         self.store.check_prefix().await
     }
 
+    async fn check_durability(&self) -> Result<(), StoreError> {
+        self.store.check_durability().await
+    }
+
     async fn check_release(&self) -> Result<(), StoreError> {
         self.store.check_release().await
     }

@@ -2,6 +2,7 @@
 
 use std::{path::Path, process::Command};
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use twinlog_witness::{Key, Operation, Outcome};
 
 use super::*;
@@ -10,6 +11,14 @@ use crate::servers::{EtcdCluster, add_credentials, find_free_addresses, get_sche
 fn run_openssl(directory: &Path, arguments: &str) {
     let output = Command::new("openssl").args(arguments.split(' ')).current_dir(directory).output().unwrap();
     assert!(output.status.success(), "openssl {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Returns the value of the first endpoint's metric whose line starts with `prefix`.
+async fn read_metric(config: &WitnessConfig, prefix: &str) -> u64 {
+    let (mut socket, mut page) = (tokio::net::TcpStream::connect(&config.endpoints[0]).await.unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    socket.read_to_string(&mut page).await.unwrap();
+    page.lines().find(|line| line.starts_with(prefix)).unwrap().rsplit_once(' ').unwrap().1.parse().unwrap()
 }
 
 #[tokio::test]
@@ -328,19 +337,9 @@ async fn periodic_writes_fill_the_quota_only_if_the_history_is_kept() {
 #[tokio::test]
 #[ignore = "needs etcd"]
 async fn refused_password_is_repeated_rarely_and_a_new_one_at_once() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
     let cluster = EtcdCluster::start(1, None).await;
     let config = cluster.enable_authentication("twinlog", "secret");
-    let count_logins = async || {
-        let (mut socket, mut page) =
-            (tokio::net::TcpStream::connect(&config.endpoints[0]).await.unwrap(), String::new());
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
-        socket.read_to_string(&mut page).await.unwrap();
-        let line =
-            page.lines().find(|line| line.starts_with(r#"grpc_server_started_total{grpc_method="Authenticate""#));
-        line.unwrap().rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()
-    };
+    let count_logins = async || read_metric(&config, r#"grpc_server_started_total{grpc_method="Authenticate""#).await;
     std::fs::write(config.password_file.as_ref().unwrap(), "wrong").unwrap();
     let (witness, first_count, start_time) = (connect(&config), count_logins().await, std::time::Instant::now());
     for _ in 0..10 {
@@ -359,5 +358,33 @@ fn kept_history_spaces_the_calls_of_solo_leaders() {
         let config =
             WitnessConfig { backend: Backend::Etcd, keep_etcd_history, probe_budget, ..WitnessConfig::default() };
         assert_eq!(config.get_record_schedule().get_call_spacing(10).as_millis(), expected_ms);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_without_fsync_fails_the_durability_check() {
+    let cluster = EtcdCluster::spawn(1, None, &["--unsafe-no-fsync"]);
+    wait_until_serving(&cluster.config).await;
+    let error = connect(&cluster.config).check_before_finalization().await.unwrap_err().to_string();
+    assert!(error.contains("restart it without --unsafe-no-fsync"), "{error}");
+    let cluster = EtcdCluster::start(3, None).await;
+    connect(&cluster.config).check_before_finalization().await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn reads_pass_through_the_log_of_an_etcd_with_two_members() {
+    const READ_COUNT: u64 = 20;
+    for (member_count, is_log_expected) in [(2, true), (3, false)] {
+        let cluster = EtcdCluster::start(member_count, None).await;
+        let witness = connect(&cluster.config);
+        let count_entries = async || read_metric(&cluster.config, "etcd_server_proposals_committed_total").await;
+        let first_count = count_entries().await;
+        for _ in 0..READ_COUNT {
+            assert_eq!(witness.get_metadata_summary().await, Ok(None));
+        }
+        let entry_count = count_entries().await - first_count;
+        assert_eq!(entry_count >= READ_COUNT, is_log_expected, "{member_count} members, {entry_count} entries");
     }
 }

@@ -11,7 +11,7 @@ use std::{
 use super::{
     change::{Change, ChangeSet, Field},
     tables::{Rows, commit_changes, open_tables, read_tables},
-    wal::Wal,
+    wal::{self, Wal},
 };
 use crate::format::{Versioned, decode};
 
@@ -52,7 +52,7 @@ pub(super) struct Directory {
 impl Directory {
     /// Opens or creates the directory, checks that it belongs to `process_index`, and replays its WAL.
     pub fn open(path: &Path, process_index: u64) -> io::Result<(Self, Contents)> {
-        let tables = Arc::new(open_tables(path)?);
+        let tables = Arc::new(open_tables(path, &wal::FILE_NAMES)?);
         let contents = Contents::read(&tables)?;
         let (mut wal, mut changes) = (None, Vec::new());
         match contents.get_field::<u64>(Field::FormatVersion)? {

@@ -19,10 +19,14 @@ const CACHE_BYTES: usize = 16 << 20;
 const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const FIELD_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
 
-/// Opens or creates the file in `directory`, and locks it.
-pub(super) fn open_tables(directory: &Path) -> io::Result<redb::Database> {
+/// Opens or creates the file in `directory`, and locks it. It is not created beside one of `wal_file_names`.
+pub(super) fn open_tables(directory: &Path, wal_file_names: &[&str]) -> io::Result<redb::Database> {
     let path = directory.join(FILE_NAME);
     if !path.try_exists()? {
+        // The database is durable before any WAL file is created.
+        if let Some(name) = wal_file_names.iter().find(|name| directory.join(name).exists()) {
+            return Err(create_corruption_error(FILE_NAME, &format!("it is missing, although {name} exists")));
+        }
         create_file(directory)?;
     }
     let database = open_verified_file(&path)?;

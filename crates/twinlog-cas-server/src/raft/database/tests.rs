@@ -113,3 +113,16 @@ fn missing_wal_file_and_outdated_tables_are_rejected() {
     fs::remove_file(root.path().join(FILE_NAMES[0])).unwrap();
     assert!(read_indexes(root.path()).unwrap_err().contains("witness-0.wal is missing"));
 }
+
+#[test]
+fn missing_tables_beside_a_wal_are_rejected() {
+    let root = TempDir::new().unwrap();
+    write_entries(&mut open_with_wal(root.path()), [0]);
+    let read_wal_files = || FILE_NAMES.map(|name| fs::read(root.path().join(name)).unwrap());
+    let expected_contents = read_wal_files();
+    fs::remove_file(root.path().join(FILE_NAME)).unwrap();
+    for _ in 0..2 {
+        assert!(read_indexes(root.path()).unwrap_err().contains("it is missing, although witness-0.wal exists"));
+    }
+    assert!(read_wal_files() == expected_contents);
+}

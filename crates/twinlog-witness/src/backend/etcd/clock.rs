@@ -4,34 +4,28 @@
 //! port answers that request too.
 
 use std::{
-    error::Error,
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
-use futures::future::{Either, select, select_ok};
-use hyper::{
-    Request, Version,
-    client::conn::{http1, http2},
-    header::{CACHE_CONTROL, DATE, HOST},
-};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use futures::future::select_ok;
+use hyper::{Response, body::Incoming, header::DATE};
 use tokio::{
     sync::OnceCell,
     time::{sleep, timeout},
 };
-use twinlog_net::{Network, ServerIdentity};
+use twinlog_net::Network;
 
-use super::messages::{Member, MemberUrl, parse_member_url};
+use super::{
+    http::{BoxedError, fetch_page, list_configured_urls},
+    messages::{Member, parse_member_url},
+};
 use crate::{StoreError, WitnessConfig, store_clock::StoreClock};
 
 /// Ports that do not answer delay the start of a node by twice this time at most.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Their delay doubles from 1 s, so they span 17 minutes. They end, because etcd logs each connection that it rejects.
 const MAX_RETRY_COUNT: u32 = 10;
-
-type BoxedError = Box<dyn Error + Send + Sync>;
 
 pub(super) struct EtcdClock {
     network: Network,
@@ -43,11 +37,9 @@ pub(super) struct EtcdClock {
 
 impl EtcdClock {
     pub fn new(network: Network, config: &WitnessConfig) -> Self {
-        let scheme = if config.tls.ca.is_some() { "https" } else { "http" };
-        let urls = config.endpoints.iter().map(|address| format!("{scheme}://{address}"));
         Self {
             network,
-            urls: urls.chain(config.etcd_http_urls.clone()).collect(),
+            urls: list_configured_urls(config),
             clock: StoreClock::default(),
             first_attempt: OnceCell::new(),
         }
@@ -90,47 +82,22 @@ impl EtcdClock {
 
     async fn read_first_time(&self, urls: &[String]) -> Result<(), BoxedError> {
         let urls = Vec::from_iter(urls.iter().filter_map(|url| parse_member_url(url)));
-        let (mut requests, sent_at) = (Vec::new(), Instant::now());
-        for url in &urls {
-            // Without TLS, etcd passes every HTTP/2 connection to gRPC. With it, the protocol depends on the kind of port.
-            requests.push(Box::pin(self.request_time(url, Version::HTTP_11)));
-            requests.extend(url.has_tls.then(|| Box::pin(self.request_time(url, Version::HTTP_2))));
-        }
+        let sent_at = Instant::now();
+        let requests =
+            Vec::from_iter(urls.iter().map(|url| Box::pin(fetch_page(&self.network, url, "/version", parse_time))));
         if requests.is_empty() {
             return Err("etcd advertises no peer URL".into());
         }
         self.clock.record_time(select_ok(requests).await?.0, sent_at);
         Ok(())
     }
-
-    /// Returns the latest time that the member at `url` can have had when it replied.
-    async fn request_time(&self, url: &MemberUrl, version: Version) -> Result<SystemTime, BoxedError> {
-        let MemberUrl { address, has_tls } = url;
-        let plaintext_network = Network::default().with_faults(self.network.get_faults().clone());
-        let network = if *has_tls { &self.network } else { &plaintext_network };
-        let stream = TokioIo::new(network.connect(address, ServerIdentity::Host).await?);
-        let request = Request::builder().header(CACHE_CONTROL, "no-cache, no-store");
-        let response = if version == Version::HTTP_2 {
-            let (mut sender, connection) = http2::handshake(TokioExecutor::new(), stream).await?;
-            let request = request.uri(format!("https://{address}/version")).body(String::new())?;
-            drive_request(sender.send_request(request), connection).await?
-        } else {
-            let (mut sender, connection) = http1::handshake(stream).await?;
-            let request = request.uri("/version").header(HOST, address).body(String::new())?;
-            drive_request(sender.send_request(request), connection).await?
-        };
-        let date = response.headers().get(DATE).ok_or("the reply has no Date header")?;
-        // The header omits the fraction of the second.
-        Ok(httpdate::parse_http_date(date.to_str()?)? + Duration::from_secs(1))
-    }
 }
 
-/// Polls `connection` until `response` is ready.
-async fn drive_request<T>(response: impl Future<Output = T>, connection: impl Future) -> T {
-    match select(pin!(response), pin!(connection)).await {
-        Either::Left((result, _)) => result,
-        Either::Right((_, response)) => response.await,
-    }
+/// Returns the latest time that the member can have had when it sent `response`.
+async fn parse_time(response: Response<Incoming>) -> Result<SystemTime, BoxedError> {
+    let date = response.headers().get(DATE).ok_or("the reply has no Date header")?;
+    // The header omits the fraction of the second.
+    Ok(httpdate::parse_http_date(date.to_str()?)? + Duration::from_secs(1))
 }
 
 #[cfg(test)]

@@ -35,13 +35,16 @@ struct State {
     /// The result of the latest completed check.
     result: Result<(), StoreError>,
     start_time: Instant,
+    /// Set from a list with two voters until one with more. A list with one can come from the leader that has left.
+    has_two_voters: bool,
     /// By address. A TLS handshake costs etcd more than a check.
     connections: BTreeMap<String, EtcdConnection>,
 }
 
 impl MemberCheck {
     pub fn new(client: Arc<EtcdClient>, endpoints: Vec<String>) -> Self {
-        let state = State { result: Ok(()), start_time: Instant::now(), connections: BTreeMap::new() };
+        let state =
+            State { result: Ok(()), start_time: Instant::now(), has_two_voters: false, connections: BTreeMap::new() };
         Self { client, endpoints, first_check: OnceCell::new(), state: Mutex::new(state) }
     }
 
@@ -64,9 +67,19 @@ impl MemberCheck {
         state.result.clone()
     }
 
+    /// Returns whether a linearizable read can be stale. A leader that removes itself and leaves one voter answers reads
+    /// without a majority, which only etcd 3.5.36 is known to have fixed.
+    pub fn needs_logged_reads(&self) -> bool {
+        self.lock_state().has_two_voters
+    }
+
     /// Fails, and leaves the result unchanged, if etcd does not list its members.
     async fn update_result(&self, connection: &EtcdConnection, status_timeout: Duration) -> Result<(), StoreError> {
         let members = self.client.list_members(connection).await?;
+        let voter_count = members.iter().filter(|member| !member.is_learner).count();
+        if voter_count >= 2 {
+            self.lock_state().has_two_voters = voter_count == 2;
+        }
         let result = self.check_statuses(&members, status_timeout).await;
         self.lock_state().result = result;
         Ok(())

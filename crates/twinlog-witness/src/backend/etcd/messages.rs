@@ -202,6 +202,8 @@ pub struct Member {
     pub peer_urls: Vec<String>,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
 }
 
 /// A port of a member.

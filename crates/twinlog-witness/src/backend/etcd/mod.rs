@@ -5,7 +5,9 @@
 mod client;
 mod clock;
 mod compaction;
+mod durability;
 mod guards;
+mod http;
 mod members;
 mod messages;
 mod transaction;
@@ -29,7 +31,9 @@ use self::{
     client::{EtcdClient, EtcdConnection, PERMISSION_DENIED, has_error},
     clock::EtcdClock,
     compaction::HistoryCompactor,
+    durability::check_flushes,
     guards::{add_guards, list_similar_prefixes},
+    http::list_configured_urls,
     members::MemberCheck,
     messages::{RANGE_PATH, RangeRequest, ResponseOperation, TRANSACTION_PATH, TransactionResponse},
     transaction::{add_quota_check, decode_outcome, encode_transaction, find_repair},
@@ -51,6 +55,8 @@ pub(crate) struct EtcdStore {
     prefix: String,
     /// Without TLS, messages have no checksum.
     needs_guards: bool,
+    network: Network,
+    http_urls: Vec<String>,
     client: Arc<EtcdClient>,
     clock: Arc<EtcdClock>,
     member_check: Arc<MemberCheck>,
@@ -70,12 +76,14 @@ impl EtcdStore {
         let WitnessConfig { endpoints, prefix, keep_etcd_history, .. } = config;
         let compactor = (!keep_etcd_history).then(Mutex::default);
         let clock = Arc::new(EtcdClock::new(network.clone(), config));
-        let client = Arc::new(EtcdClient::new(network, prefix, credentials));
+        let client = Arc::new(EtcdClient::new(network.clone(), prefix, credentials));
         let create_link = || Failover::new(client.clone(), endpoints.to_vec());
         let needs_guards = config.tls.ca.is_none();
         Self {
             prefix: prefix.into(),
             needs_guards,
+            network,
+            http_urls: list_configured_urls(config),
             operation_link: create_link(),
             probe_link: create_link(),
             member_check: Arc::new(MemberCheck::new(client.clone(), endpoints.clone())),
@@ -157,6 +165,9 @@ impl EtcdStore {
 
     async fn send_operations(&self, operations: &[(String, Operation)]) -> Result<Vec<ResponseOperation>, StoreError> {
         let is_read_only = operations.iter().all(|(_, operation)| *operation == Operation::Read);
+        if is_read_only && self.member_check.needs_logged_reads() {
+            return self.send_transaction(operations).await;
+        }
         // Guards make etcd write a transaction to its log, which costs more than a few separate reads.
         if !(is_read_only && self.needs_guards && operations.len() <= RECORD_OPERATION_COUNT) {
             let is_refusal =
@@ -181,7 +192,9 @@ impl EtcdStore {
 
     async fn send_transaction(&self, operations: &[(String, Operation)]) -> Result<Vec<ResponseOperation>, StoreError> {
         let request = encode_transaction(operations);
-        let mut request = if self.needs_guards { add_guards(request, operations) } else { request };
+        // etcd passes each nested transaction through its log.
+        let is_nested = self.needs_guards || self.member_check.needs_logged_reads();
+        let mut request = if is_nested { add_guards(request, operations) } else { request };
         let has_write = operations.iter().any(|(_, operation)| operation.find_written_value().is_some());
         if has_write {
             add_quota_check(&mut request, format!("{}/quota", self.prefix));
@@ -192,7 +205,7 @@ impl EtcdStore {
             self.is_quota_exceeded.store(has_error(&result, QUOTA_EXCEEDED), Ordering::Relaxed);
         }
         let TransactionResponse { responses, .. } = result?;
-        if !self.needs_guards {
+        if !is_nested {
             return Ok(responses);
         }
         let response = responses.into_iter().next().and_then(|response| response.transaction);
@@ -235,6 +248,15 @@ impl Store for EtcdStore {
             }
         };
         try_join_all(prefixes.into_iter().map(check_prefix)).await.map(drop)
+    }
+
+    async fn check_durability(&self) -> Result<(), StoreError> {
+        let call = |connection| async move { self.client.list_members(&connection).await };
+        let members = self.run_call(&self.operation_link, call).await?;
+        let urls = members.into_iter().flat_map(|member| member.client_urls).chain(self.http_urls.clone());
+        // The key is absent, and its deletion is still an entry of etcd's log.
+        let write = [(format!("{}/checks/durability", self.prefix), Operation::Delete)];
+        check_flushes(&self.network, urls.collect(), || async { self.send_transaction(&write).await.map(drop) }).await
     }
 
     fn find_capacity_problem(&self) -> Option<String> {

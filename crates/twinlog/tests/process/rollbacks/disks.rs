@@ -35,6 +35,10 @@ async fn survivor_that_is_reverted_with_its_marker_is_old() {
     let kill = cluster.inject("kill --target node:0").await;
     cluster.replace_directory(node, &copy);
     fs::write(marker_file, marker).unwrap();
+    // The marker of a memory image keeps its change time, so its origin file still matches.
+    let origin_file = marker_file.with_added_extension("origin");
+    let origin = fs::read_to_string(&origin_file).unwrap();
+    fs::write(origin_file, format!("{} {:020}\n", origin.rsplit_once(' ').unwrap().0, i64::MAX)).unwrap();
     cluster.undo_fault(kill).await.unwrap();
     assert_no_service(&node.address).await;
     cluster.wait_until_old(0).await;

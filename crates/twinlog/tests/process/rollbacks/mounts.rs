@@ -75,3 +75,29 @@ fn disk_that_hides_the_data_is_refused_and_a_replaced_disk_is_refilled() {
         unmount_disk(&node.data_dir);
     });
 }
+
+#[test]
+fn other_volume_is_refused_while_the_disk_is_still_attached() {
+    run_in_mount_namespace("mounts::other_volume_is_refused_while_the_disk_is_still_attached", async {
+        let cluster = TestCluster::start(2, 1).await;
+        let (node, disk) = (cluster.get_node(0), cluster.get_directory().join("own disk"));
+        let reboot = cluster.inject("kill --target node:0 --reboot").await;
+        fs::create_dir(&disk).unwrap();
+        mount_empty_disk(&disk);
+        assert!(Command::new("cp").arg("-aT").args([&node.data_dir, &disk]).status().unwrap().success());
+        mount_disk(&disk, &node.data_dir);
+        cluster.undo_fault(reboot).await.unwrap();
+        cluster.set_balance(0, 100).await;
+        cluster.wait_for_new_record(0).await;
+
+        let reboot = cluster.inject("kill --target node:0 --reboot").await;
+        unmount_disk(&node.data_dir);
+        mount_empty_disk(&node.data_dir);
+        expect_refusal(&cluster).await;
+
+        unmount_disk(&disk);
+        cluster.undo_fault(reboot).await.unwrap();
+        wait_for_balance(&node.address, 100).await;
+        unmount_disk(&node.data_dir);
+    });
+}
