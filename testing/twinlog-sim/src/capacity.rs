@@ -180,6 +180,8 @@ impl Simulation {
         let (node, storage) = (&self.nodes[node_id as usize], &self.config.storage);
         let files = node.file_system.list_files().unwrap_or_default();
         let manifest_bytes = files.iter().find(|(name, _)| name == "manifest").map_or(0, |(_, size)| *size);
+        // The nodes must empty their outboxes without more space.
+        let manifest_bytes = manifest_bytes.saturating_sub(self.count_outbox_bytes(node_id)).max(2 * PAGE_BYTES as u64);
         let node_file_bytes = 2 * PAGE_BYTES as u64;
         // The manifest and its successor, and the reserve file with its room for two more.
         let metadata_bytes = node_file_bytes + 4 * manifest_bytes + 2 * storage.segment_bytes;
@@ -193,7 +195,12 @@ impl Simulation {
         let min_bytes =
             storage.min_free_disk_bytes * 9 / 8 + metadata_bytes + wal_bytes + data_bytes + padding_bytes as u64;
 
-        // A trim is logged behind the writes that wait for space, and frees only what a checkpoint has written.
+        // A node's own writes must leave the space that a trim needs.
+        let initial_capacity_bytes = self.config.disk_capacities.get(node_id as usize).copied().flatten();
+        if initial_capacity_bytes.is_some() && node.disk_capacity_bytes >= initial_capacity_bytes {
+            return min_bytes;
+        }
+        // Another program can take that space. A trim is then logged behind the writes that wait for it.
         let metrics = node.process.iter().flat_map(|process| process.shard.get_storage().get_metrics());
         let is_unwritten = |name| ["storage_unflushed_bytes", "storage_memtable_bytes"].contains(&name);
         let unwritten_bytes: u64 = metrics.filter(|metric| is_unwritten(metric.name)).map(|metric| metric.value).sum();
@@ -201,6 +208,14 @@ impl Simulation {
             return min_bytes.max(node.file_system.get_used_bytes() + unwritten_bytes + metadata_bytes);
         }
         min_bytes
+    }
+
+    /// Returns a lower bound of the space that the node's outboxes take in a manifest.
+    fn count_outbox_bytes(&self, node_id: u32) -> u64 {
+        const MIN_CREDIT_BYTES: u64 = 32;
+        let Some(storage) = self.get_process(node_id).map(|process| process.shard.get_storage()) else { return 0 };
+        let logs = (0..self.config.group_count).filter_map(|group| storage.get_log(GroupId(group)));
+        2 * MIN_CREDIT_BYTES * logs.map(|log| log.get_state().get_ledger().get_outbox().len() as u64).sum::<u64>()
     }
 
     fn estimate_untrimmable_bytes(&self, group: u32) -> u64 {
@@ -212,8 +227,9 @@ impl Simulation {
         // At most half of the appends have an idempotency key, which outlives the run unless the window is short.
         let has_long_window = self.config.retention.get_idempotency_window() > Duration::from_secs(10);
         let idempotency_key_count = if has_long_window { history.append_indexes.len() / 2 } else { 0 };
-        let live_bytes =
-            record_bytes + (history.count_expired_producers() + idempotency_key_count) as u64 * OVERHEAD_BYTES;
+        let hold_count = history.ledger.list_open_holds(&history.records, u64::MAX).len();
+        let item_count = history.count_expired_producers() + idempotency_key_count + hold_count;
+        let live_bytes = record_bytes + item_count as u64 * OVERHEAD_BYTES;
         // Replaced records stay until they are half of the live ones, and retention keeps one segment too many.
         live_bytes * 3 / 2 + self.config.storage.segment_bytes + 2 * PAGE_BYTES as u64
     }

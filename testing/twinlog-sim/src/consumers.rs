@@ -109,7 +109,13 @@ impl Simulation {
         if self.config.allows_lost_records {
             return Ok(());
         }
+        let mut next_disk_check_at = self.now + CATCH_UP_TIMEOUT / 4;
         self.run_until("the consumers receive and commit every record", CATCH_UP_TIMEOUT, |simulation| {
+            // A disk that fills after the convergence rejects the first commit of a cursor.
+            if simulation.now >= next_disk_check_at {
+                simulation.free_full_disks()?;
+                next_disk_check_at = simulation.now + CATCH_UP_TIMEOUT / 4;
+            }
             Ok((0..simulation.config.group_count).all(|group| {
                 let (generation, history) = simulation.checker.get_history(group as usize);
                 let is_at_end = |consumer: &Consumer| {

@@ -1,5 +1,6 @@
 //! One replica together with its calls, and the execution of the replica's outputs.
 
+mod admission;
 mod calls;
 mod damage;
 mod generations;
@@ -56,6 +57,8 @@ pub(crate) struct Group {
     pub streams: Streams,
     pub reconcile: ReconcileState,
     pub full_peer_fence: FullPeerFence,
+    /// The seals that the leader has logged since the free space of a replica became nearly used.
+    reserve_seal_count: u16,
     pub commit_monitor: CommitMonitor,
     pub status_observer: StatusObserver,
     pub clock: GroupClock,
@@ -93,6 +96,7 @@ impl Group {
             streams: Streams::default(),
             reconcile: ReconcileState::default(),
             full_peer_fence: FullPeerFence::default(),
+            reserve_seal_count: 0,
             commit_monitor: CommitMonitor::default(),
             status_observer: StatusObserver::default(),
             clock: GroupClock::default(),

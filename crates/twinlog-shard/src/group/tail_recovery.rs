@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{LogPosition, MonotonicTime, Replica, ReplicaId, TailCheck, TailCheckResult, TailRequest};
+use twinlog_consensus::{
+    LogPosition, MonotonicTime, Replica, ReplicaId, SealedTail, TailCheck, TailCheckResult, TailRequest,
+};
 use twinlog_proto::v1 as api;
+use twinlog_state_machine::get_command_bytes;
 
 use super::Group;
+use super::replication::MAX_FULL_PEER_BACKLOG_BYTES;
 use crate::context::ShardContext;
 use crate::policy::failure::FailureCause;
 
@@ -24,6 +28,14 @@ pub(super) struct SealWait {
     log_end: LogPosition,
     deadline: MonotonicTime,
     retry_at: MonotonicTime,
+    /// The size of the part after `log_end`, once that was dropped for lack of space.
+    dropped_bytes: Option<u64>,
+}
+
+impl SealWait {
+    fn is_waiting_for_space(&self, context: &ShardContext) -> bool {
+        self.dropped_bytes.is_some_and(|byte_count| !context.storage.can_borrow_space(byte_count))
+    }
 }
 
 /// Uncommitted entries are no reason to wait, because only the next part commits them.
@@ -42,9 +54,10 @@ impl Group {
             context.peers.require_node(holder.node_id);
         }
         let mut wait = wait.filter(|wait| (wait.holder, wait.log_end) == (holder, log_end)).unwrap_or_else(|| {
-            Box::new(SealWait { holder, log_end, deadline: now + SEAL_TIMEOUT, retry_at: now + SEAL_RETRY_INTERVAL })
+            let (deadline, retry_at) = (now + SEAL_TIMEOUT, now + SEAL_RETRY_INTERVAL);
+            Box::new(SealWait { holder, log_end, deadline, retry_at, dropped_bytes: None })
         });
-        if !can_store_tail_part(context) {
+        if !can_store_tail_part(context) || wait.is_waiting_for_space(context) {
             (wait.retry_at, wait.deadline) = (now, now + SEAL_TIMEOUT);
         } else if !is_local && context.peers.get_healthy_replica(holder.node_id).is_none() {
             wait.retry_at = now;
@@ -70,6 +83,19 @@ impl Group {
         if can_store_tail_part(context) {
             self.send_to_holder(context, holder, request);
         }
+    }
+
+    /// Returns whether the disk has space for `part`. The space for trims takes only the short rest of a tail, since the
+    /// group cannot trim without a leader.
+    pub(crate) fn admit_tail_part(&mut self, context: &ShardContext, part: &SealedTail) -> bool {
+        let is_last_part = part.entries.last().is_none_or(|entry| entry.index == part.last.index);
+        let byte_count = part.entries.iter().filter_map(get_command_bytes).map(|command| command.len() as u64).sum();
+        let is_admitted =
+            context.storage.can_borrow_space(byte_count) || (is_last_part && byte_count <= MAX_FULL_PEER_BACKLOG_BYTES);
+        if let Some(wait) = self.seal_wait.as_mut().filter(|_| !is_admitted) {
+            wait.dropped_bytes = Some(byte_count);
+        }
+        is_admitted
     }
 
     /// Makes a replica that its register has refused read that again, because it may name another tail by now.
@@ -107,6 +133,9 @@ impl Group {
             (Some(result), _) => (Incomplete, result.to_string()),
             (None, Some(FailureCause::ReplacedDisk)) => (Unavailable, "was lost with that node's disk".into()),
             (None, Some(_)) => (Unavailable, "is unreachable; start or reconnect that node".into()),
+            (None, None) if self.seal_wait.as_ref().is_some_and(|wait| wait.is_waiting_for_space(context)) => {
+                (Pending, format!("does not fit on the disk of node {}; free space there", context.get_node_id()))
+            }
             (None, None) => (Pending, "has not arrived; that node may be inactive, or still hear the survivor".into()),
         };
         let description = format!("the tail on node {} {predicate}", holder.node_id);

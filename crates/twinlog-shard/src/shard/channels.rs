@@ -35,7 +35,9 @@ impl Shard {
                 byte_count += context.get_log(group.id).get_state().get_ledger().get_outbox_bytes();
             }
         });
-        context.channels.follower_outbox_percent = (100 * byte_count / context.get_max_outbox_bytes().max(1)) as u32;
+        let memory_percent = (100 * byte_count / context.get_max_outbox_bytes().max(1)) as u32;
+        context.channels.follower_outbox_percent =
+            memory_percent.max(100 * u32::from(context.storage.lacks_space_for_outboxes()));
     }
 
     pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {

@@ -87,6 +87,9 @@ impl Shard {
             if let TailReplyBody::DeletionQuery { last } = reply.body {
                 return group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, last);
             }
+            if matches!(&reply.body, TailReplyBody::Sealed(part) if !group.admit_tail_part(&self.context, part)) {
+                return;
+            }
             group.step_replica(&mut self.context, |replica, context| replica.handle_tail_reply(context, sender, reply));
         } else if reply.body == TailReplyBody::SealRequested {
             let request = TailRequest::new_seal(reply.tail_id);

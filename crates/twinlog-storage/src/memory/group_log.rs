@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Generation, GroupId, LogIndex, LogSummary, prefetch_value};
-use twinlog_state_machine::{AppliedState, LogView, TrimPoint, get_command, get_command_bytes, verify_entry};
+use twinlog_state_machine::{
+    AppliedState, LogView, OutboxCredit, TrimPoint, get_command, get_command_bytes, verify_entry,
+};
 
 use super::Arena;
 use super::key_table::KeyTable;
@@ -58,6 +60,8 @@ pub struct GroupLog {
     /// The write that created the replica or installed its snapshot. Results of jobs for an earlier one are void.
     pub(crate) incarnation: WriteSequence,
     pub(crate) stored: StoredReplica,
+    /// The result of [`Self::estimate_outbox_bytes`] for the state of `stored.checkpoint`.
+    pub(crate) checkpoint_outbox_bytes: u64,
 }
 
 impl GroupLog {
@@ -86,11 +90,22 @@ impl GroupLog {
             disk_status: checkpoint.disk_status,
             incarnation: checkpoint.sequence,
             stored,
+            checkpoint_outbox_bytes: 0,
         };
+        log.checkpoint_outbox_bytes = log.estimate_outbox_bytes();
         log.handle_layout_change();
         log.append_entries(&checkpoint.unapplied_entries, arena)
             .map_err(|_| DecodeError("an unapplied entry of a checkpoint is invalid"))?;
         Ok(log)
+    }
+
+    /// Returns about the size of the outbox in the encoding of the applied state.
+    pub(crate) fn estimate_outbox_bytes(&self) -> u64 {
+        /// The numbers of a credit, and a body that takes no memory beyond its `OutboxCredit`.
+        const ENCODED_CREDIT_BYTES: usize = 40;
+        let ledger = self.state.get_ledger();
+        let unencoded_bytes = ledger.get_outbox().len() * (size_of::<OutboxCredit>() - ENCODED_CREDIT_BYTES);
+        (ledger.get_outbox_bytes() - unencoded_bytes) as u64
     }
 
     /// Starts to load the heap memory that the next append needs.

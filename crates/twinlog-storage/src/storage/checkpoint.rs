@@ -25,7 +25,7 @@ use crate::disk::Disk;
 use crate::disk::data_file::DataWriter;
 use crate::disk::detached_entries::{Fragment, FragmentLocation};
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
-use crate::disk::manifest::WalStart;
+use crate::disk::manifest::{Checkpoint, WalStart};
 use crate::disk::pacing::PacedDisk;
 use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::memory::Capture;
@@ -198,7 +198,10 @@ impl Checkpointer {
         let omitted_bytes: u64 = prefixes.map(|prefix| prefix.omitted_bytes).sum();
         let data_bytes = captures.iter().map(|capture| capture.byte_count).sum::<u64>() - omitted_bytes
             + context.replicas.tails.get_memory_bytes();
-        let growth_bytes = estimate_manifest_growth(context, &captures);
+        let count_unapplied_bytes = |checkpoint: &Checkpoint| count_entry_bytes(checkpoint.unapplied_entries.iter());
+        let entry_growth_bytes = estimate_manifest_growth(context, &captures, count_unapplied_bytes);
+        let growth_bytes = entry_growth_bytes
+            + estimate_manifest_growth(context, &captures, |checkpoint| checkpoint.state.len() as u64);
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
         let peak_bytes = data_bytes + 2 * growth_bytes.max(0).unsigned_abs() + 2 * PAGE_BYTES as u64;
         // Without a trim, the records only move from the WAL to segments, which is not worth the reserve.
@@ -211,7 +214,7 @@ impl Checkpointer {
         let unapplied_bytes =
             count_entry_bytes(context.replicas.get_logs().flat_map(|log| &log.stored.checkpoint.unapplied_entries));
         if lacks_space_for_detached_entries(context)
-            || context.space.prepare_manifest_growth(unapplied_bytes, growth_bytes)
+            || context.space.prepare_manifest_growth(unapplied_bytes, entry_growth_bytes)
         {
             return delay_checkpoint(context, wal, captures, RETRY_DELAY);
         }
@@ -353,12 +356,12 @@ fn omit_trimmed_records(
     Phase::Writing
 }
 
-/// Returns the bytes, in whole pages, that the unapplied entries of `captures` add to the manifest file, which has
-/// two copies of them. The result is negative if they replace more.
-fn estimate_manifest_growth(context: &Context, captures: &[Capture]) -> i64 {
+/// Returns the bytes, in whole pages, that the part of `captures` which `count_bytes` measures adds to the manifest file.
+/// That has two copies of it. The result is negative if the part replaces more.
+fn estimate_manifest_growth(context: &Context, captures: &[Capture], count_bytes: impl Fn(&Checkpoint) -> u64) -> i64 {
     let logs = captures.iter().filter_map(|capture| context.get_log(capture.group_id));
-    let old_bytes = count_entry_bytes(logs.flat_map(|log| &log.stored.checkpoint.unapplied_entries));
-    let new_bytes = count_entry_bytes(captures.iter().flat_map(|capture| &capture.checkpoint.unapplied_entries));
+    let old_bytes: u64 = logs.map(|log| count_bytes(&log.stored.checkpoint)).sum();
+    let new_bytes: u64 = captures.iter().map(|capture| count_bytes(&capture.checkpoint)).sum();
     let page_count = (new_bytes as i64 - old_bytes as i64) / PAGE_BYTES as i64;
     2 * page_count * PAGE_BYTES as i64
 }

@@ -59,7 +59,7 @@ impl Context {
     /// Blocks on I/O.
     pub fn new(disk: Arc<Disk>, replicas: ReplicaTable, boot_id: BootId) -> io::Result<Self> {
         let mut context = Self {
-            space: SpaceManager::measure(&disk, replicas.get_memtable_bytes())?,
+            space: SpaceManager::measure(&disk, &replicas)?,
             jobs: JobQueue::new(disk.clone()),
             format_version: disk.node_file.get_format_version(),
             disk,

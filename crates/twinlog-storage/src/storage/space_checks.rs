@@ -56,9 +56,13 @@ pub(super) fn complete_job(context: &mut Context, wal_file_bytes: u64, completio
     match completion {
         SpaceCompletion::Measured { unwritten_memtable_bytes, result } => {
             context.space.update_reserve_target(wal_file_bytes);
+            context.space.record_outboxes(context.replicas.get_outbox_bytes());
             context.space.finish_check(&mut context.timers, unwritten_memtable_bytes, result);
             context.update_full_state();
             context.space.plan_reserve_size(now);
+            if context.space.is_full() && context.space.has_settled_credits_in_manifest() {
+                context.request_checkpoint();
+            }
         }
         SpaceCompletion::ReserveChanged { change, result } => {
             context.space.finish_reserve_change(change, &result, now);

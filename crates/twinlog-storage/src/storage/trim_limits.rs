@@ -101,6 +101,11 @@ impl TrimLimits {
         self.shortages.keys().copied()
     }
 
+    /// Returns the least space that the last rejected snapshot is known to take, if [`Self::has_shortage`] holds.
+    pub fn get_shortage_bytes(&self, log: &GroupLog) -> Option<u64> {
+        self.get_shortage(log).map(|shortage| shortage.min_bytes)
+    }
+
     /// Returns what earlier attempts have shown about the size of a snapshot with `prefix_id`.
     pub fn get_min_snapshot_bytes(&self, log: &GroupLog, prefix_id: u64) -> u64 {
         let shortage = self.get_shortage(log).filter(|shortage| shortage.prefix_id == prefix_id);

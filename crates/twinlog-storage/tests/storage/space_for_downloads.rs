@@ -51,6 +51,17 @@ fn shortage_ends_although_a_truncation_leads_to_the_same_last_index() {
 }
 
 #[test]
+fn shortage_ends_without_a_further_offer_once_the_snapshot_would_fit() {
+    let mut pair = create_pair();
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..10);
+    offer_snapshot_to_full_disk(&mut pair);
+    assert!(pair.nodes[1].storage.lacks_space_for_snapshot(GROUP));
+    set_free_bytes(&pair.disks[1], 10 << 20);
+    pair.nodes[1].run_for(Duration::from_secs(5));
+    assert!(!pair.nodes[1].storage.lacks_space());
+}
+
+#[test]
 fn refused_offer_of_applied_entries_is_no_shortage() {
     let mut pair = create_pair();
     let entry = pair.log.push_records(&[(format_key(0), None)], None);

@@ -1,5 +1,7 @@
 //! Disks and memtables at their limits. No script gives a disk more space.
 
+mod admission;
+
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{
     AppendRequest, ErrorCode, NewRecord, NodeInfo, ReadRequest, RetentionPolicy, call::Request,

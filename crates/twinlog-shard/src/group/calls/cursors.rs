@@ -9,6 +9,7 @@ use super::release::ReplyBasis;
 use crate::calls::{Call, Caller, EntryLocation};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::admission::WriteClass;
 
 impl Group {
     pub(super) fn commit_cursor(&mut self, context: &mut ShardContext, call: Call<api::CommitCursorRequest>) {
@@ -33,12 +34,15 @@ impl Group {
         if let Err(error) = self.check_cursor_version(header, &request.name, change, request.cursor_version) {
             return context.refuse_call(caller, error);
         }
-        // A holding cursor must move before retention can free a disk. A plain one may advance on a full disk until
-        // it would use the space that a trim needs. The capacity for two copies never requests a fence.
-        let may_use_reserve = previous.is_some() && !request.rewind && !context.storage.is_free_space_nearly_used();
-        if !(request.holding || may_use_reserve)
-            && let Err(error) = self.request_capacity(context, self.get_capacity(context, 2))
-        {
+        let class = if request.holding {
+            WriteClass::Release
+        } else if previous.is_some() && !request.rewind {
+            WriteClass::CursorAdvance
+        } else {
+            // The capacity for two copies never requests a fence.
+            WriteClass::Append { min_copies: 2 }
+        };
+        if let Err(error) = self.admit_write(context, class) {
             return context.refuse_call(caller, error);
         }
         self.cursor_versions.record_change(header, &request.name, change);

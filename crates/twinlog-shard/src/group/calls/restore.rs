@@ -13,6 +13,7 @@ use super::release::ReplyBasis;
 use crate::calls::{Call, Caller, EntryLocation};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::admission::WriteClass;
 
 impl Group {
     /// Returns whether this replica leads a group that logs only the steps of a restore.
@@ -94,7 +95,7 @@ impl Group {
             RestoreAction::Nothing => Ok(()),
             RestoreAction::SetPhase(state) => self.log_restore_phase(context, state, request),
             RestoreAction::LogCommands(commands) => {
-                self.request_capacity(context, self.get_capacity(context, 2))?;
+                self.admit_write(context, WriteClass::Append { min_copies: 2 })?;
                 commands.into_iter().try_for_each(|command| {
                     check_restored_command(self.get_leader_state(), &command)?;
                     self.log_restore_command(context, command)

@@ -11,6 +11,7 @@ use super::release::ReplyBasis;
 use crate::calls::{Call, Caller, CreditWait, EntryLocation};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::admission::WriteClass;
 
 /// Rejects microseconds. No clock can be the limit: another group keeps the logical time that wrong clocks gave it.
 const MAX_SEAL_LOGICAL_TIME: u64 = 1 << 49;
@@ -90,6 +91,9 @@ impl Group {
                     format!("logical_time {logical_time} exceeds the limit of {MAX_SEAL_LOGICAL_TIME} milliseconds");
                 return context.refuse_call(caller, api::Error::invalid_argument(message).with_header(header));
             }
+            if let Err(error) = self.admit_write(context, WriteClass::Seal) {
+                return context.refuse_call(caller, error);
+            }
             let command = context.encoder.encode_seal(logical_time.saturating_add(1));
             index = self.append_command(context, command);
         }
@@ -111,7 +115,7 @@ impl Group {
             let result = index.map(|_| Ok(self.create_reconcile_reply(context)));
             return self.finish_reconciliation(context, caller, result);
         };
-        match self.request_capacity(context, self.get_capacity(context, 1)) {
+        match self.admit_write(context, WriteClass::Append { min_copies: 1 }) {
             Ok(()) => self.queue_correction(context, Call { caller, request: correction }),
             Err(error) => context.refuse_call(caller, error),
         }

@@ -12,6 +12,7 @@ use crate::calls::EntryLocation;
 use crate::channels::message::{AttemptTag, DeliveryReply};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::admission::WriteClass;
 
 /// Deliveries are rejected while this many bytes of them wait for the disk.
 const MAX_INBOX_BYTES: usize = 2 << 20;
@@ -159,7 +160,7 @@ impl Group {
         let can_log = self.can_serve_calls(context)
             && !context.clock.is_time_unknown()
             && self.check_record_progress(context)
-            && self.request_capacity(context, self.get_capacity(context, 1)).is_ok();
+            && self.admit_write(context, WriteClass::Delivery).is_ok();
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else {
             self.end_ledger(context);
             return Poll::Ready(());

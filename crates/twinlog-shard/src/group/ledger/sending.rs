@@ -83,7 +83,10 @@ impl Group {
         let peer =
             self.replica.get_peer().filter(|_| !self.is_solo()).and_then(|peer| context.peers.nodes.get(&peer.node_id));
         let peer_percent = peer.map_or(0, |peer| peer.detector.get_report().extension.follower_outbox_percent as usize);
-        let exceeds_share = |divisor| ledger.exceeds_memory_share(context, divisor) || peer_percent >= 100 / divisor;
+        let lacks_disk_space = context.storage.lacks_space_for_outboxes();
+        let exceeds_share = |divisor| {
+            ledger.exceeds_memory_share(context, divisor) || peer_percent >= 100 / divisor || lacks_disk_space
+        };
         if ledger.sender.get_pending_count() + MAX_CREDITS <= context.config.max_credits_per_channel
             && !exceeds_share(2)
         {
@@ -103,7 +106,7 @@ impl Group {
             let limit = if pending_count + new_count > context.config.max_credits_per_channel {
                 "max_credits_per_channel"
             } else if exceeds_share(1) || (exceeds_share(2) && has_backlog()) {
-                "the memory for pending credits"
+                "the memory or the disk space for pending credits"
             } else {
                 continue;
             };

@@ -25,7 +25,7 @@ pub(super) const MAX_MESSAGE_BYTES: usize = 256 << 10;
 /// A peer that lacks more committed bytes than this is fenced until it has caught up (R1).
 const MAX_PAIRED_BACKLOG_BYTES: u64 = 64 << 10;
 /// The same for a peer whose disk is full. The backlogs of all its groups must fit into its reserve file.
-const MAX_FULL_PEER_BACKLOG_BYTES: u64 = 2 << 10;
+pub(super) const MAX_FULL_PEER_BACKLOG_BYTES: u64 = 2 << 10;
 /// A follower that lacks more bytes than this is not paired with (R7).
 const MAX_REJOIN_LAG_BYTES: u64 = 4 << 20;
 

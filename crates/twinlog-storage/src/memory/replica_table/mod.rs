@@ -41,6 +41,7 @@ pub(crate) struct ReplicaTable {
     applied_memtable_bytes: u64,
     last_cache_id: CacheId,
     producer_bytes: u64,
+    outbox_bytes: u64,
     applied_bytes: u64,
     has_new_trim: bool,
     arena: Arena,
@@ -71,6 +72,7 @@ impl ReplicaTable {
             applied_memtable_bytes: 0,
             last_cache_id: CacheId::default(),
             producer_bytes: 0,
+            outbox_bytes: 0,
             applied_bytes: 0,
             has_new_trim: false,
             arena: Arena::default(),
@@ -132,6 +134,16 @@ impl ReplicaTable {
         self.producer_bytes
     }
 
+    /// Returns about the size of the outboxes in the encoding of the applied states.
+    pub fn get_outbox_bytes(&self) -> u64 {
+        self.outbox_bytes
+    }
+
+    /// Like [`Self::get_outbox_bytes`], for the states of the last checkpoints.
+    pub fn count_checkpoint_outbox_bytes(&self) -> u64 {
+        self.get_logs().map(|log| log.checkpoint_outbox_bytes).sum()
+    }
+
     /// Returns the IDs of all groups in ascending order.
     pub fn list_group_ids(&self) -> Vec<GroupId> {
         let mut group_ids: Vec<_> = self.logs.keys().copied().collect();
@@ -163,6 +175,7 @@ impl ReplicaTable {
         let _ = self.remove_replica(log.get_group_id());
         self.memtable_bytes += log.get_memtable_bytes();
         self.producer_bytes += count_producer_bytes(&log);
+        self.outbox_bytes += log.estimate_outbox_bytes();
         self.logs.insert(log.get_group_id(), Box::new(log));
         Ok(())
     }
@@ -172,6 +185,7 @@ impl ReplicaTable {
         self.memtable_bytes -= log.get_memtable_bytes();
         self.applied_memtable_bytes -= count_applied_bytes(&log);
         self.producer_bytes -= count_producer_bytes(&log);
+        self.outbox_bytes -= log.estimate_outbox_bytes();
         self.garbage.push(log);
         Ok(())
     }
@@ -211,9 +225,13 @@ impl ReplicaTable {
             return Ok(());
         }
         let (key_hasher, trim_point) = (self.key_hasher, log.get_state().get_trim_point());
-        let (applied_bytes, new_trim_point) = self.change_log(group_id, |log, _| {
-            Ok((log.apply_entries(commit_index, &key_hasher)?, log.get_state().get_trim_point()))
+        let previous_outbox_bytes = log.estimate_outbox_bytes();
+        let (result, new_trim_point, outbox_bytes) = self.change_log(group_id, |log, _| {
+            let result = log.apply_entries(commit_index, &key_hasher);
+            Ok((result, log.get_state().get_trim_point(), log.estimate_outbox_bytes()))
         })?;
+        self.outbox_bytes = self.outbox_bytes + outbox_bytes - previous_outbox_bytes;
+        let applied_bytes = result?;
         self.applied_bytes += applied_bytes;
         self.applied_memtable_bytes += applied_bytes;
         self.has_new_trim |= new_trim_point != trim_point;
@@ -241,6 +259,7 @@ impl ReplicaTable {
             checkpoint: Arc::new(checkpoint),
             slots,
             byte_count,
+            outbox_bytes: log.estimate_outbox_bytes(),
             trimmed_prefix: None,
         })
     }
@@ -275,6 +294,7 @@ impl ReplicaTable {
             watch.record_checkpoint(log.stored.layout.last_index, extension.last_index, extension.run.as_ref())
         });
         log.update_layout(|layout| layout.apply_extension(extension));
+        log.checkpoint_outbox_bytes = capture.outbox_bytes;
         let previous_checkpoint = std::mem::replace(&mut log.stored.checkpoint, capture.checkpoint);
         self.garbage.push(Box::new((capture.slots, frozen_keys, previous_checkpoint)));
     }
@@ -338,6 +358,8 @@ pub(crate) struct Capture {
     pub checkpoint: Arc<Checkpoint>,
     pub slots: Arc<Vec<Slot>>,
     pub byte_count: u64,
+    /// About the size of the outbox in the state of `checkpoint`.
+    pub outbox_bytes: u64,
     /// Set if the checkpoint omits the trimmed records.
     pub trimmed_prefix: Option<TrimmedPrefix>,
 }

@@ -50,9 +50,20 @@ impl Storage {
         self.context.space.get_usable_bytes()
     }
 
-    /// Returns whether so little of `min_free_disk_bytes` is left that further writes would soon take the reserve file.
+    /// Returns whether so little of `min_free_disk_bytes` is left that only the writes that free space may take any.
     pub fn is_free_space_nearly_used(&self) -> bool {
-        self.context.space.is_nearly_used()
+        !self.can_borrow_space(0)
+    }
+
+    /// Returns whether entries of `byte_count` bytes would leave the space that the writes that free space need.
+    pub fn can_borrow_space(&self, byte_count: u64) -> bool {
+        // An entry is written to the WAL and to a segment.
+        !self.context.space.is_nearly_used_after(2 * byte_count) && !self.wal.is_waiting_for_space()
+    }
+
+    /// Returns whether further pending credits could make the disk full, which would stop their own delivery.
+    pub fn lacks_space_for_outboxes(&self) -> bool {
+        self.context.space.lacks_space_for_outboxes()
     }
 
     /// Returns the disk space of a replica, with its entries in memory and what it has received of a snapshot.

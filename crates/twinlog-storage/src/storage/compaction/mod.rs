@@ -14,7 +14,7 @@ use twinlog_state_machine::TrimPoint;
 
 use self::plans::{
     CompactionPass, MAX_MERGED_RUN_COUNT, is_worth_compacting, plan_compaction_step, plan_dead_row_drop,
-    plan_forgotten_key_drop, plan_move, plan_pass, plan_refusal_pass, plan_run_merge, plan_run_rewrite,
+    plan_forgotten_key_drop, plan_move, plan_pass, plan_recordless_pass, plan_run_merge, plan_run_rewrite,
     plan_segment_merge, plan_speculative_pass, select_step,
 };
 use self::sparse_files::SparseFiles;
@@ -255,7 +255,7 @@ impl Compactor {
                 };
                 let mut pass = pass.or_else(|| {
                     let trim_point = TrimPoint { start_offset: trim_offset, ..trim_point };
-                    plan_refusal_pass(layout, trim_point, incarnation, log.has_holding_cursor())
+                    plan_recordless_pass(layout, trim_point, incarnation, log.has_holding_cursor(), config)
                 });
                 // Only a trim is worth the last of the space, and the reserve file.
                 if pass.is_none() && is_disk_full && (!is_critical || context.space.follows_trim()) {
@@ -289,7 +289,7 @@ impl Compactor {
         let mut metadata_bytes = context.space.get_metadata_bytes();
         if batch.iter().any(|planned| matches!(planned.task, Task::Compact { .. })) {
             // Other jobs leave the space of two manifests, so they cannot take all that a trim needs.
-            metadata_bytes -= context.space.get_manifest_bytes();
+            metadata_bytes -= context.space.get_manifest_bytes_without_outboxes();
         }
         let was_disk_full = context.space.is_full();
         let has_repair = batch.iter().any(|planned| planned.task.is_repair());

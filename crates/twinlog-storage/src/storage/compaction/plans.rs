@@ -94,17 +94,21 @@ pub(super) fn plan_forgotten_key_drop(layout: &Layout, trim_point: TrimPoint, co
     Some(Task::MergeSegments(select_step(layout, start, config, is_forgotten)))
 }
 
-/// Compacts the segments that have forgotten idempotency keys but no record whose trim would start a pass.
-pub(super) fn plan_refusal_pass(
+/// Compacts the segments that have no record whose trim would start a pass, once they have forgotten idempotency keys, or
+/// once entries such as the commits of cursors fill half a segment.
+pub(super) fn plan_recordless_pass(
     layout: &Layout,
     trim_point: TrimPoint,
     incarnation: WriteSequence,
     keeps_later_entries: bool,
+    config: &StorageConfig,
 ) -> Option<CompactionPass> {
     let uncompacted = layout.segments[layout.find_segment_after(layout.compacted_index)..].iter();
     let trimmed = Vec::from_iter(uncompacted.take_while(|segment| segment.end_offset <= trim_point.start_offset));
     let mut compactable = trimmed.iter().rev().skip_while(|segment| keeps_later_entries && segment.record_count == 0);
-    let is_due = compactable.any(|segment| segment.has_only_forgotten_keys(trim_point));
+    let unused_segments = compactable.clone().filter(|segment| segment.count_items() == 0);
+    let is_due = unused_segments.map(|segment| segment.extent.length).sum::<u64>() >= config.segment_bytes / 2
+        || compactable.any(|segment| segment.has_only_forgotten_keys(trim_point));
     is_due.then(|| CompactionPass::new(layout, trim_point.start_offset, incarnation, Tombstones::Keep))
 }
 

@@ -56,6 +56,8 @@ pub(super) struct ManifestWriter {
     /// are not durable yet, and after a crash their sequences would be used again.
     waiting: Option<(Manifest, u64)>,
     is_writing: bool,
+    /// The size of the outboxes in the latest manifest.
+    outbox_bytes: u64,
     /// The files that wait for their deletion.
     unused_file_ids: Vec<u64>,
     is_deleting: bool,
@@ -115,6 +117,7 @@ impl ManifestWriter {
             context.timers.cancel_timer(Timer::LongManifestInterval);
             self.update_wal_start(context);
             let manifest = context.replicas.create_manifest(self.wal_start, wal.get_last_sequence());
+            self.outbox_bytes = context.replicas.count_checkpoint_outbox_bytes();
             self.waiting = Some((manifest, first_written_file_id.unwrap_or(context.disk.get_next_file_id())));
         }
         if let Some((manifest, first_protected_file_id)) =
@@ -223,7 +226,7 @@ impl ManifestWriter {
             context.timers.ensure_started(Timer::ManifestInterval, MIN_MANIFEST_INTERVAL);
             context.requests.request_manifest();
         })?;
-        context.space.record_manifest(data_bytes, usage.manifest_bytes);
+        context.space.record_manifest(data_bytes, usage.manifest_bytes, self.outbox_bytes);
         // The manifest of many thousand groups is large, and must not take much of the disk's time.
         let compute_interval =
             |divisor| compute_duration(usage.manifest_bytes, context.disk.config.compaction_bytes_per_second / divisor);

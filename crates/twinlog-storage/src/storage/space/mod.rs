@@ -2,6 +2,9 @@
 //!
 //! The *spare* bytes are the free space beyond `min_free_disk_bytes`, after the memtable and the reserve file have been
 //! written. The disk is full from when they are negative until they reach a margin, so that the state does not flap.
+//!
+//! The outboxes in the manifest may take half of `min_free_disk_bytes` without reducing the spare bytes. No trim frees that
+//! space, and a full follower would keep their credits from getting a second copy.
 
 mod reservation;
 
@@ -14,6 +17,7 @@ pub(super) use self::reservation::{Reservation, SpaceClass, finish_data_files};
 use super::timers::{Timer, Timers};
 use crate::disk::{Disk, data_file, manifest, parse_file_number, reserve_file};
 use crate::file_system::is_disk_full_error;
+use crate::memory::ReplicaTable;
 use crate::{PAGE_BYTES, StorageConfig};
 
 /// Another program can use up the space at any time, so an idle node measures it too.
@@ -36,12 +40,14 @@ pub(super) enum ReserveChange {
 }
 
 /// The free space at one time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Measurement {
     available_bytes: u64,
     reserve_bytes: u64,
     /// The space that the memtable, the next manifest and the missing part of the reserve file were going to take.
     unwritten_bytes: u64,
+    /// The part of `min_free_disk_bytes` that the outboxes had.
+    borrowed_bytes: u64,
     /// The value of [`SpaceManager::consumed_bytes`] before the measurement.
     consumed_bytes: u64,
 }
@@ -63,15 +69,23 @@ pub(super) struct SpaceManager {
     /// inodes, until a trial write succeeds: the time from which that is tried.
     trial_write_at: Option<MonotonicTime>,
     data_bytes: u64,
+    /// The size of the last manifest without `stored_outbox_bytes`.
     manifest_bytes: u64,
-    /// The size to which the latest checkpoint enlarges the manifest, or 0.
+    /// The space of the outboxes in the last manifest.
+    stored_outbox_bytes: u64,
+    /// The space that the outboxes of the applied states would take in a manifest.
+    applied_outbox_bytes: u64,
+    /// The value to which the latest checkpoint raises `manifest_bytes`, or 0.
     expected_manifest_bytes: u64,
     /// True while that checkpoint waits for the reserve file, which then grows even if the disk counts as full.
     is_reserve_awaited: bool,
     /// Set during a measurement: `consumed_bytes` at its start.
     check_start_bytes: Option<u64>,
     is_check_requested: bool,
+    /// The size of the reserve file without `outbox_reserve_bytes`.
     target_reserve_bytes: u64,
+    /// The space for the outboxes of one manifest, as far as the disk has had it to spare.
+    outbox_reserve_bytes: u64,
     planned_reserve_change: Option<ReserveChange>,
     is_changing_reserve: bool,
     /// True if the last change of the reserve file has failed, and not for lack of space.
@@ -82,7 +96,7 @@ pub(super) struct SpaceManager {
 
 impl SpaceManager {
     /// Measures the space of a directory that has just been recovered. Blocks on I/O.
-    pub fn measure(Disk { file_system, config, .. }: &Disk, memtable_bytes: u64) -> io::Result<Self> {
+    pub fn measure(Disk { file_system, config, .. }: &Disk, replicas: &ReplicaTable) -> io::Result<Self> {
         let (mut data_bytes, mut manifest_bytes, mut reserve_bytes) = (0, 0, 0);
         for (name, size) in file_system.list_files()? {
             match name.as_str() {
@@ -92,36 +106,38 @@ impl SpaceManager {
                 _ => {}
             }
         }
-        let target_reserve_bytes = reserve_file::compute_size(config, data_bytes + memtable_bytes, manifest_bytes);
-        Ok(Self {
+        let mut space = Self {
             config: config.clone(),
             rewrites: ReservationPool::default(),
             downloads: ReservationPool::default(),
             checkpoints: ReservationPool::default(),
             min_free_bytes: config.min_free_disk_bytes.max(1),
-            measurement: Measurement {
-                available_bytes: file_system.get_available_bytes()?,
-                reserve_bytes,
-                unwritten_bytes: memtable_bytes + manifest_bytes + target_reserve_bytes.saturating_sub(reserve_bytes),
-                consumed_bytes: 0,
-            },
+            measurement: Measurement::default(),
             consumed_bytes: 0,
             is_full: false,
             follows_trim: false,
             has_failed_write: false,
             trial_write_at: None,
-            data_bytes,
-            manifest_bytes,
+            data_bytes: 0,
+            manifest_bytes: 0,
+            stored_outbox_bytes: 0,
+            applied_outbox_bytes: 0,
             expected_manifest_bytes: 0,
             is_reserve_awaited: false,
             check_start_bytes: None,
             is_check_requested: true,
-            target_reserve_bytes,
+            target_reserve_bytes: 0,
+            outbox_reserve_bytes: 0,
             planned_reserve_change: None,
             is_changing_reserve: false,
             is_reserve_unwritable: false,
             reserve_growth_at: MonotonicTime::default(),
-        })
+        };
+        space.record_manifest(data_bytes, manifest_bytes, replicas.count_checkpoint_outbox_bytes());
+        space.record_outboxes(replicas.get_outbox_bytes());
+        space.update_reserve_target(replicas.get_memtable_bytes());
+        space.record_measurement((file_system.get_available_bytes()?, reserve_bytes), replicas.get_memtable_bytes(), 0);
+        Ok(space)
     }
 
     pub fn is_full(&self) -> bool {
@@ -182,6 +198,12 @@ impl SpaceManager {
         }
     }
 
+    /// Like [`Self::has_space`], for the rest of a snapshot.
+    pub fn has_space_for_snapshot(&self, class: SpaceClass, byte_count: u64) -> bool {
+        // If `min_free_disk_bytes` is less than chunks take, a disk that is not full would wait for space in silence.
+        self.has_space(SpaceClass::Repair, self.config.segment_bytes) && self.has_space(class, byte_count)
+    }
+
     /// Returns the size of the chunks that are received and not written yet.
     pub fn get_download_bytes(&self) -> u64 {
         self.downloads.get_bytes()
@@ -198,9 +220,21 @@ impl SpaceManager {
         if self.is_full { max_bytes.min(self.get_available_bytes() / 4).max(1) } else { max_bytes }
     }
 
-    /// Returns whether so little of `min_free_disk_bytes` is left that further writes would soon take the reserve file.
-    pub fn is_nearly_used(&self) -> bool {
-        self.get_available_bytes() <= self.config.min_free_disk_bytes / 4
+    /// Returns whether a quarter of `min_free_disk_bytes` or less is left after `byte_count` bytes, or a write has failed.
+    pub fn is_nearly_used_after(&self, byte_count: u64) -> bool {
+        let spare_bytes = self.get_spare_bytes_after(self.measurement.borrowed_bytes + byte_count);
+        self.trial_write_at.is_some() || spare_bytes <= -clamp_to_signed(self.min_free_bytes - self.min_free_bytes / 4)
+    }
+
+    /// Returns whether the outboxes have all that they may borrow, and as much again would make the disk full.
+    pub fn lacks_space_for_outboxes(&self) -> bool {
+        2 * self.applied_outbox_bytes > self.min_free_bytes / 2
+            && self.get_usable_bytes() < clamp_to_signed(self.min_free_bytes / 2)
+    }
+
+    /// Returns whether a checkpoint would shrink the outboxes in the manifest.
+    pub fn has_settled_credits_in_manifest(&self) -> bool {
+        self.stored_outbox_bytes >= self.applied_outbox_bytes + 2 * PAGE_BYTES as u64
     }
 
     /// Returns whether entries of `byte_count` bytes would not fit into the manifest, or would then fill the disk.
@@ -242,8 +276,11 @@ impl SpaceManager {
 
     /// Like [`Self::get_metadata_bytes`], for a job that changes the size of the manifest by `growth_bytes`.
     pub fn get_metadata_bytes_after(&self, growth_bytes: i64) -> u64 {
-        let manifest_bytes = self.manifest_bytes.saturating_add_signed(growth_bytes);
-        reserve_file::compute_metadata_bytes(&self.config, manifest_bytes.max(2 * PAGE_BYTES as u64))
+        let total_bytes = (self.manifest_bytes + self.stored_outbox_bytes).saturating_add_signed(growth_bytes);
+        // Only a checkpoint changes the outboxes, so a manifest needs the space for them only until it is written.
+        let outbox_bytes = self.stored_outbox_bytes.min(total_bytes);
+        let manifest_bytes = (total_bytes - outbox_bytes).max(2 * PAGE_BYTES as u64);
+        reserve_file::compute_metadata_bytes(&self.config, manifest_bytes) + outbox_bytes
     }
 
     /// Lets the reserve file grow ahead of a manifest that grows by `growth_bytes`, and returns whether to wait for that.
@@ -265,8 +302,7 @@ impl SpaceManager {
         lacks_reserve
     }
 
-    /// Returns the size of the last manifest.
-    pub fn get_manifest_bytes(&self) -> u64 {
+    pub fn get_manifest_bytes_without_outboxes(&self) -> u64 {
         self.manifest_bytes
     }
 
@@ -291,10 +327,17 @@ impl SpaceManager {
         self.consumed_bytes += byte_count;
     }
 
-    pub fn record_manifest(&mut self, data_bytes: u64, manifest_bytes: u64) {
+    /// `outbox_bytes` is the size of the encoded outboxes of the applied states.
+    pub fn record_outboxes(&mut self, outbox_bytes: u64) {
+        self.applied_outbox_bytes = convert_outbox_bytes(outbox_bytes);
+    }
+
+    /// `outbox_bytes` is the size of the encoded outboxes in a manifest file of `file_bytes`.
+    pub fn record_manifest(&mut self, data_bytes: u64, file_bytes: u64, outbox_bytes: u64) {
         self.data_bytes = data_bytes;
-        self.manifest_bytes = manifest_bytes;
-        if manifest_bytes >= self.expected_manifest_bytes {
+        self.stored_outbox_bytes = convert_outbox_bytes(outbox_bytes).min(file_bytes);
+        self.manifest_bytes = file_bytes - self.stored_outbox_bytes;
+        if self.manifest_bytes >= self.expected_manifest_bytes {
             self.expected_manifest_bytes = 0;
         }
     }
@@ -354,16 +397,28 @@ impl SpaceManager {
         timers.ensure_started(Timer::SpaceCheck, CHECK_INTERVAL);
         self.has_failed_write = false;
         match result {
-            Ok((available_bytes, reserve_bytes)) => {
-                let released_bytes = self.target_reserve_bytes.saturating_sub(reserve_bytes);
-                let unwritten_bytes = memtable_bytes + self.manifest_bytes + released_bytes;
-                self.measurement = Measurement { available_bytes, reserve_bytes, unwritten_bytes, consumed_bytes };
-            }
+            Ok(sizes) => self.record_measurement(sizes, memtable_bytes, consumed_bytes),
             Err(error) => {
                 tracing::warn!(%error, "cannot measure the free disk space");
                 self.measurement.consumed_bytes = consumed_bytes;
             }
         }
+    }
+
+    fn record_measurement(&mut self, sizes: (u64, u64), memtable_bytes: u64, consumed_bytes: u64) {
+        let (available_bytes, reserve_bytes) = sizes;
+        let outbox_bytes = self.stored_outbox_bytes.max(self.applied_outbox_bytes);
+        let reserved_outbox_bytes = reserve_bytes.saturating_sub(self.target_reserve_bytes).min(outbox_bytes);
+        // The next manifest has the outboxes, and so has the one that is written beside it.
+        let unwritten_outbox_bytes = 2 * outbox_bytes - self.stored_outbox_bytes;
+        let released_bytes = self.target_reserve_bytes.saturating_sub(reserve_bytes);
+        let unwritten_bytes = memtable_bytes + self.manifest_bytes + unwritten_outbox_bytes + released_bytes;
+        let borrowed_bytes = (2 * outbox_bytes + reserved_outbox_bytes).min(self.min_free_bytes / 2);
+        self.measurement =
+            Measurement { available_bytes, reserve_bytes, unwritten_bytes, borrowed_bytes, consumed_bytes };
+        // The reserve file protects the outboxes from other programs, which is not worth a full disk.
+        let can_grow = self.leaves_margin(outbox_bytes - reserved_outbox_bytes + self.min_free_bytes / 4, 0);
+        self.outbox_reserve_bytes = if can_grow { outbox_bytes } else { reserved_outbox_bytes };
     }
 
     /// Plans to bring the reserve file to its target size. It grows back only once the disk is no longer full.
@@ -372,7 +427,7 @@ impl SpaceManager {
             // The measurement explains any failed write.
             self.trial_write_at = None;
         }
-        let size = self.target_reserve_bytes;
+        let size = (self.target_reserve_bytes + self.outbox_reserve_bytes).next_multiple_of(PAGE_BYTES as u64);
         let may_grow = (!self.is_full || self.is_reserve_awaited) && self.reserve_growth_at <= now;
         let accepted_sizes = if may_grow { size..=2 * size } else { 0..=size };
         let is_trial_due = self.trial_write_at.is_some_and(|time| time <= now);
@@ -420,10 +475,15 @@ impl SpaceManager {
 
     fn get_spare_bytes_after(&self, byte_count: u64) -> i64 {
         let needed_bytes = self.measurement.unwritten_bytes + self.get_unmeasured_bytes() + byte_count;
-        clamp_to_signed(self.measurement.available_bytes)
+        clamp_to_signed(self.measurement.available_bytes.saturating_add(self.measurement.borrowed_bytes))
             .saturating_sub_unsigned(self.min_free_bytes)
             .saturating_sub_unsigned(needed_bytes)
     }
+}
+
+/// Returns the whole pages that encoded outboxes of `byte_count` bytes take in the two copies of a manifest.
+fn convert_outbox_bytes(byte_count: u64) -> u64 {
+    2 * (byte_count - byte_count % PAGE_BYTES as u64)
 }
 
 fn clamp_to_signed(byte_count: u64) -> i64 {

@@ -24,13 +24,15 @@ use crate::disk::layout::losses::fill::FoundEntries;
 use crate::disk::manifest::StagedData;
 use crate::disk::rewrite::splice::{RepairMethod, Replacement};
 use crate::storage::context::Context;
-use crate::storage::space::Reservation;
+use crate::storage::space::{Reservation, SpaceClass};
 
 const MAX_REQUESTS_PER_PEER: usize = 4;
 /// A request counts as lost once this many later ones were sent, although its peer keeps sending. A sender's jobs
 /// reorder only a few answers.
 const MAX_LATER_REQUEST_COUNT: u64 = 4 * MAX_REQUESTS_PER_PEER as u64;
 const MAX_STAGING_JOB_COUNT: usize = 2;
+/// A snapshot that has not fit runs beside others if the disk now has space for this many of its size.
+const MAX_SHARED_DOWNLOAD_COUNT: i64 = 128;
 /// The last entries of a snapshot fill the key cache, so that the replica can lead at once. All of a long history would
 /// evict the keys of the other groups.
 const MAX_CACHED_ENTRY_COUNT: u64 = 1 << 21;
@@ -105,8 +107,8 @@ pub(in crate::storage) struct Download {
     is_staging: bool,
     /// The size of the chunks that a job is staging.
     staging_bytes: u64,
-    /// Set if an earlier download of the group has run out of space. Such downloads run one at a time, or each might
-    /// take the space that the other needs.
+    /// Set if an earlier download of the group has run out of space, and that is still scarce. Such downloads run one at a
+    /// time, or each might take the space that the other needs.
     is_exclusive: bool,
     /// The ticks since `request` was sent, except those in which its answer may have waited behind others.
     request_tick_count: Option<u32>,
@@ -275,8 +277,10 @@ impl RangeFetcher {
         staged: StagedData,
         last_index: LogIndex,
     ) {
+        let shortage_bytes = context.get_log(group_id).and_then(|log| context.trim_limits.get_shortage_bytes(log));
+        let shared_bytes = context.space.get_usable_bytes() / MAX_SHARED_DOWNLOAD_COUNT;
         let is_exclusive = matches!(goal, Goal::Snapshot { .. })
-            && context.get_log(group_id).is_some_and(|log| context.trim_limits.has_shortage(log));
+            && shortage_bytes.is_some_and(|min_bytes| shared_bytes.saturating_sub_unsigned(min_bytes) <= 0);
         self.abandon_download(context, group_id);
         let download_id = context.allocate_transfer_id();
         let Ok(log) = context.replicas.get_log_mut(group_id) else { return };
@@ -408,8 +412,12 @@ impl RangeFetcher {
             .then(|| Arc::new(Replacement { method, first_index, layout }))
     }
 
+    /// Returns whether the group's last rejected snapshot would still not fit. That needs no further offer to end.
     pub fn lacks_space_for_snapshot(&self, context: &Context, group_id: GroupId) -> bool {
-        let has_shortage = context.get_log(group_id).is_some_and(|log| context.trim_limits.has_shortage(log));
+        let shortage_bytes = context.get_log(group_id).and_then(|log| context.trim_limits.get_shortage_bytes(log));
+        let has_shortage = shortage_bytes.is_some_and(|min_bytes| {
+            !context.space.has_space_for_snapshot(SpaceClass::Growth { freed_bytes: 0 }, min_bytes)
+        });
         let download = self.get_download(group_id);
         has_shortage && !matches!(download, Some(Download { goal: Goal::Snapshot { .. }, .. }))
     }

@@ -55,9 +55,7 @@ pub(super) fn admit_offer(
 fn can_stage_bytes(context: &Context, size: SnapshotSize, missing_bytes: u64) -> bool {
     let freed_bytes = size.replaced_bytes;
     let class = if size.new_bytes < freed_bytes { SpaceClass::Replacement } else { SpaceClass::Growth { freed_bytes } };
-    // If `min_free_disk_bytes` is less than chunks take, a disk that is not full would wait for space in silence.
-    context.space.has_space(SpaceClass::Repair, context.disk.config.segment_bytes)
-        && context.space.has_space(class, missing_bytes)
+    context.space.has_space_for_snapshot(class, missing_bytes)
 }
 
 /// Ends the download of the group's snapshot unless the disk has space for the chunks that it has received.
