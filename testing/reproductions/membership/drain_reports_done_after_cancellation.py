@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: drain_fails_once_another_command_has_ended_it
 """`drain-node` prints `done` and exits with 0 although a concurrent `add-node` has ended the drain.
 
 1. Delay the flushes of the destinations, and start `cluster drain-node 2 --max-moves 1`.

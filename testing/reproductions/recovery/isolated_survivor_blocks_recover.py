@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: idle_survivor_without_the_store_is_unavailable_and_blocks_no_takeover
 """A survivor that reaches neither a node nor the witness serves nothing, and still makes `cluster recover` refuse.
 
 Steps, on 4 nodes with 1 group and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: replica_that_lacks_writes_lags_while_its_other_node_may_lead
 """A restarted node that cannot reach its leader becomes ready after 30 s, so a rolling restart stops the only current copy.
 
 Steps, on 2 nodes with 1 group and default settings:

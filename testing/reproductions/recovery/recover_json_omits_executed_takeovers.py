@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: failed_recover_lists_its_completed_takeovers
 """`cluster recover --json` prints nothing if it has recovered some groups and others need --accept-data-loss.
 
 1. Kill node 1. Its groups commit on nodes of rack-a, each with a tail on the next node.

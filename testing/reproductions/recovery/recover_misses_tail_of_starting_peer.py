@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: recover_advises_no_loss_while_the_kept_node_cannot_read_its_register
 """`cluster recover` says that a group has no complete tail while the kept node is still checking its disk.
 
 The witness is MinIO, on which a node that is back soon after a reboot is inactive for up to 10 s.

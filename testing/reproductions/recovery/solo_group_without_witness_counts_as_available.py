@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: idle_survivor_without_the_store_is_unavailable_and_blocks_no_takeover
 """A solo group that serves no call without the witness is reported as available, so its alert never fires.
 
 1. Kill node 1. Its groups commit on one copy.

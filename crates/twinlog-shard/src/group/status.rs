@@ -50,9 +50,9 @@ impl Group {
             Role::Learner => api::ReplicaRole::Learner,
             Role::Stopped => api::ReplicaRole::Stopped,
         };
-        let commit_stall = self.describe_commit_stall(context);
+        let (commit_stall, store_stall) = (self.describe_commit_stall(context), self.describe_store_stall(context));
         let state = match status.group_state {
-            _ if commit_stall.is_some() => api::GroupState::Unavailable,
+            _ if commit_stall.is_some() || store_stall.is_some() => api::GroupState::Unavailable,
             GroupState::Unavailable => api::GroupState::Unavailable,
             GroupState::Paired if self.is_peer_presumed_damaged(context) => api::GroupState::CatchingUp,
             GroupState::Paired => api::GroupState::Paired,
@@ -96,6 +96,7 @@ impl Group {
                 .map(|reason| reason.to_string())
                 .or(commit_stall)
                 .or(register_problem)
+                .or(store_stall)
                 .unwrap_or_default(),
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             holder_node_id: self.replica.get_holder().map(|holder| holder.replica_id.node_id.0),

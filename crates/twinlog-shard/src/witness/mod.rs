@@ -116,6 +116,11 @@ impl WitnessDriver {
         self.waits.require_capacity(now, round_trip, memory_budget_bytes, group_id)
     }
 
+    /// Returns whether the store has confirmed none of the periodic reads of a node with a solo leader for `timeout`.
+    pub fn are_solo_reads_overdue(&self, now: MonotonicTime, timeout: Duration) -> bool {
+        self.waits.get_unconfirmed_duration(now) >= timeout + self.rollback.get_period()
+    }
+
     /// See [`ProbeScheduler::request_contact`].
     pub fn request_contact(&mut self, sequence: ProbeSequence) {
         self.probes.request_contact(sequence);
@@ -203,7 +208,7 @@ impl WitnessDriver {
 
     /// Makes the calls on the record that this loop iteration needs.
     pub fn start_record_calls(&mut self, io: &mut WitnessIo, has_solo_leader: bool) {
-        self.waits.submit_requests(io.now.monotonic, self.rollback.get_guard_mut());
+        self.waits.submit_requests(io.now.monotonic, self.rollback.get_guard_mut(), has_solo_leader);
         self.rollback.start_due_work(io, has_solo_leader);
     }
 

@@ -87,6 +87,8 @@ pub(crate) struct RecordWaits {
     next_round: RecordRound,
     requested_round: RecordRound,
     confirmed_round: RecordRound,
+    /// The last time at which a round was confirmed, or the node requested no periodic rounds.
+    round_confirmed_at: MonotonicTime,
     /// The groups in which a call waits for a round, or for the end of a timeout of the confirmations.
     waiting_groups: BTreeSet<GroupId>,
     /// The groups whose wait a confirmation has ended.
@@ -155,8 +157,16 @@ impl RecordWaits {
         self.writes.is_overdue(now, timeout) || self.probes.is_overdue(now, timeout)
     }
 
+    /// Returns for how long the periodic rounds of a node with a solo leader have had no confirmation.
+    pub(super) fn get_unconfirmed_duration(&self, now: MonotonicTime) -> Duration {
+        now.duration_since(self.round_confirmed_at)
+    }
+
     /// Passes the requests of this loop iteration to `guard`.
-    pub(super) fn submit_requests(&mut self, now: MonotonicTime, guard: &mut RollbackGuard) {
+    pub(super) fn submit_requests(&mut self, now: MonotonicTime, guard: &mut RollbackGuard, has_solo_leader: bool) {
+        if !has_solo_leader {
+            self.round_confirmed_at = now;
+        }
         guard.request_round(self.requested_round);
         if mem::take(&mut self.is_background_write_due) {
             guard.request_write(now);
@@ -175,6 +185,7 @@ impl RecordWaits {
     pub(super) fn poll_event(&mut self, now: MonotonicTime, guard: &RollbackGuard) -> Option<WitnessEvent> {
         self.next_round = guard.get_next_round();
         if mem::replace(&mut self.confirmed_round, guard.get_confirmed_round()) != self.confirmed_round {
+            self.round_confirmed_at = now;
             self.resumed_groups.append(&mut self.waiting_groups);
         }
         if let Some((positions, wait_duration)) =

@@ -1,6 +1,7 @@
 //! The `twinlog cluster` commands and the controller, on real processes.
 
 mod holders;
+mod outcomes;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

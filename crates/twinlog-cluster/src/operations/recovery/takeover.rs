@@ -15,7 +15,7 @@ use crate::{
     reports::{copies::find_complete_tail, describe_wait, find_leader, index_replicas},
 };
 
-/// A node that has just started needs up to this long to read its registers and to campaign.
+/// A node that has read its registers needs up to this long to campaign.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A group whose kept replica has every acknowledged write once it has appended a tail.
@@ -54,7 +54,7 @@ pub fn index_leaders(metadata: &ClusterMetadata, reports: &NodeReports) -> BTree
 }
 
 /// Inspects the cluster again until no selected replica of `keep_node_id` waits for a reachable holder, or for at most
-/// `timeout`. An earlier plan could give up writes that a tail has.
+/// `timeout`. An earlier plan could give up writes that a tail has. Fails if that node has been unable to look for tails.
 pub async fn wait_for_tail_checks(
     admin: &AdminClient,
     (mut metadata, mut reports): (ClusterMetadata, NodeReports),
@@ -75,24 +75,48 @@ pub async fn wait_for_tail_checks(
         (metadata, reports) = admin.inspect_nodes(metadata).await?;
     }
     let start_time = Instant::now();
-    let transient_reasons = [BlockedReason::RegisterNotRead, BlockedReason::NoQuorum].map(|reason| reason.to_string());
-    let is_pending = |replica: &&ReplicaStatus| {
-        let will_campaign = replica.blocked_reason.is_empty() || transient_reasons.contains(&replica.blocked_reason);
-        get_tail_state(replica) == Some(TailCheckState::Pending)
-            || (will_campaign && start_time.elapsed() < CAMPAIGN_TIMEOUT)
-    };
-    let has_pending_check = |metadata: &ClusterMetadata, reports: &NodeReports| {
-        (0..).zip(index_replicas(metadata, reports)).any(|(group, replicas)| {
-            is_selected(group)
-                && find_leader(&replicas).is_none()
-                && replicas.get(&keep_node_id).is_some_and(is_pending)
-        })
-    };
-    while has_pending_check(&metadata, &reports) && start_time.elapsed() < timeout {
+    let mut campaign_deadline = start_time + CAMPAIGN_TIMEOUT;
+    let no_quorum_reason = BlockedReason::NoQuorum.to_string();
+    loop {
+        let groups = (0..).zip(index_replicas(&metadata, &reports));
+        let leaderless_groups =
+            groups.filter(|(group, replicas)| is_selected(*group) && find_leader(replicas).is_none());
+        let kept_replicas: Vec<_> =
+            leaderless_groups.filter_map(|(_, replicas)| replicas.get(&keep_node_id).copied()).collect();
+        let is_timed_out = start_time.elapsed() >= timeout;
+        if let Some(reason) = describe_startup_wait(&reports, keep_node_id, &kept_replicas) {
+            if is_timed_out {
+                return Err(ClusterError::KeptNodeNotReady { node_id: keep_node_id, reason });
+            }
+            campaign_deadline = Instant::now() + CAMPAIGN_TIMEOUT;
+        } else {
+            let is_pending = |replica: &&ReplicaStatus| {
+                let will_campaign = replica.blocked_reason.is_empty() || replica.blocked_reason == no_quorum_reason;
+                get_tail_state(replica) == Some(TailCheckState::Pending)
+                    || (will_campaign && Instant::now() < campaign_deadline)
+            };
+            if is_timed_out || !kept_replicas.iter().any(is_pending) {
+                return Ok((metadata, reports));
+            }
+        }
         sleep(POLL_INTERVAL).await;
         (metadata, reports) = admin.inspect_nodes(metadata).await?;
     }
-    Ok((metadata, reports))
+}
+
+/// Returns why `replicas` of `node_id` cannot know yet whether their registers name tails.
+fn describe_startup_wait(reports: &NodeReports, node_id: u32, replicas: &[&ReplicaStatus]) -> Option<String> {
+    let status = reports.get(&node_id)?.as_ref().ok()?;
+    // The plan names a lost store, which no wait ends.
+    if replicas.is_empty() || !status.store_loss_reason.is_empty() {
+        return None;
+    }
+    if !status.inactive_reason.is_empty() {
+        return Some(format!("it is inactive: {}", status.inactive_reason));
+    }
+    let unread_reason = BlockedReason::RegisterNotRead.to_string();
+    let group = replicas.iter().find(|replica| replica.blocked_reason == unread_reason)?.group;
+    Some(format!("the witness store has not returned the register of group {group}"))
 }
 
 async fn request_takeover(

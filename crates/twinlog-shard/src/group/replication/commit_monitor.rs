@@ -14,24 +14,25 @@ const MAX_STALL_DURATION: Duration = Duration::from_secs(5);
 pub(crate) struct CommitMonitor {
     /// Set while a leader has uncommitted entries: its commit index, and since when that has not advanced.
     waiting: Option<(LogIndex, MonotonicTime)>,
+    /// Takes the place of `waiting` while the entries wait only for the witness store.
+    waiting_for_store: Option<(LogIndex, MonotonicTime)>,
 }
 
 impl Group {
     pub fn observe_commits(&mut self, now: MonotonicTime) {
         let commit_index = self.replica.get_commit_index();
+        let is_waiting = self.leader_state.is_some() && commit_index != self.replica.get_log().get_last_index();
         let is_waiting_for_store = self.is_waiting_for_store();
-        let waiting = &mut self.commit_monitor.waiting;
-        if self.leader_state.is_none()
-            || is_waiting_for_store
-            || commit_index == self.replica.get_log().get_last_index()
-        {
-            *waiting = None;
-        } else if waiting.is_none_or(|(previous_index, _)| previous_index != commit_index) {
-            *waiting = Some((commit_index, now));
-        }
+        let update_wait = |wait: Option<(LogIndex, MonotonicTime)>, is_active: bool| {
+            let unchanged_wait = wait.filter(|(previous_index, _)| *previous_index == commit_index);
+            (is_waiting && is_active).then(|| unchanged_wait.unwrap_or((commit_index, now)))
+        };
+        let monitor = &mut self.commit_monitor;
+        monitor.waiting = update_wait(monitor.waiting, !is_waiting_for_store);
+        monitor.waiting_for_store = update_wait(monitor.waiting_for_store, is_waiting_for_store);
     }
 
-    /// Flushed solo entries wait for the witness store, whose failure the node's status reports. That time is no stall.
+    /// Flushed solo entries wait for the witness store. That time is no stall of a disk or of the peer.
     fn is_waiting_for_store(&self) -> bool {
         self.replica.get_unrecorded_position().or(self.replica.get_unprobed_position()).is_some()
             && !self.replica.has_pending_writes()
@@ -41,6 +42,16 @@ impl Group {
     pub fn is_stalled_since(&self, start_time: MonotonicTime) -> bool {
         self.replica.get_commit_mode() == Some(CommitMode::Paired)
             && self.commit_monitor.waiting.is_some_and(|(_, since)| since <= start_time)
+    }
+
+    /// Returns why the calls of a leader have waited for the witness store for [`MAX_STALL_DURATION`], or would have.
+    pub fn describe_store_stall(&self, context: &ShardContext) -> Option<String> {
+        let now = context.now.monotonic;
+        let is_write_overdue =
+            self.commit_monitor.waiting_for_store.is_some_and(|(_, since)| now >= since + MAX_STALL_DURATION);
+        (is_write_overdue || (self.is_solo() && context.witness.are_solo_reads_overdue(now, MAX_STALL_DURATION))).then(
+            || format!("the leader needs the witness store, which has confirmed nothing for {MAX_STALL_DURATION:?}"),
+        )
     }
 
     /// Returns why a leader that should be able to commit has been unable to for [`MAX_STALL_DURATION`].

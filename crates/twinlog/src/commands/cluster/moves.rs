@@ -191,11 +191,13 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
             MetadataChange::DrainNode { node_id } | MetadataChange::RemoveNode { node_id } => Some(*node_id),
             _ => None,
         });
-    wait_for_tails(&editor, options, &leaving_node_ids.collect()).await?;
+    let leaving_node_ids = leaving_node_ids.collect();
+    wait_for_tails(&editor, options, &leaving_node_ids).await?;
     let metadata = match &procedure.last_changes[..] {
         [] => editor.load_metadata().await?.metadata,
         changes => editor.apply_changes(changes).await?,
     };
+    check_drains(&metadata, &leaving_node_ids)?;
     let move_count: usize = previous_groups.iter().zip(&metadata.groups).map(count_moved_replicas).sum();
     // An edit of the placement reaches only the affected nodes, and clients ask any node.
     let concerns_one_group = matches!(command, Command::MoveGroup { .. } | Command::MoveLeader { .. });
@@ -210,6 +212,21 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     } else {
         print_line(format_args!("done: {move_count} replicas moved, metadata version {}", metadata.version))
     }
+}
+
+/// Fails unless each of `node_ids` is removed, or is draining and empty. Another command may have ended its drain.
+fn check_drains(metadata: &ClusterMetadata, node_ids: &BTreeSet<u32>) -> anyhow::Result<()> {
+    for node in node_ids.iter().filter_map(|node_id| metadata.find_node(*node_id)) {
+        let node_id = node.node_id;
+        let placements = metadata.groups.iter().filter(|placement| placement.list_node_ids().any(|id| id == node_id));
+        let replica_count = placements.count();
+        ensure!(
+            node.state() == NodeState::Draining && replica_count == 0,
+            "another command, such as `twinlog cluster add-node`, has ended the drain of node {node_id}, which has \
+             {replica_count} replicas; to drain it, run this command again"
+        );
+    }
+    Ok(())
 }
 
 /// Counts the nodes of `current` that had no complete replica under `previous`.
@@ -331,6 +348,7 @@ async fn wait_for_tails(editor: &ClusterEditor, options: &MoveOptions, node_ids:
     let (mut activity_time, mut previous_bytes) = (Instant::now(), 0);
     while !node_ids.is_empty() {
         let (stored, reports) = editor.load_cluster().await?;
+        check_drains(&stored.metadata, node_ids)?;
         let Some((node_id, groups)) = find_needed_holder(&stored.metadata, &reports, node_ids) else { break };
         let leaders = reports
             .values()

@@ -1,10 +1,11 @@
 //! `twinlog cluster recover`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
-use serde_json::{Value, json};
+use serde::Serialize;
+use serde_json::Value;
 use twinlog_cluster::{
     AdminClient, ClusterError, GroupSelection, NodeReports, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
     execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
@@ -63,7 +64,42 @@ pub struct Arguments {
     cluster: ClusterArguments,
 }
 
+/// The output of `--json`.
+#[derive(Default, Serialize)]
+struct Report {
+    dry_run: bool,
+    takeovers: Vec<TakeoverPlan>,
+    groups: Vec<RecoveryPlan>,
+    skipped_groups: BTreeMap<u32, u32>,
+    channels: Vec<Value>,
+}
+
+impl Report {
+    /// Removes the plans that a failed step has not completed.
+    async fn retain_completed_plans(&mut self, admin: &AdminClient, metadata: &ClusterMetadata) {
+        let reports = admin.collect_reports(metadata).await;
+        let leaders = index_leaders(metadata, &reports);
+        self.takeovers.retain(|plan| leaders.contains_key(&plan.group));
+        self.groups.retain(|plan| {
+            let status = leaders.get(&plan.group).and_then(|node_id| reports[node_id].as_ref().ok());
+            let mut replicas = status.into_iter().flat_map(|status| &status.replicas);
+            replicas.any(|replica| replica.group == plan.group && replica.generation >= plan.new_generation)
+        });
+    }
+}
+
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
+    let mut report = Report { dry_run: arguments.dry_run, ..Report::default() };
+    let result = recover_groups(arguments, output, &mut report).await;
+    let has_changes = !report.dry_run && report.takeovers.len() + report.groups.len() + report.channels.len() > 0;
+    if output.json && (result.is_ok() || has_changes) {
+        print_json(&report)?;
+    }
+    result
+}
+
+/// Adds each step to `report` as it completes.
+async fn recover_groups(arguments: Arguments, output: OutputArguments, report: &mut Report) -> anyhow::Result<()> {
     let admin = AdminClient::new(arguments.cluster.create_network()?);
     let (keep_node_id, timeout) = (arguments.keep_node, arguments.timeout);
     let listed_groups: BTreeSet<u32> = arguments.groups.iter().copied().collect();
@@ -74,8 +110,12 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     if !output.json {
         takeovers.iter().try_for_each(print_takeover)?;
     }
-    if !arguments.dry_run {
-        execute_takeovers(&admin, &metadata, &takeovers, timeout).await?;
+    report.takeovers.clone_from(&takeovers);
+    if !arguments.dry_run
+        && let Err(error) = execute_takeovers(&admin, &metadata, &takeovers, timeout).await
+    {
+        report.retain_completed_plans(&admin, &metadata).await;
+        return Err(error.into());
     }
 
     let GroupSelection { mut groups, mut skipped_groups } = if arguments.all_unavailable {
@@ -103,6 +143,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
             "group {group} is skipped, because node {node_id} has a better log; recover it with --keep-node {node_id}"
         );
     }
+    report.skipped_groups = skipped_groups;
     let request = RecoveryRequest {
         groups,
         keep_node_id,
@@ -119,7 +160,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     }
     let resumes_repair = !arguments.skip_repair && lacks_only_repair(&metadata, &reports, &request);
     let is_finished = resumes_repair || (request.groups.is_empty() && (has_led_group || !takeovers.is_empty()));
-    let mut plans = if is_finished { Vec::new() } else { plan_recovery(&metadata, &reports, &request)? };
+    let plans = if is_finished { Vec::new() } else { plan_recovery(&metadata, &reports, &request)? };
     ensure!(
         is_finished || !plans.is_empty(),
         "node {keep_node_id} has the best replica of no group that needs a forced recovery"
@@ -127,12 +168,18 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
     if !output.json {
         plans.iter().try_for_each(print_plan)?;
     }
+    report.groups.clone_from(&plans);
     if !arguments.dry_run && !is_finished {
-        let executed_plans = execute_recovery(&admin, &metadata, &request, plans.clone(), timeout).await?;
-        if !output.json {
-            executed_plans.iter().filter(|plan| !plans.contains(plan)).try_for_each(print_plan)?;
+        match execute_recovery(&admin, &metadata, &request, plans.clone(), timeout).await {
+            Ok(executed_plans) => report.groups = executed_plans,
+            Err(error) => {
+                report.retain_completed_plans(&admin, &metadata).await;
+                return Err(error.into());
+            }
         }
-        plans = executed_plans;
+        if !output.json {
+            report.groups.iter().filter(|plan| !plans.contains(plan)).try_for_each(print_plan)?;
+        }
     }
     if !output.json {
         print_line(match (arguments.dry_run, is_finished) {
@@ -140,30 +187,24 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
             (true, false) => {
                 "dry run: nothing was changed; to recover, replace --dry-run with --accept-data-loss".to_owned()
             }
-            (false, _) => format!("recovered {} groups from node {keep_node_id}", takeovers.len() + plans.len()),
+            (false, _) => {
+                format!("recovered {} groups from node {keep_node_id}", takeovers.len() + report.groups.len())
+            }
         })?;
     }
-    let (mut channels, mut repair_result) = (Vec::new(), Ok(()));
-    if !arguments.dry_run && metadata.allows_format_version(ClusterVersion::V5) {
-        let repair = ChannelRepairStep {
-            admin: &admin,
-            cluster: &arguments.cluster,
-            timeout,
-            is_skipped: arguments.skip_repair,
-            has_forced_recovery: resumes_repair || !plans.is_empty(),
-        };
-        repair_result = repair.run_repair(&metadata, output.json.then_some(&mut channels)).await;
+    if arguments.dry_run || !metadata.allows_format_version(ClusterVersion::V5) {
+        return Ok(());
     }
-    if output.json {
-        print_json(&json!({
-            "dry_run": arguments.dry_run,
-            "takeovers": takeovers,
-            "groups": plans,
-            "skipped_groups": skipped_groups,
-            "channels": channels,
-        }))?;
-    }
-    repair_result
+    let repair = ChannelRepairStep {
+        admin: &admin,
+        cluster: &arguments.cluster,
+        timeout,
+        is_skipped: arguments.skip_repair,
+        has_forced_recovery: resumes_repair || !report.groups.is_empty(),
+    };
+    repair
+        .run_repair(&metadata, output.json.then_some(&mut report.channels))
+        .await
         .context("the groups are recovered, but the trial balance can be wrong until `twinlog credits repair` succeeds")
 }
 

@@ -133,3 +133,60 @@ async fn peer_with_tail_takeover_needs_no_operator() {
     let (cluster, peer_node_id) = start_with_lost_survivor(vec!["shard.tail_takeover=true".into()], None).await;
     wait_for_pair_balance(&cluster, peer_node_id, 30).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recover_advises_no_loss_while_the_kept_node_cannot_read_its_register() {
+    let (cluster, peer_node_id) = start_with_lost_survivor(Vec::new(), None).await;
+    let cut = cluster.inject(&format!("cut --from node:{peer_node_id} --to witness")).await;
+    let reboot = cluster.inject(&format!("kill --target node:{peer_node_id} --reboot")).await;
+    cluster.undo_fault(reboot).await.unwrap();
+    cluster.wait_for_node(&cluster.get_node(peer_node_id).address, |status| !status.replicas.is_empty()).await;
+    let recover = format!("cluster recover --group 0 --keep-node {peer_node_id}");
+    let output = cluster.run_command(&Vec::from_iter(format!("{recover} --timeout 6s").split(' ')));
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("cannot recover a group now") && !message.contains("--accept-data-loss"), "{message}");
+
+    cluster.undo_fault(cut).await.unwrap();
+    cluster.run_successfully(&format!("{recover} --timeout 120s"));
+    wait_for_pair_balance(&cluster, peer_node_id, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_recover_lists_its_completed_takeovers() {
+    let (cluster, peer_node_id) = start_with_lost_survivor(Vec::new(), None).await;
+    let recover = format!("cluster recover --json --group 0,1 --keep-node {peer_node_id} --timeout 120s");
+    let output = cluster.run_command(&Vec::from_iter(recover.split(' ')));
+    assert_eq!(output.status.code(), Some(1), "group 1 does not exist: {output:?}");
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["takeovers"][0]["group"], &report["groups"]), (&0.into(), &serde_json::json!([])));
+    wait_for_pair_balance(&cluster, peer_node_id, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_survivor_without_the_store_is_unavailable_and_blocks_no_takeover() {
+    let cluster = TestCluster::start(4, 1).await;
+    let status = cluster.wait_for_node(&cluster.get_node(0).address, |_| true).await;
+    let peer_node_id = *status.replicas[0].pair_node_ids.iter().max().unwrap();
+    let rack_kill = cluster.inject("kill --target rack-b").await;
+    wait_for_holder(&cluster).await;
+    cluster.set_balance(0, 30).await;
+
+    let store_cut = cluster.inject("cut --from node:0 --to witness").await;
+    let status = cluster.wait_for_status("an unavailable group", |status| status.groups.unavailable == 1).await;
+    assert!(status.unavailable_groups[0].reason.contains("witness store"), "{status:?}");
+    cluster.undo_fault(store_cut).await.unwrap();
+    cluster
+        .wait_for_status("a protected solo group", |status| {
+            status.single_copy_groups.first().is_some_and(|group| group.is_tail_protected)
+        })
+        .await;
+
+    cluster.inject("cut --from node:0 --to witness").await;
+    cluster.inject("cut --from node:0 --to nodes").await;
+    cluster.undo_fault(rack_kill).await.unwrap();
+    cluster.wait_for_status("an unavailable group", |status| status.groups.unavailable == 1).await;
+    let peer_address = &cluster.get_node(peer_node_id).address;
+    cluster.wait_for_node(peer_address, |status| !status.replicas.is_empty()).await;
+    cluster.run_successfully(&format!("cluster recover --group 0 --keep-node {peer_node_id} --timeout 120s"));
+    wait_for_balance(peer_address, 30).await;
+}
