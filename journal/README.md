@@ -77,6 +77,8 @@ One file for each design decision, with the options that were tried and their fi
 
 - [Cache misses of transfers](ledger/transfer-cost.md)
 - [Access lists](ledger/access-lists.md)
+- [What a grant reveals](ledger/hidden-balances.md)
+- [Idempotency keys and hold IDs of several names](ledger/shared-ids.md)
 - [The backup and its files](ledger/backup.md)
 - [Consumers and named cursors](ledger/consumers.md)
 - [Restoring a backup](ledger/restore.md)

@@ -42,7 +42,6 @@ All but the last are from reading the code.
 | The simulator's check of the IDs of rejected credits | It accepts any suffix after a recovery. Compare the exact ID. |
 | The simulator's replay of a backup | It compares no key of a group with `has_lost_keys`. Exempt only the lost ones. |
 | `repair_cursors_outlast_a_failover_*` | It no longer asserts `Applied`. |
-| Two tests of withdrawals in `metadata/access.rs` | They now run only at format version 6. Run them at 5 too. |
 | `recover_skips_credit_repair` | As before, it accepts any failure. Assert that the group was recovered. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 
@@ -71,7 +70,7 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 - A solo leader that reboots repeatedly in an idle group may restart the timeout of a hold each time. More than 16 clock steps share the largest shift.
 - With `disk_full` on both replicas of an unrelated group, a repair failed once with "can still commit credits".
 - While a dead peer is being replaced, its holder counts as safe to stop, although credits rely on that tail.
-- The list of a P-521 root is rejected with a wrong cause. A restore can fail with "Cancel is not allowed in the phase Open" instead of "the cluster has data".
+- A restore can fail with "Cancel is not allowed in the phase Open" instead of "the cluster has data".
 - A rewind beside other committers retries without a back-off, and `cursor set` times out at a round trip of 1.6 s.
 - A rerun of a finished `replace-rack` that has renamed the rack would remove a node that is draining for maintenance.
 - A base with over 48 MiB of state may pass `verify` and fail its restore. A base may restart without end behind a slow link.

@@ -40,7 +40,7 @@ pub enum Permission {
     UpdateMetadata,
     /// Connecting to a node's peer listener, and delivering credits.
     Replicate,
-    /// Reading, writing and probing the witness store. The roles `witness` and `relay` may probe without it.
+    /// Reading, writing and probing the witness store. The role `relay` may probe without it.
     UseWitness,
     /// The replication calls among the processes of the CAS service.
     ReplicateWitness,

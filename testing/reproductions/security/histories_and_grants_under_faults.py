@@ -1,5 +1,6 @@
 """Records appends, histories and restricted reads through relays while nodes fail, and compares them with the final logs."""
 
+import copy
 import itertools
 import json
 import random
@@ -146,6 +147,10 @@ def check_restricted_streams(group, stub):
     for pages in (consumed_pages, stub.Subscribe(log_pb2.SubscribeRequest(group=group), timeout=60)):
         records = list(itertools.islice((record for page in pages for record in page.records), len(logs[group])))
         for record, expected in zip(records, logs[group], strict=True):
+            if expected.HasField("system") and not expected.system.WhichOneof("row"):
+                # Such a record, like the timer of a hold, names no key, so its writer needs `read` on all keys.
+                expected = copy.copy(expected)
+                expected.ClearField("writer")
             is_redacted = record.redacted and record.offset == expected.offset
             is_correct = is_redacted if b"secret" in expected.SerializeToString() else record == expected
             check_promise("streamed record", is_correct and b"secret" not in record.SerializeToString(), record)

@@ -1,4 +1,4 @@
-# Expected failure: a name without a grant of id may use any ID (journal/cluster/shared-ids.md).
+# Expected failure: a name without a grant of id may use any ID (journal/ledger/shared-ids.md).
 """A name that is confined to `loyalty/` makes the payments of another name fail, by using their key or hold ID first.
 
 Steps, on 2 nodes with TLS and default settings:
