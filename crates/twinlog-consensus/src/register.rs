@@ -38,6 +38,24 @@ impl Register {
         last_epoch > self.last_epoch || (last_epoch == self.last_epoch && is_in_replication_set)
     }
 
+    /// Returns the value that records `epoch` with `replication_set` and `holder`, unless R3's condition forbids that write.
+    pub(crate) fn record_epoch(
+        &self,
+        epoch: Epoch,
+        replication_set: ReplicationSet,
+        holder: Option<ReplicaId>,
+    ) -> Option<Self> {
+        let voted_for = self.voted_for.filter(|_| self.term == epoch.term);
+        (self.term <= epoch.term && self.last_epoch < epoch).then_some(Self {
+            term: epoch.term,
+            voted_for,
+            last_epoch: epoch,
+            replication_set,
+            holder,
+            ..*self
+        })
+    }
+
     /// Returns a key that every write to a register increases or keeps.
     pub fn get_rank(&self) -> RegisterRank {
         RegisterRank { generation: self.generation, term: self.term, last_epoch: self.last_epoch }

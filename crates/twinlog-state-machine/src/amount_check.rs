@@ -7,7 +7,7 @@ use crate::Record;
 
 const MAX_PAGE_RECORDS: u64 = 1024;
 /// Bounds the reads before the append, which each correct retry needs too.
-const MAX_PAGE_COUNT: u32 = 4;
+const MAX_PAGE_COUNT: u32 = 64;
 
 /// Reads an append, and then the pages before it for the previous balances of its keys.
 pub struct AmountCheck {
@@ -72,6 +72,20 @@ impl AmountCheck {
             .then_some(earlier_offset);
     }
 
+    /// Returns the error for a repeat that the completed check could not compare with the append. Neither a success nor a
+    /// mismatch would be true of both a correct retry and another request.
+    pub fn find_inconclusive_error(&self) -> Option<api::Error> {
+        let lacks_balance = self.visited_offset > 0 && !self.expected_balances.is_empty();
+        (self.logged_records.is_empty() || lacks_balance).then(|| {
+            let message = format!(
+                "the sequence was applied at offset {} with format version 1, and the records that would show whether this \
+                 request is the same are trimmed or too distant; do not repeat it under a new sequence",
+                self.first_offset
+            );
+            api::Error::outcome_unknown(api::ErrorCode::ResultDiscarded, message)
+        })
+    }
+
     fn visit_record(&mut self, record: &Record) {
         if let Some(index) = self.expected_balances.iter().position(|(key, _)| *key == record.key) {
             self.has_other_amount |= parse_balance(record) != Some(self.expected_balances.swap_remove(index).1);
@@ -81,4 +95,41 @@ impl AmountCheck {
 
 fn parse_balance(record: &Record) -> Option<i128> {
     if record.is_tombstone { Some(0) } else { str::from_utf8(&record.value).ok()?.parse().ok() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Checks a request that adds `delta` against an append at `first_offset` that has left the key's first balance, 100.
+    /// Returns whether the amounts differ, or `None` if that is unknown.
+    fn compare_amount(delta: i64, first_offset: u64, start_offset: u64) -> Option<bool> {
+        let add = Some(api::BalanceChange { delta, ..Default::default() });
+        let records = vec![api::NewRecord { key: "alice".into(), add, ..Default::default() }];
+        let (request, mut check) =
+            (api::AppendRequest { records, ..Default::default() }, AmountCheck::new(first_offset));
+        let create_record = |offset| {
+            let key = if offset == first_offset { "alice" } else { "bob" }.into();
+            Record { offset, key, value: "100".into(), is_tombstone: false, attributes: Default::default() }
+        };
+        while let Some(offset) = check.next_offset {
+            let offsets = (offset..offset + check.get_record_count()).filter(|offset| *offset >= start_offset);
+            check.add_records(&request, offsets.map(create_record).collect(), start_offset);
+        }
+        (check.has_other_amount || check.find_inconclusive_error().is_none()).then_some(check.has_other_amount)
+    }
+
+    #[test]
+    fn repeat_counts_as_the_same_request_only_if_its_amount_was_compared() {
+        for (first_offset, start_offset, is_comparable) in
+            [(0, 0, true), (20_000, 0, true), (100_000, 0, false), (10, 5, false), (10, 11, false)]
+        {
+            let results = [100, 999].map(|delta| compare_amount(delta, first_offset, start_offset));
+            assert_eq!(
+                results,
+                [false, true].map(|differs| is_comparable.then_some(differs)),
+                "{first_offset}, {start_offset}"
+            );
+        }
+    }
 }

@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: lack_of_copies_is_final_only_if_the_peer_can_have_no_other_attempt
 """A payment with min_copies=2 and generation=1 that got a `logged` refusal must never be applied.
 
 The cut-off leader logs the first attempt and cannot commit it. Its successor refuses the repeat without `logged`,

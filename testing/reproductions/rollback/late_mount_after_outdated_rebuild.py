@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: copy_below_the_mount_point_is_refused_without_the_store
 """After `rebuild-store` from a node that missed a mount change, a node runs on the copy below its mount point.
 
 The script runs in its own mount namespace, so it needs root or user namespaces. A bind mount is the disk.

@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: follower_records_a_rejoin_whose_leader_lacks_the_witness
 """A survivor that returns to a copy from before a rejoin leads without the pair's writes, if the witness saw neither.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: repeat_counts_as_the_same_request_only_if_its_amount_was_compared
 """After an upgrade from format version 1 and a trim, another amount under a used sequence is reported as applied.
 
 Steps:

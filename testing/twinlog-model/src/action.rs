@@ -58,6 +58,8 @@ pub enum Action {
     /// Makes a solo leader read its register again.
     RecheckFence(NodeIndex),
     VerifyFence(NodeIndex),
+    /// Makes a follower take the next step of R7's write.
+    RecordRejoin(NodeIndex),
     /// Compacts the node's log up to its commit index.
     Compact(NodeIndex),
     /// The follower refuses a snapshot of the leader for lack of space, and acts on its summary (R14).
@@ -207,6 +209,7 @@ pub enum Budget {
     Read,
     Transfer,
     RecheckFence,
+    RejoinRecord,
     Compact,
     Snapshot,
     RefusedSnapshot,
@@ -279,6 +282,7 @@ impl Action {
             Self::Transfer(_) => Budget::Transfer,
             Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
             Self::InvalidateDisk(..) | Self::Holder(_, HolderAction::InvalidateDisk) => Budget::InvalidateDisk,
+            Self::RecordRejoin(_) => Budget::RejoinRecord,
             Self::Compact(_) => Budget::Compact,
             Self::RestoreEntry { .. } | Self::RestoreTruncation(_) => Budget::RestoreEntry,
             Self::RefuseSnapshot { .. } => Budget::RefusedSnapshot,

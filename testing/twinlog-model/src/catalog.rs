@@ -105,6 +105,8 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("duel", LEADERLESS, &[(Campaign, 2)]).with_instant_flush(),
         Scenario::new("reads", PAIRED, &[(Campaign, 1), (Fence, 1), (Read, 2)]).with_instant_flush(),
         Scenario::new("rejoin", PAIRED, &[(Fence, 2), (Pair, 1), (Append, 1), (CallTimeout, 1), (Deadline, 1)]),
+        Scenario::new("follower-records-rejoin", CAUGHT_UP, &[(Pair, 1), (RejoinRecord, 3), (Fence, 1), (Append, 1)])
+            .with_instant_flush(),
         Scenario::new("reboot", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1)]).with_instant_flush(),
         Scenario::new("old-follower", WITH_FOLLOWER_BACKUP, &[(Append, 1), (OldDisk, 1), (Campaign, 1)])
             .with_instant_flush(),
@@ -137,6 +139,12 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
             PAIRED,
             &[(Append, 1), (InvalidateDisk, 1), (Crash, 1), (Campaign, 1), (RestoreEntry, 2)],
         ),
+        Scenario::new(
+            "follower-records-rejoin-with-faults",
+            CAUGHT_UP,
+            &[(Pair, 1), (RejoinRecord, 2), (Fence, 1), (CallTimeout, 1), (Reboot, 1), (Campaign, 1)],
+        )
+        .with_instant_flush(),
         Scenario::new("crashes", PAIRED, &[(Fence, 1), (Campaign, 1), (Crash, 1), (Append, 1)]),
         Scenario::new("reboot-solo", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1), (Append, 1)]).with_liveness(),
         Scenario::new(

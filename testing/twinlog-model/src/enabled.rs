@@ -69,6 +69,7 @@ impl World {
         actions.extend(node.has_deadline.then_some(Action::ExpireDeadline(index)));
         actions
             .extend((node.applied_index > replica.get_log().get_compacted_index()).then_some(Action::Compact(index)));
+        actions.extend(replica.follows_unrecorded_rejoin().then_some(Action::RecordRejoin(index)));
         let is_electable_learner = status.role == Role::Learner && replica.is_in_move_epoch();
         if matches!(status.role, Role::Follower | Role::Candidate) || is_electable_learner {
             actions.push(Action::Campaign(index, PeerHealth::Failed));

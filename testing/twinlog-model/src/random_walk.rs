@@ -37,6 +37,7 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
     draw(&[Budget::Reboot], 0.4, 2.0);
     draw(&[Budget::InvalidateDisk], 0.15, 1.0);
     draw(&[Budget::RecheckFence], 0.3, 10.0);
+    draw(&[Budget::RejoinRecord], 0.5, 20.0);
     draw(&[Budget::DiskBackup, Budget::OldDisk], 0.5, 6.0);
     draw(&[Budget::DetectedOldDisk], 0.2, 2.0);
     draw(&[Budget::Wipe], 0.15, 0.5);

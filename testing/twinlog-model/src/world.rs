@@ -193,6 +193,7 @@ impl World {
             Action::Read(node) => self.start_read(node),
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
+            Action::RecordRejoin(node) => self.call_replica(node, Replica::record_rejoin),
             Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),
             Action::PrepareCampaign(node) => self.call_replica(node, Replica::prepare_campaign),
             Action::RecheckFence(node) => self.call_replica(node, |replica, context| {

@@ -4,8 +4,8 @@ use smallvec::smallvec;
 
 use super::{Replica, leader::Leadership, move_epochs::MovePhase, tail_epochs::TailWriter};
 use crate::{
-    CommitMode, Context, Entry, EntryPayload, Epoch, EpochStart, Output, Pair, ProcessId, Register, ReplicaId,
-    ReplicationSet, RequestError, Subterm, TailBinding,
+    CommitMode, Context, Entry, EntryPayload, Epoch, EpochStart, Output, Pair, ProcessId, ReplicaId, ReplicationSet,
+    RequestError, Subterm, TailBinding,
 };
 
 impl Replica {
@@ -227,12 +227,8 @@ impl Replica {
         is_background: bool,
     ) {
         let Some(register) = self.witness.get_current_register() else { return };
-        let epoch = self.get_epoch();
-        if register.term <= epoch.term && register.last_epoch < epoch {
-            let voted_for = register.voted_for.filter(|_| register.term == epoch.term);
-            let holder = self.get_tail_binding().get_holder();
-            let updated =
-                Register { term: epoch.term, voted_for, last_epoch: epoch, replication_set, holder, ..*register };
+        let holder = self.get_tail_binding().get_holder();
+        if let Some(updated) = register.record_epoch(self.get_epoch(), replication_set, holder) {
             self.write_register(context, updated, is_background);
         }
     }

@@ -5,7 +5,7 @@
 //! can name one replica alone.
 
 use super::Replica;
-use crate::{CommitMode, Context, EpochRun, LogIndex, MonotonicTime, Output};
+use crate::{CommitMode, Context, EpochRun, LogIndex, MonotonicTime, Output, ReplicationSet, Verification};
 
 /// Whether a leader reports new entries with two copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,6 +45,33 @@ impl Replica {
                 fence_cancelled_at: leadership.fence_cancelled_at,
             },
         }
+    }
+
+    /// Returns whether the replica follows the leader of a paired epoch, while the register may still name one replica alone.
+    pub fn follows_unrecorded_rejoin(&self) -> bool {
+        let Some(run) = self.get_last_run().filter(|run| !run.start.is_solo && !run.is_unfenced()) else {
+            return false;
+        };
+        (run.epoch.term, run.start.store_id) == (self.hard_state.term, self.config.store_id)
+            && self.get_peer().is_some_and(|peer| self.get_leader() == Some(peer))
+            && self.witness.get_last_register().is_none_or(|register| register.last_epoch < run.epoch)
+    }
+
+    /// Makes such a follower take the next step of R7's write, which its leader may be unable to send. Until that write, an
+    /// old copy of a replica that the register names alone would be elected without the pair's entries.
+    pub fn record_rejoin(&mut self, context: &mut Context) {
+        self.process_input(context, |replica, context| {
+            let Some(run) = replica.get_last_run().filter(|_| replica.follows_unrecorded_rejoin()) else { return };
+            if replica.commit_index < run.first_index || replica.hard_state.verification != Verification::Verified {
+                return;
+            }
+            let (epoch, both) = (run.epoch, ReplicationSet::Both(run.start.pair));
+            match replica.witness.get_current_register().map(|register| register.record_epoch(epoch, both, None)) {
+                None => replica.read_register(context, true),
+                Some(Some(updated)) => replica.write_register(context, updated, true),
+                Some(None) => {}
+            }
+        });
     }
 
     /// Returns the `peer_index` that the log and the hard state prove after a restart.

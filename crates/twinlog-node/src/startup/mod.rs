@@ -5,6 +5,7 @@ mod disk_class;
 mod file_system_id;
 mod mount_check;
 mod mount_table;
+mod move_record;
 mod old_disk_flag;
 mod storage;
 

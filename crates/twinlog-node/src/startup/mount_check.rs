@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::disk_class::{DiskClass, DiskEvidence, ListedMount, RecordedMount, classify_disk};
 use super::file_system_id::{find_file_system_id, is_file_system_present};
 use super::mount_table::is_path_ambiguous;
+use super::move_record::{find_other_mounts, record_move};
 use crate::{NodeConfig, NodeError, disk::resolve_path};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -83,6 +84,12 @@ impl MountCheck {
             let read_record = retry_request(|| self.witness.read_directory_record(self.node_id));
             let (summary, stored_record) = tokio::join!(read_own_summary(&self.witness, &metadata), read_record);
             let Some(summary) = summary else {
+                if !self.passed.initialized() {
+                    self.check_move_records(
+                        None,
+                        !is_empty && self.compare_listed_mount(&metadata.borrow()) == ListedMount::Changed,
+                    )?;
+                }
                 // The record is another cluster's, or the store is empty. The shard must get replies to report that.
                 let _has_passed_before = self.passed.set(());
                 tokio::time::sleep(FOREIGN_STORE_POLL_INTERVAL).await;
@@ -105,6 +112,11 @@ impl MountCheck {
                 self.add_history_evidence(&mut evidence, summary.store_id, &current, &writer).await;
             }
             self.check_evidence(evidence, stored_record.as_ref())?;
+            if is_first_check {
+                let has_moved = matches!(recorded_mount, RecordedMount::Changed { .. })
+                    || evidence.listed_mount == ListedMount::Changed;
+                self.check_move_records(stored_record.as_ref(), has_moved && !is_empty)?;
+            }
             let _has_passed_before = self.passed.set(());
             if metadata.wait_for(is_current).await.is_err() {
                 return Ok(());
@@ -136,6 +148,21 @@ impl MountCheck {
             DiskEvidence { listed_mount: self.compare_listed_mount(next), ..self.get_flag_evidence() },
             None,
         )
+    }
+
+    /// Fails if the data has moved to another mount, and `stored`, the witness's record, does not know that. Otherwise
+    /// records a move to this mount.
+    fn check_move_records(&self, stored: Option<&DirectoryRecord>, has_moved: bool) -> Result<(), NodeError> {
+        let other_mounts = find_other_mounts(&self.own_record);
+        if other_mounts.iter().any(|(_, path)| stored.is_none_or(|stored| stored.path_in_file_system != *path)) {
+            self.check_evidence(DiskEvidence { listed_mount: ListedMount::Changed, ..self.get_flag_evidence() }, None)?;
+        }
+        if (has_moved || !other_mounts.is_empty())
+            && let Err(error) = record_move(&self.own_record)
+        {
+            tracing::warn!(%error, "cannot record that data_dir has moved to another mount; delete its former copy");
+        }
+        Ok(())
     }
 
     fn get_flag_evidence(&self) -> DiskEvidence {
@@ -217,7 +244,7 @@ impl MountCheck {
                 stored.storage_id,
             ),
             (DiskClass::PossibleStaleCopy, _) => (
-                "is on another mount than the cluster metadata lists, so it may be an outdated copy. Mount the disk \
+                "is on another mount than the one on which the node last ran, so it may be an outdated copy. Mount the disk \
                  that has the data. To run on this directory".into(),
                 own.storage_id,
             ),

@@ -86,9 +86,11 @@ fn lack_of_copies_is_final_only_if_the_peer_can_have_no_other_attempt() {
             idempotency_key: "".into(),
             ..create_payment("a", 5)
         };
-        let call_id = pair.start_call(node_index, request.clone());
-        let error = pair.get_error(call_id);
-        assert_eq!((error.code(), error.logged), (api::ErrorCode::InsufficientCopies, node_index == LEADER));
+        for min_copies in [2, 1] {
+            let call_id = pair.start_call(node_index, api::AppendRequest { min_copies, ..request.clone() });
+            let error = pair.get_error(call_id);
+            assert_eq!((error.code(), error.logged), (api::ErrorCode::InsufficientCopies, node_index == LEADER));
+        }
         pair.is_link_cut = false;
         pair.run_for(Duration::from_secs(30));
         let call_id = pair.start_call(LEADER, request);

@@ -41,3 +41,20 @@ fn survivor_reads_its_record_before_it_pairs() {
         assert_eq!(pair.get_commit_mode(LEADER, GROUP), Some(expected_mode));
     }
 }
+
+#[test]
+fn follower_records_a_rejoin_whose_leader_lacks_the_witness() {
+    let mut pair = ShardPair::start(1);
+    pair.fail_over_to(LEADER);
+    pair.nodes[LEADER].reaches_witness = false;
+    pair.is_link_cut = false;
+    pair.run_for(Duration::from_secs(7));
+    assert_eq!(pair.get_commit_mode(LEADER, GROUP), Some(CommitMode::Paired));
+    let register = pair.runtime.block_on(pair.witness.read_registers(&[GROUP])).unwrap().remove(0).unwrap().register;
+    assert!(pair.process_ids.iter().all(|id| register.replication_set.contains(id.replica_id)), "{register:?}");
+
+    pair.nodes[LEADER].reaches_witness = true;
+    pair.run_for(Duration::from_secs(15));
+    let call_id = pair.start_call(LEADER, create_payment("a", 5));
+    assert_eq!(pair.get_append_reply(call_id).copies, 2);
+}

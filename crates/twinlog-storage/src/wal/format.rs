@@ -290,6 +290,35 @@ impl FrameHeader {
         header
     }
 
+    /// Rebuilds the corrupt header of the frame whose records start `bytes`, if all of them are intact and bound to it. The
+    /// result has no boot ID, and its `records_checksum` never matches, because the frame can also be torn.
+    pub fn rebuild(bytes: &Bytes, magic: [u8; 8], file_number: u64, first_sequence: WriteSequence) -> Option<Self> {
+        let (mut decoder, mut last_sequence) = (Decoder::new(bytes), first_sequence);
+        loop {
+            let mut read_field = || decoder.read_u32().ok();
+            let [body_length, _, body_checksum, _] = [read_field()?, read_field()?, read_field()?, read_field()?];
+            decoder.read_bytes(body_length.into()).ok().filter(|body| compute_checksum(body) == body_checksum)?;
+            // The checksum of the first record's header shows whether the frame ends here.
+            let records = &bytes[..bytes.len() - decoder.remaining.len()];
+            let end_distance = (records.len().next_multiple_of(FRAME_ALIGNMENT) - RECORD_HEADER_BYTES) as u64;
+            let seed = compute_frame_seed(magic, file_number, last_sequence);
+            if compute_bound_checksum(&records[..12], seed, end_distance).to_le_bytes()
+                == records[12..RECORD_HEADER_BYTES]
+            {
+                let (records_length, records_checksum) = (records.len() as u64, !compute_checksum(records));
+                return Some(Self {
+                    file_number,
+                    boot_id: BootId(0),
+                    first_sequence,
+                    last_sequence,
+                    records_length,
+                    records_checksum,
+                });
+            }
+            last_sequence.0 += 1;
+        }
+    }
+
     /// Returns the header at the start of `bytes`, if there is a valid one.
     pub fn decode(bytes: &[u8], magic: [u8; 8]) -> Option<Self> {
         let header = bytes.get(..FRAME_HEADER_BYTES).filter(|header| header.starts_with(&magic))?;

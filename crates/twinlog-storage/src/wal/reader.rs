@@ -89,9 +89,17 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         (self.visit)(WalItem::FileStart(encoding));
         let (mut position, mut previous_end_position) = (0, 0);
         while let Some(bytes) = file.get(position..) {
-            let Some(header) =
-                FrameHeader::decode(bytes, self.magic).filter(|header| header.file_number == file_number)
-            else {
+            let header = FrameHeader::decode(bytes, self.magic).filter(|header| header.file_number == file_number);
+            let rebuild_header = || {
+                let records_position = position + FRAME_HEADER_BYTES;
+                let is_frame_start = position == previous_end_position && records_position < file.len();
+                let previous = self.defective_frame.as_ref().or(self.last_frame.as_ref());
+                let first_sequence =
+                    WriteSequence(previous.map_or(self.last_sequence, |frame| frame.header.last_sequence).0 + 1);
+                let records = is_frame_start.then(|| file.slice(records_position..))?;
+                FrameHeader::rebuild(&records, self.magic, file_number, first_sequence)
+            };
+            let Some(header) = header.or_else(rebuild_header) else {
                 position += FRAME_ALIGNMENT;
                 continue;
             };

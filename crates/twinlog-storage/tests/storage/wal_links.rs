@@ -202,9 +202,13 @@ fn corrupt_entry_of_the_last_frame_costs_no_earlier_entry_after_any_restart() {
 }
 
 #[test]
-#[ignore = "expected failure: the checksums of the records depend on values in the header of their frame"]
 fn corrupt_header_of_the_last_frame_costs_no_entry() {
     let (image, log, frame) = create_image_with_large_last_frame();
-    let node = TestNode::open_with_config(&corrupt_image(&image, frame.start..frame.start + 1), create_config(), 0);
-    assert_eq!(node.get_last_index(GROUP), log.get_last_index());
+    let disk = corrupt_image(&image, frame.start..frame.start + 1);
+    for start_count in 1..=3 {
+        let mut node = TestNode::open_with_config(&disk, create_config(), 0);
+        assert_eq!(node.get_last_index(GROUP), log.get_last_index(), "start {start_count}");
+        assert_eq!(node.list_disk_statuses()[0], DiskStatus::RolledBack);
+        node.run_jobs();
+    }
 }

@@ -196,6 +196,9 @@ impl Group {
             let error = Append::new(request).create_mismatch_error(result);
             return EarlyExit::Answer(self.add_reply_header(context, Err(error)).into(), entry);
         }
+        if let Some(error) = check.and_then(AmountCheck::find_inconclusive_error) {
+            return self.answer_with_error(context, error);
+        }
         let reply = result.restore_reply();
         let entry = if reply.is_ok() { outcome_entry } else { binding_entry };
         EarlyExit::Answer(self.add_reply_header(context, reply).into(), entry)

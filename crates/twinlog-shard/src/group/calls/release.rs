@@ -77,8 +77,9 @@ impl Group {
         let required_index = self.replica.get_log().get_last_index();
         let needs_two_copies = match &mut reply {
             // This refusal cannot wait. A forced recovery from the peer would apply an attempt that only the peer has.
+            // It answers a request for two copies, whatever `min_copies` a repeat has.
             Reply::Error(error) if error.code() == ErrorCode::InsufficientCopies => {
-                error.logged &= min_copies < 2 || replication.has_two_copies(own_entry) || self.has_paired_in_term();
+                error.logged &= replication.has_two_copies(own_entry) || self.has_paired_in_term();
                 error.deduplicated &= error.logged;
                 false
             }

@@ -8,6 +8,7 @@ pub(crate) mod full_disk;
 mod leadership;
 mod pairing;
 mod rejoin_check;
+mod rejoin_record;
 
 use std::mem;
 use std::time::Duration;
@@ -45,6 +46,8 @@ pub(crate) struct ReconcileState {
     campaign_at: Option<MonotonicTime>,
     transfer_timers: TransferTimers,
     rejoin_check: Option<RejoinCheck>,
+    /// The time from which this follower has been in a paired epoch that the register may lack.
+    unrecorded_rejoin_since: Option<MonotonicTime>,
     pub removal_check: RemovalCheck,
     move_timers: MoveTimers,
 }
@@ -122,7 +125,7 @@ impl Group {
             Role::Stopped => true,
             Role::Follower | Role::Candidate | Role::Learner => self.reconcile_follower(context, &status, placement),
         };
-        let has_pending_query = self.repeat_pending_queries(context, placement);
+        let has_pending_query = self.repeat_pending_queries(context, placement) | self.record_overdue_rejoin(context);
         self.reconcile.is_converged = is_role_converged && !has_pending_query && !self.reconcile.has_status_changed;
     }
 

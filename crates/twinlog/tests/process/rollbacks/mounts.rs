@@ -101,3 +101,23 @@ fn other_volume_is_refused_while_the_disk_is_still_attached() {
         unmount_disk(&node.data_dir);
     });
 }
+
+#[test]
+fn copy_below_the_mount_point_is_refused_without_the_store() {
+    run_in_mount_namespace("mounts::copy_below_the_mount_point_is_refused_without_the_store", async {
+        let cluster = TestCluster::start(2, 1).await;
+        let (node, disk) = (cluster.get_node(0), cluster.get_directory().join("disk"));
+        let kill = cluster.inject("kill --target node:0").await;
+        assert!(Command::new("cp").arg("-aT").args([&node.data_dir, &disk]).status().unwrap().success());
+        mount_disk(&disk, &node.data_dir);
+        cluster.undo_fault(kill).await.unwrap();
+        cluster.set_balance(0, 100).await;
+        cluster.wait_for_new_record(0).await;
+
+        cluster.inject("kill --target nodes --reboot").await;
+        let wipe = cluster.inject("wipe --target witness").await;
+        cluster.undo_fault(wipe).await.unwrap();
+        unmount_disk(&node.data_dir);
+        expect_refusal(&cluster).await;
+    });
+}
