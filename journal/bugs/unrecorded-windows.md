@@ -1,8 +1,33 @@
 # Copies that no record has followed lose a pair's writes
 
-- **Found by:** a model-run test of 0.3.0. They are the first three [limits](../../docs/reference/guarantees.md#limits).
+- **Found by:** a model-run test of 0.3.0. They are among the [limits](../../docs/reference/guarantees.md#limits).
 - **Cause:** A pair commits without the witness, so those commits leave no trace outside the two disks.
-- **Fix:** Open. Each case equals an execution in which the nodes stop at the time of the copy, and must resume on it. Their disks, markers and
-  store are the same in both. Only a record before each paired commit would tell, which would stop every group in a witness outage.
-- **Tests,** all expected to fail: `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin`, `reverted_pair_resumes_without_store`,
-  and for a forgotten vote `survivor_on_a_copy_from_before_its_vote_does_not_win_the_same_term`.
+
+## Fixed: a rejoin that only the follower can record
+
+- **Symptom:** The leader had lost the witness, so the register named it alone for as long as that lasted. An old copy of its disk then led without the pair's writes.
+- **Fix:** A verified follower makes R7's write itself if the log does not show it after 1 s. It is the value that the leader would write, under the same condition.
+- **Rejected:** No paired commit before that write. A pair that has rejoined would then serve nothing in a witness outage.
+- **Cost:** One more read, and at most one write, for each group whose leader needs over 1 s.
+- **Tests:** `follower_records_a_rejoin_whose_leader_lacks_the_witness`, the model's `follower-records-rejoin` scenarios and its walks, and `survivor_reverted_after_unrecorded_rejoin`.
+- **What remains:** That second, and the time for which neither node can write the store. Those writes are reported with `copies = 1`.
+  `survivor_on_a_copy_from_before_its_vote_does_not_win_the_same_term` is expected to fail: it holds all requests of the peer, so nothing outside the restored disk can show the vote.
+
+[A copied restart marker](reverted-follower-wins-alone.md) was another case.
+
+## Open: both replicas reboot onto copies
+
+`pair_reboots_onto_unrecorded_copies` is expected to fail.
+
+| | Execution A | Execution B |
+|---|---|---|
+| 1 | The site loses power, the witness's link 0.5 s before the nodes. | Both nodes lose the witness, and are copied 0.5 s later. |
+| 2 | | The pair acknowledges a payment. The nodes lose power, and their disks are restored. |
+| 3 | Everything starts. | Everything starts. |
+
+All disks and the store are equal at step 3. A is a power loss of the whole site, and must resume without an operator. So B can only be prevented at step 2, by refusing
+each paired commit that no third party has recorded. With two nodes that is the witness, and its failure would stop every group.
+
+A durable mark "I have lost the witness", with an operator after a joint reboot that finds one, would not close this. The copy can precede the mark, and a site whose
+witness loses power first would need that operator. In a larger cluster a third node could keep the counter during a witness outage, which would shorten the window
+from that outage to one period. That was not built.
