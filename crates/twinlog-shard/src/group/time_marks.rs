@@ -92,7 +92,10 @@ impl Group {
         if self.is_tail_epoch_empty() || (interval_ms > 0 && is_last_entry && lacks_space()) {
             interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
-        if is_last_committed && self.get_time_since_mark_ms(context) >= interval_ms {
+        if is_last_committed
+            && !context.clock.awaits_confirmation()
+            && self.get_time_since_mark_ms(context) >= interval_ms
+        {
             let previous_index = self.replica.get_log().get_last_index();
             self.log_time_mark(context);
             if self.replica.get_log().get_last_index() > previous_index {

@@ -17,6 +17,8 @@ use crate::peers::report::LinkReport;
 const READING_LIFETIME_MS: i64 = 5000;
 /// A longer step of the monotonic clock may be a fault of that clock, so it adds to no age.
 const MAX_COUNTED_PAUSE: Duration = Duration::from_secs(10);
+/// After such a pause, the groups wait this long for the other rack to confirm it. An earlier entry would log it as a step.
+const MAX_CONFIRMATION_WAIT_MS: u64 = 2000;
 /// After a reboot, an unconfirmed clock may move the timestamps forward by this much: the age of the last time mark of
 /// an idle group, and an hour of downtime. Timestamps never decrease, so a larger error would stay in them.
 const MAX_UNCONFIRMED_ADVANCE_MS: i64 = 2 * super::ACCURATE_MARK_INTERVAL_MS as i64;
@@ -62,6 +64,8 @@ pub(crate) struct NodeClock {
     has_been_confirmed: bool,
     /// By how much pauses have advanced the estimate since the time was last confirmed.
     unconfirmed_pause_ms: i64,
+    /// The uptime up to which the groups wait for the confirmation of a pause.
+    confirmation_deadline_ms: Option<u64>,
     /// Whether any wall clock has been within `plausible_origins_ms`.
     has_plausible_clock: bool,
     is_store_time_missing: bool,
@@ -88,6 +92,7 @@ impl NodeClock {
             min_peer_estimate_origin_ms: None,
             has_been_confirmed: false,
             unconfirmed_pause_ms: 0,
+            confirmation_deadline_ms: None,
             has_plausible_clock: false,
             is_store_time_missing: false,
             saved_origin_ms: None,
@@ -237,11 +242,18 @@ impl NodeClock {
         self.is_store_time_missing = true;
     }
 
-    /// Returns whether this node's clock is far ahead of its logs, and nothing tells a long downtime from a wrong clock.
+    /// Returns whether nothing tells a long pause or downtime from a wrong clock yet. After a downtime, that needs a clock
+    /// that is far ahead of the node's logs.
     pub fn is_time_unknown(&self) -> bool {
-        self.is_store_time_missing
-            && !self.has_plausible_clock
-            && self.plausible_origins_ms.as_ref().is_some_and(|origins_ms| self.own_origin_ms > *origins_ms.end())
+        self.awaits_confirmation()
+            || (self.is_store_time_missing
+                && !self.has_plausible_clock
+                && self.plausible_origins_ms.as_ref().is_some_and(|origins_ms| self.own_origin_ms > *origins_ms.end()))
+    }
+
+    /// Returns whether the other rack may be about to confirm a pause, which then counts as age.
+    pub fn awaits_confirmation(&self) -> bool {
+        self.confirmation_deadline_ms.is_some()
     }
 
     /// Stops echoing an uptime that may be of an earlier process of `node_id`.
@@ -267,6 +279,9 @@ impl NodeClock {
         if let Some(origins_ms) = &mut self.plausible_origins_ms {
             *origins_ms = *origins_ms.start()..=origins_ms.end().saturating_add(advance_ms);
         }
+        if self.is_confirmed || self.awaits_confirmation() {
+            self.confirmation_deadline_ms = Some(self.get_uptime_ms(now) + MAX_CONFIRMATION_WAIT_MS);
+        }
         self.saved_origin_ms = None;
         self.min_echoed_uptime_ms = self.get_uptime_ms(now);
         self.peers.clear();
@@ -287,6 +302,9 @@ impl NodeClock {
         let agreeing_count = peer_origins_ms.iter().filter(is_close).count();
         self.is_confirmed = agreeing_count > 0 && 2 * agreeing_count >= peer_origins_ms.len();
         let other_rack_origin_ms = peer_origins_ms.get(peer_origins_ms.len() / 2).copied();
+
+        let uptime_ms = self.get_uptime_ms(now);
+        self.confirmation_deadline_ms.take_if(|deadline_ms| self.is_confirmed || *deadline_ms <= uptime_ms);
 
         let had_disagreement = self.has_disagreement();
         if self.is_confirmed {

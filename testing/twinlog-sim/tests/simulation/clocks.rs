@@ -225,3 +225,33 @@ fn failover_after_an_earlier_step_of_both_racks_extends_no_hold() -> TestResult 
     assert_eq!(simulation.sum_metric("expired_holds")?, 1);
     simulation.finish()
 }
+
+#[test]
+fn pause_or_downtime_of_all_nodes_extends_no_hold() -> TestResult {
+    let faults: [fn(u32) -> Fault; 3] =
+        [|node_id| Fault::Pause { node_id }, |node_id| Fault::Kill { node_id }, |node_id| Fault::PowerLoss { node_id }];
+    for create_fault in faults {
+        let mut simulation = start_with_transfers()?;
+        simulation.run_for(SECOND * 2)?;
+        open_hold(&mut simulation, "order")?;
+        for node_id in [NODE_A, NODE_B] {
+            simulation.inject_fault(create_fault(node_id), HOLD_TIMEOUT / 2);
+        }
+        expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn pauses_of_all_nodes_count_for_retention() -> TestResult {
+    let mut simulation = start_with_retention()?;
+    fill_segments(&mut simulation)?;
+    for _ in 0..2 {
+        for node_id in [NODE_A, NODE_B] {
+            simulation.inject_fault(Fault::Pause { node_id }, MAX_AGE / 2);
+        }
+        simulation.run_for(MAX_AGE / 2 + SECOND * 3)?;
+    }
+    assert!(simulation.get_start_offset(0) > 0);
+    simulation.finish()
+}

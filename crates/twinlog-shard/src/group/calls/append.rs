@@ -48,6 +48,11 @@ impl Group {
     /// Decides an append from the start, since anything may have changed during a disk read.
     pub fn continue_append(&mut self, context: &mut ShardContext, mut append: WaitingAppend) {
         let (caller, min_copies) = (append.call.caller, append.call.request.min_copies);
+        if context.clock.awaits_confirmation() {
+            let message = format!("the leader of group {} was paused, and waits for the other rack's time", self.id);
+            let error = api::Error::not_applied(ErrorCode::Overloaded, message);
+            return context.refuse_call(caller, error.with_header(self.create_header(context)));
+        }
         match self.decide_append(context, &append.call.request, &mut append.reads) {
             Ok((command, reply)) => {
                 let index = self.append_command(context, command);

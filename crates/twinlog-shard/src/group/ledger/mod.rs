@@ -163,6 +163,7 @@ impl Group {
         if ledger.timer_index <= self.replica.get_commit_index()
             && (ledger.timers_since_settlement == 0 || ledger.exceeds_memory_share(context, 2))
             && self.can_serve_calls(context)
+            && !context.clock.awaits_confirmation()
         {
             self.settle_credits(context);
         }
