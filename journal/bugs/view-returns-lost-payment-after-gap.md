@@ -1,7 +1,9 @@
-# The documented view returns a lost payment after a gap (open)
+# The view of a backup returned a lost payment
 
-- **Found by** a model tester of the ledger's fixes, with `view_returns_lost_payment_after_gap.py`.
-- **Symptom.** The view listed a payment that a forced recovery had lost. Restores are not affected.
-- **Cause.** The view cuts a series at the first index of the next. If the recovered group lacks the backup's cursor and is trimmed, that index is above the lost entries.
-- **Options, none implemented.** Omitting the whole older series would hide valid history. The fix is a row with the `loss_logical_time` of the group's recovery mark at the start of a series, which `ReadEntries` would have to report.
-- **Test.** The reproduction, as an expected failure.
+- **Found by** a model tester of the backup's fixes, with `view_returns_lost_payment_after_gap.py`.
+- **Symptom.** A group was recovered and trimmed between two runs. The documented view listed a payment that the recovery had lost.
+- **Cause.** The view ends a series at the first row of the next one, which compaction had moved beyond the loss.
+- **Fix.** The recovery mark has the first index of its generation. If the next series lacks that index, its first file gets a row of the kind `recovery` there, so the view is unchanged.
+  The mark's logical time would not do, because a kept and a lost entry can share it.
+- **Cost.** Format version 6. After several recoveries between two runs, only the last one is known.
+- **Tests.** The reproduction, as a smoke test.

@@ -1,5 +1,6 @@
 //! The identity of a backup, and the snapshots that it contains.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,7 +12,8 @@ use twinlog_proto::v1::ClusterMetadata;
 
 use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, PruneMarker, read_document};
 use crate::checksum::encode_document;
-use crate::manifest::{Base, ChainKind, FileId, Manifest, Series};
+use crate::manifest::{Base, ChainKind, FileId, GroupManifest, Manifest, Series};
+use crate::manifest_extension::Recovery;
 use crate::store::BackupStore;
 
 const FORMAT_VERSION: u32 = 1;
@@ -189,7 +191,30 @@ impl Catalog {
     /// Returns the logical times of the snapshots that are complete in all groups, as ascending, disjoint ranges.
     pub fn get_restorable_times(&self) -> Vec<RangeInclusive<u64>> {
         let groups = self.partitions.iter().flat_map(PartitionState::iterate_restorable_times);
-        groups.fold(vec![self.pruned.first_logical_time..=u64::MAX], |common, (_, own)| intersect_ranges(&common, &own))
+        let ranges = groups
+            .fold(vec![self.pruned.first_logical_time..=u64::MAX], |common, (_, own)| intersect_ranges(&common, &own));
+        let recoveries = self.partitions.iter().flat_map(|state| &state.log.manifest.extension.recoveries);
+        let cut_off_times = recoveries
+            .filter_map(|recovery| self.find_log_group(recovery.group)?.find_cut_off_times(recovery.generation));
+        cut_off_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
+    }
+
+    fn find_log_group(&self, group: u32) -> Option<&GroupManifest> {
+        self.partitions.iter().find_map(|state| state.log.manifest.get_group(group))
+    }
+
+    /// Returns the recoveries that the next log file with `manifest` must name, given `metadata` from after its entries.
+    /// A recovered group may be unreachable, and then only they keep its lost entries out of later snapshots.
+    pub(crate) fn list_recoveries(&self, manifest: &Manifest, metadata: &ClusterMetadata) -> Vec<Recovery> {
+        let is_needed = |&Recovery { group, generation }: &Recovery| {
+            manifest.get_group(group).or(self.find_log_group(group)).is_some_and(|stored| {
+                stored.series.last().is_none_or(|series| series.generation < generation)
+                    || stored.find_cut_off_times(generation).is_some()
+            })
+        };
+        let latest = metadata.generations.iter().map(|(&group, &generation)| Recovery { group, generation });
+        let recoveries = BTreeSet::from_iter(latest.chain(manifest.extension.recoveries.iter().copied()));
+        recoveries.into_iter().filter(is_needed).collect()
     }
 
     /// Hides the bases of `group` that were added after a plan with `source_id`. For the same time, a new plan then has
@@ -218,6 +243,21 @@ impl Catalog {
         let latest_time = ranges.last().map_or(0, |range| *range.end());
         let skipped_times = skipped_times.map(|times| times.start..times.end.min(latest_time));
         skipped_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
+    }
+
+    /// Returns the groups in which a snapshot that is not pruned lacks keys, because damage had destroyed them.
+    pub fn list_groups_with_lost_keys(&self) -> Vec<u32> {
+        let mut groups = Vec::new();
+        for manifest in self.partitions.iter().map(|state| &state.bases.manifest) {
+            for (group, GroupManifest { bases, .. }) in manifest.iterate_groups() {
+                let first_index = bases.iter().rposition(|base| base.logical_time <= self.pruned.first_logical_time);
+                let mut bases = bases[first_index.unwrap_or(0)..].iter();
+                groups.extend(
+                    bases.any(|base| manifest.extension.is_base_incomplete(group, base.first_file)).then_some(group),
+                );
+            }
+        }
+        groups
     }
 
     /// Returns metadata with the cluster's hash ranges, and with the longest limits and all access lists that it has had

@@ -83,7 +83,9 @@ impl ChainState {
     /// Returns the manifest of a next file that changes nothing.
     pub fn create_next_manifest(&self) -> Manifest {
         let file_id = FileId { number: self.get_file_number() + 1, ..self.manifest.file_id };
-        Manifest { file_id, previous_checksum: self.checksum.clone(), ..self.manifest.clone() }
+        let mut manifest = Manifest { file_id, previous_checksum: self.checksum.clone(), ..self.manifest.clone() };
+        manifest.extension.first_lost_indexes.clear();
+        manifest
     }
 }
 

@@ -134,6 +134,14 @@ impl GroupManifest {
         self.add_lost_times(start_time..lost_series.map(|series| series.logical_time).fold(0, u64::max));
     }
 
+    /// Returns the times that follow the recovery to `generation`, and that a series without that generation has reached.
+    pub fn find_cut_off_times(&self, generation: u64) -> Option<Range<u64>> {
+        // A generation from before the series is no recovery of it.
+        let is_cut_off = |series: &&Series| series.generation.max(series.first_unix_ms) < generation;
+        let end_time = self.series.iter().filter(is_cut_off).map(|series| series.logical_time).max()?;
+        (generation < end_time).then_some(generation..end_time)
+    }
+
     /// Returns the series and the generation of the group's rows in the file with this manifest.
     pub fn get_row_labels(&self) -> (u32, u64) {
         let base = self.pending_base.as_ref().or(self.bases.last()).map(|base| (base.series, base.generation));

@@ -1,8 +1,10 @@
 //! The part of a manifest that is optional. It is protobuf, so that a file without a field stays readable.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use twinlog_proto::v1::ClusterMetadata;
+use twinlog_state_machine::ClockReading;
 
 /// A logical time that is further from the real time no longer tells when its change was made.
 pub(crate) const MAX_LOGICAL_LEAD_MS: u64 = 1000;
@@ -23,17 +25,48 @@ pub(crate) struct ManifestExtension {
     /// The last steps of each group's time that no later one has reversed, from old to new.
     #[prost(message, repeated, tag = "4")]
     clock_steps: Vec<ClockStep>,
+    /// The forced recoveries of any partition's groups that can precede entries of this partition, and have cut off a
+    /// series beyond their time, or were not copied yet.
+    #[prost(message, repeated, tag = "5")]
+    pub recoveries: Vec<Recovery>,
+    /// By group, where a forced recovery has cut off the earlier series, if the one that starts in this file lacks that index.
+    /// The file has a row for each, so that a query can omit the lost entries.
+    #[prost(btree_map = "uint32, uint64", tag = "6")]
+    pub first_lost_indexes: BTreeMap<u32, u64>,
+}
+
+/// A forced recovery. Its generation is its Unix time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub(crate) struct Recovery {
+    #[prost(uint32, tag = "1")]
+    pub group: u32,
+    #[prost(uint64, tag = "2")]
+    pub generation: u64,
 }
 
 /// A jump of a group's time, which the clocks of both racks have made.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
-pub(crate) struct ClockStep {
+struct ClockStep {
     #[prost(uint32, tag = "1")]
     pub group: u32,
     #[prost(uint64, tag = "2")]
     pub from_ms: u64,
     #[prost(uint64, tag = "3")]
     pub to_ms: u64,
+    /// Set while the copier's clock contradicts the step.
+    #[prost(bool, tag = "4")]
+    pub is_contradicted: bool,
+}
+
+impl ClockStep {
+    fn get_size_ms(&self) -> i64 {
+        self.to_ms.wrapping_sub(self.from_ms).cast_signed()
+    }
+
+    /// Returns the times from this step to `end_ms`.
+    fn get_times_until(&self, end_ms: u64) -> Range<u64> {
+        self.from_ms.min(self.to_ms).min(end_ms)..self.from_ms.max(self.to_ms).max(end_ms)
+    }
 }
 
 /// What one change of the cluster's settings has replaced.
@@ -78,9 +111,25 @@ impl ManifestExtension {
         self.skipped_times.iter().map(|range| range.start..range.end)
     }
 
+    /// Records the step in a time mark of `group`. A restart alone can log a step forward of about `age_error_ms`, or any
+    /// step without a confirmed origin. The outage before a restore is no jump of a clock.
+    pub fn add_clock_reading(&mut self, group: u32, reading: ClockReading) {
+        let from_ms = reading.time_ms.saturating_sub_signed(reading.step_ms);
+        let step = ClockStep { group, from_ms, to_ms: reading.time_ms, is_contradicted: false };
+        let size_ms = reading.step_ms.unsigned_abs();
+        if reading.has_confirmed_origin
+            && !reading.follows_restore
+            && size_ms > MAX_LOGICAL_LEAD_MS
+            && !self.add_partial_correction(step)
+            && size_ms > reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS)
+        {
+            self.add_clock_step(step);
+        }
+    }
+
     /// If `step` reverses the last steps of its group, the clocks were wrong since those, so that no time of that period
     /// can be selected. A single step does not tell whether the clocks were wrong before or after it.
-    pub fn add_clock_step(&mut self, step: ClockStep) {
+    fn add_clock_step(&mut self, step: ClockStep) {
         let mut steps = Vec::from_iter(self.clock_steps.extract_if(.., |earlier| earlier.group == step.group));
         steps.push(step);
         let mut sum_ms = 0i128;
@@ -96,6 +145,42 @@ impl ManifestExtension {
             self.add_skipped_times(times);
         }
         self.clock_steps.extend(&steps[steps.len().saturating_sub(MAX_CLOCK_STEPS_PER_GROUP)..]);
+    }
+
+    /// Treats a `step` back as a correction of the last step forward of its group, however large that was. Downtime hides a
+    /// part of a correction, and a time daemon can make several. Returns whether there is such a step.
+    fn add_partial_correction(&mut self, step: ClockStep) -> bool {
+        let Some(index) = self.clock_steps.iter().rposition(|earlier| earlier.group == step.group) else {
+            return false;
+        };
+        let (earlier, max_lead_ms) = (self.clock_steps[index], MAX_LOGICAL_LEAD_MS as i64);
+        let remainder_ms = earlier.get_size_ms().saturating_add(step.get_size_ms());
+        if step.get_size_ms() >= 0 || earlier.get_size_ms() <= 0 || remainder_ms < -max_lead_ms {
+            return false;
+        }
+        self.add_skipped_times(earlier.get_times_until(step.from_ms));
+        if remainder_ms <= max_lead_ms {
+            self.clock_steps.remove(index);
+        } else {
+            self.clock_steps[index].to_ms = earlier.from_ms.saturating_add_signed(remainder_ms);
+        }
+        true
+    }
+
+    /// Records that the time of `group` is `time_ms`, and `offset_ms` ahead of the copier's clock. If the last steps add up
+    /// to that offset, two clocks contradict them. No time can then be selected until the offset has ended.
+    pub fn compare_clocks(&mut self, group: u32, time_ms: u64, offset_ms: i64) {
+        let (has_offset, mut sum_ms) = (offset_ms.unsigned_abs() > MAX_LOGICAL_LEAD_MS, 0_i64);
+        for step in self.clock_steps.iter_mut().rev().filter(|step| step.group == group) {
+            sum_ms = sum_ms.saturating_add(step.get_size_ms());
+            step.is_contradicted |= has_offset && sum_ms.abs_diff(offset_ms) <= MAX_LOGICAL_LEAD_MS;
+        }
+        let is_contradicted = |step: &ClockStep| step.group == group && step.is_contradicted;
+        let Some(step) = self.clock_steps.iter().copied().find(is_contradicted) else { return };
+        self.add_skipped_times(step.get_times_until(time_ms.max(time_ms.saturating_sub_signed(offset_ms))));
+        if !has_offset {
+            self.clock_steps.retain(|step| !is_contradicted(step));
+        }
     }
 
     pub fn add_skipped_times(&mut self, Range { mut start, mut end }: Range<u64>) {
@@ -118,9 +203,27 @@ mod tests {
         // Group 1 has an unrelated step. The first step of group 0 is never reversed, and the last reverses two.
         for (group, from_s, to_s) in [(0, 10, 40), (0, 50, 55), (1, 58, 53), (0, 60, 65), (0, 90, 80)] {
             assert_eq!(extension.iterate_skipped_times().count(), 0);
-            extension.add_clock_step(ClockStep { group, from_ms: from_s * 1000, to_ms: to_s * 1000 });
+            extension.add_clock_step(ClockStep {
+                group,
+                from_ms: from_s * 1000,
+                to_ms: to_s * 1000,
+                is_contradicted: false,
+            });
         }
         assert_eq!(Vec::from_iter(extension.iterate_skipped_times()), [Range { start: 50_000, end: 90_000 }]);
         assert_eq!(extension.clock_steps.len(), 2);
+    }
+
+    #[test]
+    fn offset_of_the_copier_skips_times_only_after_a_step_of_its_size() {
+        let mut extension = ManifestExtension::default();
+        extension.compare_clocks(0, 5000, 6000);
+        extension.add_clock_step(ClockStep { group: 0, from_ms: 10_000, to_ms: 16_000, is_contradicted: false });
+        [0, 2000, 12_000, -6000].into_iter().for_each(|offset_ms| extension.compare_clocks(0, 20_000, offset_ms));
+        assert_eq!(extension.iterate_skipped_times().count(), 0);
+        for (time_ms, offset_ms) in [(30_000, 6000), (40_000, 3000), (50_000, 0), (60_000, 6000)] {
+            extension.compare_clocks(0, time_ms, offset_ms);
+        }
+        assert_eq!(Vec::from_iter(extension.iterate_skipped_times()), [Range { start: 10_000, end: 50_000 }]);
     }
 }

@@ -1,8 +1,10 @@
 //! The settings of the backed-up cluster, and which of them the restore of a snapshot needs.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use prost::Message;
-use twinlog_proto::v1::{ClusterMetadata, RetentionPolicy};
+use twinlog_proto::v1::{AccessList, ClusterMetadata, RetentionPolicy};
 
 use crate::manifest::Manifest;
 use crate::manifest_extension::FormerSettings;
@@ -18,14 +20,26 @@ impl Manifest {
             access_lists: metadata.access_lists.clone(),
             ..Default::default()
         };
+        // No round has seen a policy or a list that was replaced again before it.
+        let former_retentions = metadata.edit_history.iter().flat_map(|history| &history.former_retentions);
+        let unseen_policies = former_retentions.filter(|former| former.end_version > stored.version);
+        let unseen_policy = unseen_policies.filter_map(|former| former.policy).reduce(select_longer_limits);
         // A node can answer from an outdated cache.
-        if settings == stored || metadata.version < stored.version {
+        if (settings == stored && unseen_policy.is_none()) || metadata.version < stored.version {
             return Ok(());
         }
-        if !self.settings.is_empty() {
-            let ClusterMetadata { retention, mut access_lists, .. } = stored;
-            access_lists.retain(|name, list| !list.removed && !has_access_list(metadata, name));
-            let settings = ClusterMetadata { retention, access_lists, ..Default::default() };
+        let removed_lists =
+            metadata.access_lists.iter().filter(|(_, list)| list.removed && list.version > stored.version);
+        let mut access_lists =
+            BTreeMap::from_iter(removed_lists.map(|(name, _)| (name.clone(), AccessList::default())));
+        let stored_policy = (!self.settings.is_empty()).then(|| stored.get_retention());
+        let policy = stored_policy.into_iter().chain(unseen_policy).reduce(select_longer_limits);
+        access_lists.extend(
+            stored.access_lists.into_iter().filter(|(name, list)| !list.removed && !has_access_list(metadata, name)),
+        );
+        if policy.is_some() || !access_lists.is_empty() {
+            let settings =
+                ClusterMetadata { retention: policy.or(metadata.retention), access_lists, ..Default::default() };
             let end_time = logical_time.max(self.get_settings_time());
             self.extension.former_settings.push(FormerSettings { end_time, settings });
         }
@@ -67,14 +81,11 @@ fn select_longer_limits(left: RetentionPolicy, right: RetentionPolicy) -> Retent
 
 #[cfg(test)]
 mod tests {
-    use twinlog_proto::v1::AccessList;
-
     use super::*;
     use crate::manifest::{ChainKind, FileId};
 
-    #[test]
-    fn access_list_is_required_until_its_removal() {
-        let mut manifest = Manifest {
+    fn create_manifest() -> Manifest {
+        Manifest {
             backup_id: String::new(),
             file_id: FileId { kind: ChainKind::Log, partition: 0, number: 1 },
             previous_checksum: String::new(),
@@ -82,7 +93,22 @@ mod tests {
             first_group: 0,
             groups: Vec::new(),
             extension: Default::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn access_list_that_no_round_has_seen_is_required_until_its_removal() {
+        let mut manifest = create_manifest();
+        manifest.update_settings(&ClusterMetadata { version: 1, ..Default::default() }, 100).unwrap();
+        let access_lists = [("points".into(), AccessList { removed: true, version: 3, ..Default::default() })].into();
+        manifest.update_settings(&ClusterMetadata { version: 3, access_lists, ..Default::default() }, 200).unwrap();
+        let is_required = |time| has_access_list(&manifest.get_required_settings(time).unwrap(), "points");
+        assert_eq!([199, 200].map(is_required), [true, false]);
+    }
+
+    #[test]
+    fn access_list_is_required_until_its_removal() {
+        let mut manifest = create_manifest();
         // The last metadata comes from an outdated node.
         for (version, removed, logical_time) in [(1, false, 100), (2, true, 200), (1, false, 300)] {
             let access_lists = [("points".into(), AccessList { removed, ..Default::default() })].into();

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use twinlog_state_machine::{AppliedState, Command};
+use twinlog_state_machine::{AppliedState, Command, MAX_BASE_BYTES};
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
 use crate::chain::{Chain, ChainState, PruneMarker};
@@ -30,6 +30,8 @@ pub struct VerificationSummary {
     /// The records of the log files, including system records.
     pub record_count: u64,
     pub restorable_times: Vec<RangeInclusive<u64>>,
+    /// The groups for which some of those snapshots need `--allow-lost-keys`.
+    pub groups_with_lost_keys: Vec<u32>,
 }
 
 /// The files that have failed a check.
@@ -64,7 +66,9 @@ impl Backup {
             catalog = self.load_catalog().await?;
         }
         self.select_files(&catalog, None).await?;
-        Ok(VerificationSummary { restorable_times: catalog.get_selectable_times(), ..summary })
+        let (restorable_times, groups_with_lost_keys) =
+            (catalog.get_selectable_times(), catalog.list_groups_with_lost_keys());
+        Ok(VerificationSummary { restorable_times, groups_with_lost_keys, ..summary })
     }
 
     /// Checks the files of `plan`.
@@ -178,8 +182,38 @@ fn check_base(items: &[Item]) -> Result<()> {
     ensure!(items.is_sorted_by_key(|item| item.index), "its entries are out of order");
     for item in items {
         if let Payload::State(bytes) = &item.payload {
-            AppliedState::decode(bytes)?;
+            check_base_state(bytes)?;
         }
     }
     Ok(())
+}
+
+/// Fails if a restore would reject `state` as that of a base.
+pub(crate) fn check_base_state(state: &[u8]) -> Result<()> {
+    ensure!(
+        state.len() <= MAX_BASE_BYTES,
+        "its state has {} bytes, but a restore accepts {MAX_BASE_BYTES}",
+        state.len()
+    );
+    Ok(AppliedState::decode(state).map(drop)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_core::LogIndex;
+    use twinlog_proto::v1::{RestorePhase, RestoreState};
+
+    use super::*;
+
+    #[test]
+    fn base_whose_state_is_too_large_for_a_restore_fails_its_check() {
+        let mut state = AppliedState::default();
+        let phase = RestorePhase::Loading.into();
+        state.apply(LogIndex(1), &Command::RestorePhase(RestoreState { phase, ..Default::default() }));
+        for is_accepted in [true, false] {
+            state.apply(LogIndex(2), &Command::RestoreBase { part: &vec![0; MAX_BASE_BYTES / 2], is_last: false });
+            let item = Item { index: 2, logical_time: 0, payload: Payload::State(state.encode()) };
+            assert_eq!(check_base(&[item]).is_ok(), is_accepted);
+        }
+    }
 }

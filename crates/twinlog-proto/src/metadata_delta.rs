@@ -33,6 +33,7 @@ impl ClusterMetadata {
                 max_age_edit_ids: history.max_age_edit_ids.clone(),
                 max_bytes_edit_ids: history.max_bytes_edit_ids.clone(),
                 idempotency_window_edit_ids: history.idempotency_window_edit_ids.clone(),
+                former_retentions: history.former_retentions.clone(),
             }),
             ..*self
         }

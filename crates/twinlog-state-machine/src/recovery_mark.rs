@@ -13,6 +13,7 @@ pub fn create_recovery_mark(previous: Option<RecoveryMark>, generation: u64, los
         first_loss_logical_time: limit_time(previous.map(|mark| mark.first_loss_logical_time)),
         checked_logical_time: previous.map_or(0, |mark| mark.checked_logical_time),
         checked: false,
+        first_lost_index: 0,
     }
 }
 
@@ -32,17 +33,23 @@ pub fn create_restored_mark(
 pub(crate) fn put_recovery_mark(output: &mut Vec<u8>, mark: &RecoveryMark) {
     let fields = [mark.generation, mark.loss_logical_time, mark.first_loss_logical_time, mark.checked_logical_time];
     fields.into_iter().for_each(|field| put_varint(output, field));
-    output.push(mark.checked.into());
+    output.push(u8::from(mark.checked) | u8::from(mark.first_lost_index > 0) << 1);
+    if mark.first_lost_index > 0 {
+        put_varint(output, mark.first_lost_index);
+    }
 }
 
 pub(crate) fn read_recovery_mark(decoder: &mut Decoder<'_>) -> Result<RecoveryMark, DecodeError> {
-    Ok(RecoveryMark {
+    let mark = RecoveryMark {
         generation: decoder.read_varint()?,
         loss_logical_time: decoder.read_varint()?,
         first_loss_logical_time: decoder.read_varint()?,
         checked_logical_time: decoder.read_varint()?,
-        checked: decoder.read_u8()? != 0,
-    })
+        ..RecoveryMark::default()
+    };
+    let flags = decoder.read_u8()?;
+    let first_lost_index = if flags & 2 != 0 { decoder.read_varint()? } else { 0 };
+    Ok(RecoveryMark { checked: flags & 1 != 0, first_lost_index, ..mark })
 }
 
 #[cfg(test)]

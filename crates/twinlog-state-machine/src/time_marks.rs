@@ -78,6 +78,8 @@ pub struct TimeMarks {
     pending_step_ms: i64,
     /// The highest `age_error_ms` from the last confirmed mark on.
     age_error_ms: u64,
+    /// The next offset and the last timestamp before the first mark of version 6, unless that offset was 0.
+    upgrade_point: Option<(u64, u64)>,
 }
 
 impl TimeMarks {
@@ -104,6 +106,20 @@ impl TimeMarks {
     /// Returns whether `timestamp_ms` exceeds that of the newest mark. It is then the group time of its entry.
     pub(crate) fn is_after_last_mark(&self, timestamp_ms: u64) -> bool {
         self.get_last().is_none_or(|mark| mark.timestamp_ms < timestamp_ms)
+    }
+
+    /// Returns an offset below which all records precede `timestamp_ms`. Before version 6, compaction kept no timestamp
+    /// of the trimmed ones.
+    pub fn get_min_offset_at(&self, timestamp_ms: u64) -> u64 {
+        self.upgrade_point.filter(|(_, last_ms)| *last_ms < timestamp_ms).map_or(0, |(offset, _)| offset)
+    }
+
+    /// Notes that `command` follows the records below `next_offset`. `last_ms` is their highest timestamp, or 0 at
+    /// version 1. Call it before [`Self::apply_command`].
+    pub(crate) fn record_upgrade(&mut self, next_offset: u64, last_ms: u64, command: &TimeMarkCommand) {
+        if self.clock_reading.is_none() && command.clock_reading.is_some() && next_offset > 0 {
+            self.upgrade_point = Some((next_offset, if last_ms > 0 { last_ms } else { command.timestamp_ms }));
+        }
     }
 
     /// Adds the mark of the entry at `index`.
@@ -201,8 +217,9 @@ impl TimeMarks {
         self.marks.iter().for_each(|mark| put_varint(output, mark.timestamp_lag_ms));
         put_signed_varint(output, self.pending_step_ms);
         put_varint(output, self.age_error_ms);
-        output.push(self.clock_reading.is_some().into());
+        output.push(u8::from(self.clock_reading.is_some()) | u8::from(self.upgrade_point.is_some()) << 1);
         self.clock_reading.inspect(|reading| reading.encode(output));
+        self.upgrade_point.into_iter().flat_map(<[u64; 2]>::from).for_each(|field| put_varint(output, field));
     }
 
     pub(crate) fn decode_steps(&mut self, decoder: &mut Decoder<'_>) -> Result<(), DecodeError> {
@@ -210,7 +227,11 @@ impl TimeMarks {
             mark.timestamp_lag_ms = decoder.read_varint()?;
         }
         (self.pending_step_ms, self.age_error_ms) = (decoder.read_signed_varint()?, decoder.read_varint()?);
-        self.clock_reading = (decoder.read_u8()? != 0).then(|| ClockReading::decode(decoder)).transpose()?;
+        let flags = decoder.read_u8()?;
+        self.clock_reading = (flags & 1 != 0).then(|| ClockReading::decode(decoder)).transpose()?;
+        if flags & 2 != 0 {
+            self.upgrade_point = Some((decoder.read_varint()?, decoder.read_varint()?));
+        }
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-# Expected failure: the cluster keeps no history of its settings, so a backup has only those that a round has seen.
+# Covered by: retention_that_no_round_has_seen_is_required_until_that_round
 """A restore accepts a lower retention limit than its snapshot had, if no round of the backup has seen that limit.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: times_before_a_correction_in_steps_or_during_downtime_cannot_be_selected
 """`restore --until` omits payments if a jump of all node clocks is corrected while the nodes are down, or in small steps.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: release 0.5.0 logs no time with the first commit of a cursor.
+# Covered by: cursor_without_a_seal_makes_the_times_up_to_the_next_entry_uncertain
 """A snapshot has a later cursor commit that a node of release 0.5.0 has logged before the backup's first run.
 
 Steps, with default settings:

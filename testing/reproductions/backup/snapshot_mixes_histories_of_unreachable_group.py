@@ -1,4 +1,4 @@
-# Expected failure: a backup learns of a forced recovery only from the recovered group.
+# Covered by: lost_series_of_an_unreachable_group_ends_at_its_recovery
 """A backup that never reaches a recovered group offers its lost history beside later records of another group.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -1,4 +1,4 @@
-# Expected failure: no column tells where a generation ended if compaction has dropped that entry before the copy.
+# Smoke test: no Rust test runs the documented view.
 """The documented view of a backup returns a payment that a forced recovery has lost, if the next series starts after it.
 
 Steps, on 4 nodes with 1 group. `storage.checkpoint_mb` only shortens the setup:

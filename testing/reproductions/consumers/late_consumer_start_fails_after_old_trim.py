@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: records_before_the_first_mark_of_version_6_precede_any_later_time
 """After an upgrade, a consumer with `last_records` ends with OFFSET_OUT_OF_RANGE, although no trim has passed it.
 
 Steps, on 2 nodes with 1 group and default settings:

@@ -5,12 +5,13 @@
 
 use anyhow::{Result, ensure};
 use twinlog_proto::v1::ReadEntriesReply;
-use twinlog_state_machine::{AppliedState, Command};
+use twinlog_state_machine::Command;
 
 use super::cluster::{GroupClient, get_generation};
 use super::file_budget::FileBudget;
 use crate::item::{Item, Payload};
 use crate::manifest::{Base, Series, get_logical_time};
+use crate::verification::check_base_state;
 
 /// A periodic base also takes a history of up to this size. Otherwise a quiet group would need the oldest log files forever.
 const MAX_COPIED_HISTORY_BYTES: u64 = 64 << 20;
@@ -103,7 +104,7 @@ impl BasePart {
             ensure!(is_same_state && !page.state.is_empty(), "a checkpoint has replaced the state during its copy");
             state.extend_from_slice(&page.state);
         }
-        AppliedState::decode(&state)?;
+        check_base_state(&state)?;
         self.base = Base { state_index: checkpoint_index, commit_index, logical_time, start_offset, ..self.base };
         Ok(Item { index: checkpoint_index, logical_time: 0, payload: Payload::State(state.into()) })
     }

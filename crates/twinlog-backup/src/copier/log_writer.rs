@@ -18,7 +18,6 @@ use super::skipped_times::NextFile;
 use crate::chain::{Chain, ChainState};
 use crate::item::GroupItems;
 use crate::manifest::Manifest;
-use crate::manifest_extension::ClockStep;
 
 const CONCURRENT_READ_COUNT: usize = 4;
 /// The small calls of a phase start this far apart, but none waits for another, whose group may be unavailable.
@@ -100,9 +99,7 @@ impl LogWriter {
                 file.record_lead(group, lead).await?;
             }
         }
-        if chain.partition == 0 {
-            update_settings(context, &mut manifest, &groups, start_time).await?;
-        }
+        record_metadata(context, &mut manifest, &groups, start_time).await?;
         if !context.append_file(chain, &previous, manifest, items).await? {
             return Ok(RoundResult::create_for_conflict());
         }
@@ -146,21 +143,28 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
                 generation = part.series.generation,
                 "after a forced recovery or a trim, the log does not continue the backup, so the group is copied again"
             );
+            let first_lost_index = part.status.first_lost_index;
+            if series.generation < part.series.generation
+                && (1..=part.series.compacted_index).contains(&first_lost_index)
+            {
+                manifest.extension.first_lost_indexes.insert(group, first_lost_index);
+            }
         }
         stored.series.push(part.series);
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
         part.generation_times.iter().for_each(|(generation, time)| stored.exclude_reused_times(*generation, *time));
-        part.skipped_times.drain(..).for_each(|times| manifest.extension.add_skipped_times(times));
-        for &(from_ms, to_ms) in &part.clock_steps {
-            manifest.extension.add_clock_step(ClockStep { group, from_ms, to_ms });
+        part.take_skipped_times().for_each(|times| manifest.extension.add_skipped_times(times));
+        part.clock_steps.iter().for_each(|reading| manifest.extension.add_clock_reading(group, *reading));
+        if let Some(offset_ms) = part.clock_offset_ms {
+            manifest.extension.compare_clocks(group, part.status.unix_ms, offset_ms);
         }
         items.insert(group, std::mem::take(&mut part.items));
     }
     (manifest, items)
 }
 
-/// Reads the settings after the entries, so that no snapshot of the file follows a change that it lacks.
-async fn update_settings(
+/// Reads the metadata after the entries, so that no snapshot of the file follows a recovery or a setting that it lacks.
+async fn record_metadata(
     context: &CopierContext,
     manifest: &mut Manifest,
     groups: &[GroupRound<'_>],
@@ -169,6 +173,10 @@ async fn update_settings(
     let parts = || groups.iter().filter_map(|group| group.part.as_ref());
     let Some(start_unix_ms) = parts().map(|part| part.status.unix_ms).max() else { return Ok(()) };
     let metadata = context.cluster.fetch_metadata().await.context("cannot read the cluster's settings")?;
+    manifest.extension.recoveries = context.progress.borrow().get_catalog().list_recoveries(manifest, &metadata);
+    if manifest.file_id.partition > 0 {
+        return Ok(());
+    }
     let unix_ms = start_unix_ms + start_time.elapsed().as_millis() as u64;
     manifest.update_settings(&metadata, parts().map(|part| part.series.logical_time).fold(unix_ms, u64::max))
 }

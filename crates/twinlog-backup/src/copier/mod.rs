@@ -9,6 +9,7 @@ mod log_writer;
 mod progress;
 mod series_reader;
 mod skipped_times;
+mod undated_commands;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -73,6 +73,10 @@ impl Progress {
         &self.status
     }
 
+    pub fn get_catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
     pub fn get_chain_state(&self, kind: ChainKind, partition: u32) -> &ChainState {
         let partition = &self.catalog.partitions[partition as usize];
         if kind == ChainKind::Log { &partition.log } else { &partition.bases }

@@ -8,6 +8,7 @@ use twinlog_state_machine::{ClockReading, Command};
 
 use super::cluster::{GroupClient, get_generation};
 use super::file_budget::FileBudget;
+use super::undated_commands::UndatedCommands;
 use crate::item::{Item, Payload};
 use crate::manifest::{Series, get_logical_time};
 use crate::manifest_extension::MAX_LOGICAL_LEAD_MS;
@@ -24,9 +25,12 @@ pub(super) struct SeriesPart {
     /// Each leads from a real time to the far higher logical time of a change that the group had by then.
     pub leads: Vec<Range<u64>>,
     /// The leads of changes whose real time is known, and that follow no other change with a lead.
-    pub skipped_times: Vec<Range<u64>>,
-    /// The group's time before and after each large step that `items` have.
-    pub clock_steps: Vec<(u64, u64)>,
+    skipped_times: Vec<Range<u64>>,
+    /// The readings of the time marks in `items` that have a step.
+    pub clock_steps: Vec<ClockReading>,
+    /// How far the time in `status` is certainly ahead of the copier's clock. Unknown at the start of a series.
+    pub clock_offset_ms: Option<i64>,
+    undated_commands: UndatedCommands,
     /// The page without entries with which the round has started.
     pub status: ReadEntriesReply,
     /// The reads of this round end at this index.
@@ -43,6 +47,8 @@ impl SeriesPart {
             leads: Vec::new(),
             skipped_times: Vec::new(),
             clock_steps: Vec::new(),
+            clock_offset_ms: None,
+            undated_commands: UndatedCommands::new(&series),
             end_index: status.protected_index,
             status,
         }
@@ -60,16 +66,18 @@ impl SeriesPart {
         series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
         let (mut items, mut clock_steps, mut skipped_times) =
             (Vec::with_capacity(page.indexes.len()), Vec::new(), Vec::new());
+        let mut undated_commands = self.undated_commands;
         for (index, command) in page.indexes.into_iter().zip(page.commands) {
             let parsed = Command::verify(&command)?;
             let (was_at_recovery, previous_change_time) = (series.is_at_recovery, series.changed_logical_time);
             lost_times.extend(series.add_command(index, &parsed)?);
+            skipped_times.extend(undated_commands.add_command(&series, &parsed));
             if was_at_recovery && get_logical_time(&parsed) > 0 {
                 generation_time.get_or_insert((generation, series.logical_time));
             }
             if let Command::TimeMark(mark) = parsed {
                 leads.extend(mark.confirmed_unix_ms.and_then(|unix_ms| find_lead(&series, unix_ms)));
-                clock_steps.extend(mark.clock_reading.and_then(find_clock_step));
+                clock_steps.extend(mark.clock_reading.filter(|reading| reading.step_ms != 0));
             } else if let Some(lead) = parsed.get_header().and_then(|header| find_lead(&series, header.timestamp_ms)) {
                 // A seal moves only the logical time.
                 if previous_change_time <= lead.start + MAX_LOGICAL_LEAD_MS {
@@ -82,6 +90,7 @@ impl SeriesPart {
             items.push(Item { index, logical_time: series.logical_time, payload: Payload::Command(command) });
         }
         self.series = Series { last_index: page.last_index, last_epoch: page.last_epoch.map(convert_epoch), ..series };
+        self.undated_commands = undated_commands;
         self.items.extend(items);
         self.lost_times.extend(lost_times);
         self.generation_times.extend(generation_time);
@@ -95,6 +104,11 @@ impl SeriesPart {
     /// slow clock excludes no snapshot.
     fn record_lead(&mut self, unix_ms: u64) {
         self.leads.extend(find_lead(&self.series, unix_ms));
+    }
+
+    /// Takes the times that no snapshot may be selected for, as far as the part shows them.
+    pub fn take_skipped_times(&mut self) -> impl Iterator<Item = Range<u64>> {
+        self.skipped_times.drain(..).chain(self.undated_commands.find_pending_times(&self.series))
     }
 
     /// Returns whether entries with two copies are left for a further file.
@@ -122,7 +136,10 @@ impl SeriesReader {
 
     /// Returns an empty part of the `stored` series, or of a new one if the log does not continue that.
     pub async fn start_part(&mut self, stored: Series) -> Result<SeriesPart> {
+        let call_start_ms = self.client.cluster.read_unix_ms();
         let status = self.client.read_status(stored.last_index).await?;
+        let call_end_ms = self.client.cluster.read_unix_ms();
+        let copier_unix_ms = status.unix_ms.max(call_start_ms).min(call_end_ms);
         let series = Series { generation: get_generation(&status), ..stored };
         if stored.number == 0 || !continues_series(&stored, &status) {
             return self.start_series(&stored, &status).await;
@@ -131,6 +148,7 @@ impl SeriesReader {
         self.cursor_position = None;
         self.commit_cursor(&series, false).await?;
         let mut part = SeriesPart::new(series, status);
+        part.clock_offset_ms = Some(part.status.unix_ms.wrapping_sub(copier_unix_ms).cast_signed());
         part.record_lead(part.status.unix_ms.max(self.client.cluster.read_unix_ms()));
         Ok(part)
     }
@@ -207,13 +225,6 @@ impl SeriesReader {
 fn find_lead(series: &Series, unix_ms: u64) -> Option<Range<u64>> {
     (series.changed_logical_time > unix_ms.saturating_add(MAX_LOGICAL_LEAD_MS))
         .then_some(unix_ms..series.changed_logical_time)
-}
-
-/// A restart alone can log a step of about `age_error_ms`, or any step without a confirmed origin.
-fn find_clock_step(reading: ClockReading) -> Option<(u64, u64)> {
-    let min_step_ms = reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS);
-    (reading.has_confirmed_origin && reading.step_ms.unsigned_abs() > min_step_ms)
-        .then(|| (reading.time_ms.saturating_sub_signed(reading.step_ms), reading.time_ms))
 }
 
 fn convert_epoch(epoch: EntryEpoch) -> [u64; 3] {

@@ -20,7 +20,7 @@ use prost::Message;
 use self::rows::{RowGroupBuilder, SCHEMA};
 use crate::checksum::{CHECKSUM_PLACEHOLDER, compute_checksum, set_checksum, verify_checksum};
 use crate::item::{GroupItems, Item};
-use crate::manifest::Manifest;
+use crate::manifest::{GroupManifest, Manifest};
 
 const MANIFEST_KEY: &str = "twinlog.manifest";
 const EXTENSION_KEY: &str = "twinlog.manifest_extension";
@@ -87,11 +87,17 @@ pub(crate) fn encode_data_file(manifest: &Manifest, items: GroupItems) -> Result
     let mut writer = SerializedFileWriter::new(output, schema, Arc::new(create_properties(manifest)?))?;
     let mut items =
         items.into_iter().flat_map(|(group, list)| list.into_iter().map(move |item| (group, item))).peekable();
-    while items.peek().is_some() {
+    let get_labels = |group| {
+        manifest.get_group(group).map(GroupManifest::get_row_labels).context("a group is outside the partition")
+    };
+    let mut recoveries = manifest.extension.first_lost_indexes.iter();
+    while items.peek().is_some() || recoveries.len() > 0 {
         let (mut builder, mut byte_count) = (RowGroupBuilder::default(), 0);
+        for (&group, &index) in recoveries.by_ref() {
+            builder.add_recovery(group, get_labels(group)?, index);
+        }
         while let Some((group, item)) = items.next_if(|_| byte_count < ROW_GROUP_BYTES) {
-            let labels = manifest.get_group(group).context("a group is outside the partition")?.get_row_labels();
-            builder.add_item(group, labels, &item)?;
+            builder.add_item(group, get_labels(group)?, &item)?;
             byte_count += item.get_byte_count();
         }
         let mut row_group = writer.next_row_group()?;

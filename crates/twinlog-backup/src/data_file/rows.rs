@@ -18,6 +18,8 @@ use crate::item::{GroupItems, Item, Payload};
 
 const COMMAND_CHECKSUM_BYTES: usize = 4;
 const STATE_KIND: &str = "state";
+/// The row belongs to no item.
+const RECOVERY_KIND: &str = "recovery";
 
 /// The columns from `balance` on are derived from the others.
 pub(super) const SCHEMA: &str = "message twinlog {
@@ -185,6 +187,14 @@ impl RowGroupBuilder {
         Ok(())
     }
 
+    /// Adds a row at `index`, from which a forced recovery has replaced the entries of the group's earlier series.
+    pub fn add_recovery(&mut self, group: u32, (series, generation): (u32, u64), index: u64) {
+        let (payload, item) = (&Bytes::new(), &Item { index, logical_time: 0, payload: Payload::State(Bytes::new()) });
+        let mut fields =
+            ItemFields { group, series, generation, item, payload, header: None, error_code: None, internal: None };
+        self.add_row(&mut fields, RECOVERY_KIND, None, RecordRef::default());
+    }
+
     fn add_row(&mut self, fields: &mut ItemFields<'_>, kind: &'static str, offset: Option<u64>, record: RecordRef<'_>) {
         self.add_item_columns(fields);
         let is_client_record = offset.is_some() && !record.is_system;
@@ -249,7 +259,7 @@ struct Row {
     group: u32,
     index: u64,
     logical_time: u64,
-    is_state: bool,
+    kind: ByteArray,
     internal: Option<ByteArray>,
     timestamp_ms: u64,
     writer: Option<ByteArray>,
@@ -280,7 +290,7 @@ impl RowReader {
             group: self.group_id.take_required()?.cast_unsigned(),
             index: self.log_index.take_required()?.cast_unsigned(),
             logical_time: self.logical_time.take_required()?.cast_unsigned(),
-            is_state: self.kind.take_required()?.data() == STATE_KIND.as_bytes(),
+            kind: self.kind.take_required()?,
             internal: self.internal.take_optional(),
             timestamp_ms: self.timestamp.take_optional().unwrap_or(0).cast_unsigned(),
             writer: self.writer.take_optional(),
@@ -307,7 +317,8 @@ impl RowReader {
 /// Adds the items of `row_group` to `items`.
 pub(super) fn decode_items(row_group: &dyn RowGroupReader, items: &mut GroupItems) -> Result<()> {
     let mut reader = RowReader::read_columns(row_group)?;
-    let rows = (0..row_group.metadata().num_rows()).map(|_| reader.take_row()).collect::<Result<Vec<_>>>()?;
+    let mut rows = (0..row_group.metadata().num_rows()).map(|_| reader.take_row()).collect::<Result<Vec<_>>>()?;
+    rows.retain(|row| row.kind.data() != RECOVERY_KIND.as_bytes());
     let mut encoder = CommandEncoder::default();
     for rows in rows.chunk_by(|_, next_row| next_row.internal.is_none()) {
         let Row { group, index, logical_time, .. } = rows[0];
@@ -320,7 +331,7 @@ pub(super) fn decode_items(row_group: &dyn RowGroupReader, items: &mut GroupItem
 fn decode_payload(rows: &[Row], encoder: &mut CommandEncoder) -> Result<Payload> {
     let [first_row @ Row { internal: Some(internal), .. }, ..] = rows else { bail!("its first row is missing") };
     let internal = internal.data();
-    if first_row.is_state {
+    if first_row.kind.data() == STATE_KIND.as_bytes() {
         return Ok(Payload::State(Bytes::copy_from_slice(internal)));
     }
     let Command::Append { header, records } = Command::parse(internal)? else {

@@ -1,12 +1,13 @@
 //! The history of the retention limits, and their merge. A merge never lowers a limit, because that deletes records.
 
-use twinlog_proto::format::StoredVersion;
-use twinlog_proto::v1::{ClusterMetadata, EditHistory, RetentionPolicy, RetentionVersions};
+use twinlog_proto::format::{ClusterVersion, StoredVersion};
+use twinlog_proto::v1::{ClusterMetadata, EditHistory, FormerRetention, RetentionPolicy, RetentionVersions};
 
 use super::rebuild::get_rebuild_version;
 
 /// A cache that has missed this many edits of one limit counts as concurrent with them.
 const MAX_EDIT_ID_COUNT: usize = 64;
+const MAX_FORMER_RETENTION_COUNT: usize = 16;
 
 /// One limit of the retention policy, with its history.
 #[derive(Clone, PartialEq, Eq)]
@@ -82,6 +83,20 @@ pub(super) fn record_limit_edits(metadata: &mut ClusterMetadata, predecessor: &C
         }
     }
     set_limits(metadata, limits);
+    record_former_retention(metadata, predecessor.get_retention());
+}
+
+/// Keeps the replaced `policy` for a backup, which may not run before the next edit.
+fn record_former_retention(metadata: &mut ClusterMetadata, policy: RetentionPolicy) {
+    let is_replaced = metadata.allows_format_version(ClusterVersion::V6) && metadata.get_retention() != policy;
+    let Some(EditHistory { former_retentions, .. }) = metadata.edit_history.as_mut().filter(|_| is_replaced) else {
+        return;
+    };
+    former_retentions.push(FormerRetention { end_version: metadata.version, policy: Some(policy) });
+    if former_retentions.len() > MAX_FORMER_RETENTION_COUNT {
+        let [oldest, next] = [former_retentions.remove(0).policy, former_retentions[0].policy];
+        former_retentions[0].policy = Some(select_higher_limits(next.unwrap_or_default(), oldest.unwrap_or_default()));
+    }
 }
 
 /// Gives `merged` each limit of `cached`, the copy of node `node_id`, that keeps more and whose edit it may lack.

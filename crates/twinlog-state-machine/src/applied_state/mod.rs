@@ -104,7 +104,11 @@ impl AppliedState {
                 }
             }
             Command::RecoveryMark(mark) => {
-                self.raise_format_version(StoredVersion::V5);
+                self.raise_format_version(if mark.first_lost_index > 0 {
+                    StoredVersion::V6
+                } else {
+                    StoredVersion::V5
+                });
                 self.recovery_mark = Some(Box::new(*mark));
             }
             Command::GenerationFence { min_generation_sum } => {
@@ -141,6 +145,7 @@ impl AppliedState {
             }
             Command::TimeMark(mark) => {
                 self.raise_format_version(StoredVersion::V2);
+                self.time_marks.record_upgrade(self.next_offset, self.last_timestamp_ms, mark);
                 self.last_timestamp_ms = self.last_timestamp_ms.max(mark.timestamp_ms);
                 self.time_marks.apply_command(index, *mark);
                 if let Some(reading) = mark.clock_reading {

@@ -8,5 +8,5 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-pub use step::{RestoreAction, check_restored_command, decide_restore_step};
+pub use step::{MAX_BASE_BYTES, RestoreAction, check_restored_command, decide_restore_step};
 pub use stream::{RestoreStream, RestoreStreamError};

@@ -8,7 +8,7 @@ use crate::applied_state::advance_restore_position;
 use crate::{AppliedState, Command};
 
 /// The largest encoded base state. The limits of producers and of the outbox keep a state below it.
-const MAX_BASE_BYTES: usize = 48 << 20;
+pub const MAX_BASE_BYTES: usize = 48 << 20;
 
 /// What a leader logs for one step.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -134,6 +134,23 @@ fn time_after_the_last_trimmed_record_is_not_trimmed() {
     }
 }
 
+/// Like the trimmed records of release 0.5.0, these have no usable timestamp.
+#[test]
+fn records_before_the_first_mark_of_version_6_precede_any_later_time() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open_with_config(&disk, StorageConfig::new_for_simulation(), 0);
+    let (mut log, mut encoder) = (node.create_group(GROUP), CommandEncoder::default());
+    commit_append(&mut node, &mut log, 1 << 50, 2, true);
+    let clock_reading = Some(Default::default());
+    let mark = twinlog_state_machine::TimeMarkCommand { timestamp_ms: 1000, clock_reading, ..Default::default() };
+    node.commit_entry(GROUP, log.push_command(encoder.encode_time_mark(mark)));
+    let header = twinlog_state_machine::CommandHeader::new(twinlog_core::StoredVersion::V5, 3000);
+    node.commit_entry(GROUP, log.push_command(encoder.encode_append(header, 2, [RecordRef::default()].into_iter())));
+    node.run_checkpoint();
+    node = TestNode::open_with_config(&disk, StorageConfig::new_for_simulation(), 0);
+    assert_eq!([1000, 1001].map(|timestamp_ms| node.find_offset_at_time(timestamp_ms).unwrap()), [0, 2]);
+}
+
 #[test]
 fn search_by_time_passes_appends_without_records_in_memory() {
     let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), StorageConfig::default(), 0);

@@ -31,7 +31,11 @@ impl Group {
             (applied_generation + 1..generation).contains(&context.metadata.get_generation(self.id.0));
         let is_bounded = run.is_some() && !has_skipped_generation && (applied_generation == 1 || previous.is_some());
         let loss_logical_time = if is_bounded { log.get_state().get_logical_time() } else { 0 };
-        let mark = create_recovery_mark(previous, generation, loss_logical_time);
+        let mut mark = create_recovery_mark(previous, generation, loss_logical_time);
+        if context.get_format_version() >= ClusterVersion::V6 {
+            let first_run = self.replica.get_log().get_runs().iter().find(|run| run.start.generation.0 == generation);
+            mark.first_lost_index = first_run.map_or(0, |run| run.first_index.0);
+        }
         if context.channels.unlogged_marks.get(&self.id).is_none_or(|mark| mark.generation != generation) {
             context.channels.unlogged_marks.insert(self.id, mark);
         }

@@ -14,11 +14,13 @@ pub(super) struct TimeSearch {
     offset: Option<u64>,
     /// The start of the retained log when the job was prepared.
     start_offset: u64,
+    /// The time marks show that the records below this offset are earlier.
+    min_offset: u64,
 }
 
 impl TimeSearch {
     pub fn new(timestamp_ms: u64) -> Self {
-        Self { timestamp_ms, offset: (timestamp_ms == 0).then_some(0), start_offset: 0 }
+        Self { timestamp_ms, offset: (timestamp_ms == 0).then_some(0), start_offset: 0, min_offset: 0 }
     }
 
     /// Drops the result, which a job has read from another replica.
@@ -30,6 +32,7 @@ impl TimeSearch {
     pub fn find_offset(&mut self, log: &GroupLog) -> Option<u64> {
         if self.offset.is_none() {
             self.start_offset = log.get_state().get_start_offset();
+            self.min_offset = log.get_state().get_time_marks().get_min_offset_at(self.timestamp_ms);
             let (first_offset, end_offset) = (log.memtable.get_start().offset, log.get_state().get_next_offset());
             // The last timestamp is 0 if the state has format version 1.
             if (1..self.timestamp_ms).contains(&log.get_state().get_last_timestamp_ms()) {
@@ -80,7 +83,7 @@ impl TimeSearch {
                 }
                 None => 0,
             };
-        self.offset = Some(offset);
+        self.offset = Some(offset.max(self.min_offset));
         Ok(())
     }
 }

@@ -34,5 +34,11 @@ pub async fn run(Arguments { from, store, output }: Arguments) -> anyhow::Result
         summary.file_count,
         ByteSize(summary.byte_count),
         format_time_ranges(&summary.restorable_times)
-    ))
+    ))?;
+    match &summary.groups_with_lost_keys[..] {
+        [] => Ok(()),
+        groups => print_line(format_args!(
+            "some of those snapshots lack keys of the groups {groups:?}, and need --allow-lost-keys"
+        )),
+    }
 }

@@ -124,22 +124,46 @@ fn trim_after_a_forced_recovery_offers_no_lost_time() -> TestResult {
     Ok(())
 }
 
+/// Recovers group 0 with the loss of a backed-up record and seal, and returns a time between those two.
+fn lose_series_that_is_sealed_ahead(simulation: &mut Simulation) -> Result<u64, Violation> {
+    simulation.back_up_disk(NODE_B);
+    append_record(simulation)?;
+    simulation.run_backup_once()?;
+    let earlier_time = take_quiet_time(simulation)?;
+    let logical_time = simulation.get_unix_ms() + HOUR_MS;
+    execute_request(simulation, SealRequest { logical_time, ..Default::default() })?;
+    simulation.run_backup_once()?;
+    recover_from_node_b(simulation)?;
+    Ok(earlier_time)
+}
+
 #[test]
 fn lost_series_that_was_sealed_ahead_ends_at_the_recovery() -> TestResult {
     let mut simulation = start_idle_cluster()?;
-    simulation.back_up_disk(NODE_B);
-    append_record(&mut simulation)?;
-    simulation.run_backup_once()?;
-    let earlier_time = take_quiet_time(&mut simulation)?;
-    let logical_time = simulation.get_unix_ms() + HOUR_MS;
-    execute_request(&mut simulation, SealRequest { logical_time, ..Default::default() })?;
-    simulation.run_backup_once()?;
-    recover_from_node_b(&mut simulation)?;
+    let earlier_time = lose_series_that_is_sealed_ahead(&mut simulation)?;
     append_record(&mut simulation)?;
     let later_time = take_quiet_time(&mut simulation)?;
     simulation.run_backup_once()?;
     assert_eq!([is_restorable(&simulation, earlier_time)?, is_restorable(&simulation, later_time)?], [true, false]);
     simulation.restore_states(None).map(drop)
+}
+
+#[test]
+fn lost_series_of_an_unreachable_group_ends_at_its_recovery() -> TestResult {
+    let config = SimulationConfig { has_client_trims: false, request_rate: 0.0, ..SimulationConfig::new(1, 4, 2) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 7)?;
+    let earlier_time = lose_series_that_is_sealed_ahead(&mut simulation)?;
+    let later_time = take_quiet_time(&mut simulation)?;
+    for node_id in [NODE_A, NODE_B] {
+        simulation.start_fault(Fault::Kill { node_id });
+    }
+    let request = AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+    assert!(matches!(simulation.execute_request(1, request.into())?, Some(CallResult::Append(_))));
+    simulation.start_continuous_backup()?;
+    simulation.run_for(SECOND * 20)?;
+    assert_eq!([is_restorable(&simulation, earlier_time)?, is_restorable(&simulation, later_time)?], [true, false]);
+    Ok(())
 }
 
 #[test]
@@ -314,6 +338,7 @@ fn backup_continues_after_a_trim_past_lost_records_and_reports_their_keys() -> T
     for seed in 0..8 {
         let Some(mut simulation) = back_up_lost_range(seed)? else { continue };
         assert!(has_lost_keys(&mut simulation)?, "seed {seed}");
+        assert_eq!(simulation.load_backup_catalog()?.list_groups_with_lost_keys(), [0], "seed {seed}");
         // This writes every key again. Only a range with unknown keys remains.
         simulation.finish()?;
         let is_range_forgotten = simulation.get_cluster_status()?.lost_records.is_empty();
