@@ -45,7 +45,9 @@ impl Request {
             Self::DeleteCursor(deletion) => validate_cursor_name(&deletion.name).map(|()| deletion.group)?,
             Self::GetLeader(query) => query.group,
             Self::Seal(seal) => seal.group,
-            Self::ListCredits(list) => list.group,
+            Self::ListCredits(list) => {
+                check_limit("max_records", list.max_records as usize, DEFAULT_READ_RECORDS).map(|()| list.group)?
+            }
             Self::ReadEntries(read) => read.group,
             Self::Reconcile(reconcile) => {
                 validate_reconcile(reconcile, metadata)?;

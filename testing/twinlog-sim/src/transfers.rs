@@ -55,7 +55,7 @@ impl Simulation {
             (_, 5..10) => {
                 let any_sequence = random.random_range(0..=history.get_end_offset());
                 let from_sequence = choose(random, &[0, any_sequence]);
-                Request::ListCredits(api::ListCreditsRequest { group, from_sequence, no_forward: true })
+                Request::ListCredits(api::ListCreditsRequest { group, from_sequence, no_forward: true, max_records: 0 })
             }
             (_, 10..15) => {
                 let last_time = history.records.last().map_or(0, |record| record.logical_time);

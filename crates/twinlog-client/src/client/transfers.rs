@@ -131,7 +131,7 @@ impl Client {
     /// and the highest `logical_time`.
     pub async fn list_pending_credits(&self, group: u32) -> Result<ListCreditsReply, Error> {
         let read_page = async |from_sequence| {
-            let request = ListCreditsRequest { group, from_sequence, no_forward: false };
+            let request = ListCreditsRequest { group, from_sequence, ..Default::default() };
             ListCreditsReply::try_from(self.execute(request, self.timeout).await)
         };
         let mut list = read_page(0).await?;

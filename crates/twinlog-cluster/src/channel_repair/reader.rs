@@ -184,7 +184,7 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
     pub async fn read_view(&self, group: u32) -> Result<GroupView, api::Error> {
         let (mut view, mut from_sequence) = (None, 0);
         loop {
-            let request = api::ListCreditsRequest { group, from_sequence, no_forward: false };
+            let request = api::ListCreditsRequest { group, from_sequence, ..Default::default() };
             let page: api::ListCreditsReply = self.call_group(group, request).await?;
             let GroupView { pending_debits, acknowledged_credits, logical_time, .. } =
                 view.get_or_insert_with(|| GroupView {
@@ -247,7 +247,7 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
         group: u32,
         mut visit: impl FnMut(&api::Record) -> ControlFlow<()>,
     ) -> Result<Option<u64>, api::Error> {
-        let request = api::ListCreditsRequest { group, from_sequence: u64::MAX, no_forward: false };
+        let request = api::ListCreditsRequest { group, from_sequence: u64::MAX, ..Default::default() };
         let mut end_offset = self.call_group::<api::ListCreditsReply>(group, request).await?.end_offset;
         let (mut record_count, mut max_record_count) = (FIRST_PAGE_RECORDS, MAX_READ_RECORDS as u64);
         let mut start_offset = 0;

@@ -118,7 +118,8 @@ impl LedgerLoad {
     async fn list_credits(&self, group: u32, generation: u64, reader: &mut SnapshotReader) -> Option<u64> {
         let (mut from_sequence, mut end_offset) = (0, None);
         while end_offset.is_none() || from_sequence > 0 {
-            let request = WireRequest::ListCredits(api::ListCreditsRequest { group, from_sequence, no_forward: false });
+            let request =
+                WireRequest::ListCredits(api::ListCreditsRequest { group, from_sequence, ..Default::default() });
             let WireReply::ListCredits(reply) = self.retry_request(request).await? else { return None };
             reply.header.filter(|header| header.generation == generation)?;
             reader.apply_page(group, &reply.records, reply.logical_time);
