@@ -64,7 +64,6 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
   as age. Whether real pauses do that too is not known. It also took 12 minutes, probably because a node refuses keyed appends for 2 s after each advance.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
-- A partial capture with `new_hold` on a closed account shows no rejected remainder in `History`.
 - `--safe-to-stop` checks the space only of holders in the leader's rack, and a tail may move to a holder whose budget is full.
 - `hold_trims_after_recovery` reaches only the groups that have a leader.
 - A solo leader that reboots repeatedly in an idle group may restart the timeout of a hold each time. More than 16 clock steps share the largest shift.

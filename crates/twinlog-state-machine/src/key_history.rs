@@ -103,7 +103,10 @@ impl KeyHistory {
     }
 
     /// Returns the complete page. The minimum offset must be the start of the retained log.
-    pub fn into_reply(self, header: api::ReplyHeader) -> api::HistoryReply {
+    pub fn into_reply(mut self, header: api::ReplyHeader) -> api::HistoryReply {
+        for credit in self.changes.iter_mut().flat_map(|change| &mut change.credits) {
+            credit.group.get_or_insert(header.group);
+        }
         let Range { start: start_offset, end: end_offset } = self.remaining_offsets;
         let is_last_page = end_offset <= self.min_offset;
         let cursor = api::HistoryCursor { generation: header.generation, start_offset, end_offset };
@@ -143,7 +146,12 @@ fn build_change(command: &Bytes, offset: u64) -> api::Change {
             };
             match (next.system.map(|system| system.row), next.source_group) {
                 (Some(Some(Row::Outbox(outbox))), _) => change.credits.extend(outbox.credit),
-                (Some(Some(Row::Hold(hold))), None) => change.new_hold = Some(hold),
+                (Some(Some(Row::Hold(hold))), None) => {
+                    // A rejected remainder precedes the hold that the transfer has opened.
+                    if let Some(remainder) = change.new_hold.replace(hold) {
+                        change.credits.push(create_local_credit(remainder.key, remainder.amount, remainder.headers));
+                    }
+                }
                 (Some(Some(Row::Hold(rejected))), Some(_)) => {
                     change.credits.push(create_local_credit(rejected.key, rejected.amount, rejected.headers));
                 }

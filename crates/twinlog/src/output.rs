@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 
 /// The buffer size for bulk output.
 pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
@@ -41,24 +42,46 @@ pub fn sync_stdout() -> io::Result<()> {
     Ok(())
 }
 
-/// The state of standard output as a pipe.
+/// The state of standard output as a pipe or a socket.
 #[derive(Default)]
 pub struct PipeState {
+    /// Exact for a pipe. For a socket it is an upper bound, which is 0 once the peer has taken everything.
     pub unread_bytes: u64,
     /// The reader has closed the pipe, so `unread_bytes` is final.
     pub is_closed: bool,
 }
 
-/// Returns the state of standard output. Anything but a pipe counts as open and empty.
+/// Returns the state of standard output. Anything but a pipe or a socket counts as open and empty.
 pub fn get_stdout_pipe_state() -> io::Result<PipeState> {
     let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    if !file.metadata()?.file_type().is_fifo() {
-        return Ok(PipeState::default());
+    let poll_events = || {
+        let mut descriptors = [PollFd::new(&file, PollFlags::OUT)];
+        poll(&mut descriptors, Some(&Timespec::default())).map(|_| descriptors[0].revents())
+    };
+    let file_type = file.metadata()?.file_type();
+    if file_type.is_fifo() {
+        let is_closed = poll_events()?.contains(PollFlags::ERR);
+        Ok(PipeState { unread_bytes: rustix::io::ioctl_fionread(&file)?, is_closed })
+    } else if file_type.is_socket() {
+        // A peer that closes with unread data sets the socket's error and then empties its queue, so the poll is last.
+        let (queued_bytes, events) = (get_send_queue_bytes(&file)?, poll_events()?);
+        Ok(if events.contains(PollFlags::ERR) {
+            PipeState { unread_bytes: u64::MAX, is_closed: true }
+        } else if events.contains(PollFlags::HUP) {
+            PipeState { unread_bytes: 0, is_closed: true }
+        } else {
+            PipeState { unread_bytes: queued_bytes, is_closed: false }
+        })
+    } else {
+        Ok(PipeState::default())
     }
-    let mut descriptors = [PollFd::new(&file, PollFlags::OUT)];
-    poll(&mut descriptors, Some(&Timespec::default()))?;
-    let is_closed = descriptors[0].revents().contains(PollFlags::ERR);
-    Ok(PipeState { unread_bytes: rustix::io::ioctl_fionread(&file)?, is_closed })
+}
+
+#[allow(unsafe_code, reason = "SIOCOUTQ has no safe wrapper")]
+fn get_send_queue_bytes(socket: &File) -> io::Result<u64> {
+    // SAFETY: On a socket, TIOCOUTQ is SIOCOUTQ, which writes one `int`.
+    let byte_count = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
+    Ok(byte_count.unsigned_abs().into())
 }
 
 /// Locks standard output for bulk output. The caller flushes the writer.

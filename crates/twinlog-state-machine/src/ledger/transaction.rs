@@ -32,6 +32,8 @@ pub struct TransactionCounts {
 /// The records that a leader adds to an append. Each change of a balance sees the earlier ones.
 pub struct Transaction<'a> {
     pub(super) group: u32,
+    /// The generation that clients see.
+    generation: u64,
     pub(super) rows: &'a Rows,
     pub(crate) header: CommandHeader<'static>,
     /// The time by which holds expire.
@@ -53,6 +55,7 @@ impl<'a> Transaction<'a> {
     pub fn new(group: u32, state: &'a AppliedState, rows: &'a Rows, header: CommandHeader<'static>) -> Self {
         Self {
             group,
+            generation: 1,
             rows,
             header,
             hold_time_ms: header.timestamp_ms,
@@ -71,6 +74,11 @@ impl<'a> Transaction<'a> {
     /// Makes holds expire by `hold_time_ms` instead of the timestamp.
     pub fn set_hold_time(&mut self, hold_time_ms: u64) {
         self.hold_time_ms = hold_time_ms;
+    }
+
+    /// Sets the group's `generation`, which is part of the ID of a rejected remainder.
+    pub fn set_generation(&mut self, generation: u64) {
+        self.generation = generation;
     }
 
     pub fn get_counts(&self) -> TransactionCounts {
@@ -174,7 +182,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Adds `credit` to its key's balance, or else logs it as a hold without a deadline (X7). Returns whether it is
-    /// applied. Without `origin`, it is the remainder of a hold. `generation` is that of another group's debit.
+    /// applied. Without `origin`, it is the remainder of a hold. `generation` is that of its debit or its hold's end.
     pub(super) fn apply_credit(
         &mut self,
         credit: CreditRef<'_>,
@@ -189,8 +197,7 @@ impl<'a> Transaction<'a> {
             return true;
         }
         let mut key = RowKey::for_rejected_hold(origin.unwrap_or(self.get_local_origin()));
-        let is_source_recovered = generation > 1 && origin.is_some_and(|origin| origin.source_group != self.group);
-        if is_source_recovered || self.rows.find_record(&key).is_some() || self.rows.is_unreadable(&key) {
+        if generation > 1 || self.rows.find_record(&key).is_some() || self.rows.is_unreadable(&key) {
             // The source may have lost entries and used the sequence again, and a refund's idempotency key is the ID.
             key.append_suffix(format!("/{generation}").as_bytes());
         }
@@ -309,7 +316,8 @@ impl<'a> Transaction<'a> {
             self.add_record(RecordRef { key: hold.credit.key, is_tombstone: true, ..RecordRef::default() });
         }
         if captured_amount < hold.credit.amount {
-            self.apply_credit(CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit }, None, 0);
+            let remainder = CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit };
+            self.apply_credit(remainder, None, self.generation);
         } else if hold.deadline_ms > 0 && self.has_key(hold.credit.key) {
             // A change by 0 puts the capture into the payer's history. A value that is no balance stays as it is.
             let record = RecordRef { key: hold.credit.key, ..RecordRef::default() };

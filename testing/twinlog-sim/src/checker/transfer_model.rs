@@ -139,7 +139,9 @@ impl ExpectedRecords<'_> {
         let (key, headers) = (credit.key.clone(), credit.headers.clone());
         if is_key_lost || (credit.require_existing && self.find_latest_record(&key).is_none()) {
             let (source_group, sequence) = origin.unwrap_or((self.group, self.get_next_offset()));
-            let id = format!("rejected/{source_group}/{sequence}").into();
+            let (generation, _) = self.leadership;
+            let suffix = if generation > 1 { format!("/{generation}") } else { String::new() };
+            let id = format!("rejected/{source_group}/{sequence}{suffix}").into();
             self.add_row(Some(Row::Hold(Hold { id, key, amount: credit.amount, deadline_ms: 0, headers })), record);
         } else {
             self.change_balance(Record { key, headers, ..record }, credit.amount as i64);

@@ -201,6 +201,7 @@ impl Group {
         let header = self.prepare_command_header(context);
         let state = &self.leader_state.as_ref()?.state;
         let mut transaction = Transaction::new(self.id.0, state, rows, header);
+        transaction.set_generation(self.get_generation(context).0);
         transaction.set_hold_time(self.get_group_time(context).time_ms);
         let result = fill_transaction(self.ledger.as_mut()?, state.get_ledger(), &mut transaction);
         let counts = transaction.get_counts();

@@ -86,7 +86,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                     "nothing was paid, because an earlier request has used the idempotency key {id:?}: pay the credit with \
                      `twinlog hold capture` and another key"
                 );
-                print_reply(&client, vec![hold.create_refund(group, convert_to_bytes(&to))], &reply, common.output.json)
+                let credits = vec![hold.create_refund(group, convert_to_bytes(&to))];
+                print_reply(&client, credits, &reply, common.output.json).await
             })
         }
         Command::Repair { options, common } => {

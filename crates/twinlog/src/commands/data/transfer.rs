@@ -123,13 +123,27 @@ impl CallArguments {
             let request = create_request(&client)?.with_idempotency_key(convert_to_bytes(&self.idempotency_key));
             let credits = request.transfer.as_ref().map(|transfer| transfer.credits.clone()).unwrap_or_default();
             let reply = client.append(AppendRequest { min_copies: self.min_copies, ..request }).await?;
-            print_reply(&client, credits, &reply, self.common.output.json)
+            print_reply(&client, credits, &reply, self.common.output.json).await
         })
     }
 }
 
+/// Returns the ID of the hold that a rejected `credit` has become, if that is open and the caller may read it.
+///
+/// The reply does not tell the generation of the debit, with which the ID can end.
+async fn find_rejected_hold(client: &Client, source_group: u32, credit: &Credit, sequence: u64) -> Option<String> {
+    let id_prefix = format!("{REJECTED_CREDIT_PREFIX}{source_group}/{sequence}");
+    let mut holds = client.list_holds(credit.group?, id_prefix.clone()).await.ok()?;
+    holds.retain(|hold| {
+        (&hold.key, hold.amount) == (&credit.key, credit.amount)
+            && hold.id.get(id_prefix.len()).is_none_or(|byte| *byte == b'/')
+    });
+    let [hold] = &holds[..] else { return None };
+    String::from_utf8(hold.id.to_vec()).ok()
+}
+
 /// Prints the reply to a transfer of `credits`.
-pub fn print_reply(
+pub async fn print_reply(
     client: &Client,
     mut credits: Vec<Credit>,
     reply: &AppendReply,
@@ -162,7 +176,10 @@ pub fn print_reply(
         for ((credit, state), sequence) in outcomes {
             text += &format!("\n{}: {}", describe_credit(credit), get_state_name(state));
             if state == CreditState::Rejected {
-                text += &format!(", and held there as {REJECTED_CREDIT_PREFIX}{}/{sequence}", header.group);
+                text += &match find_rejected_hold(client, header.group, credit, sequence).await {
+                    Some(id) => format!(", and held there as {id}"),
+                    None => "; `twinlog credits rejected` lists it until it is refunded".to_owned(),
+                };
             }
         }
         print_line(text)

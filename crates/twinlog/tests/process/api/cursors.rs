@@ -1,6 +1,7 @@
 //! Named cursors: their calls, their hold on history, and `twinlog cursor`.
 
 use std::io::{BufRead, BufReader, Read};
+use std::os::{fd::OwnedFd, unix::net::UnixStream};
 use std::time::Duration;
 
 use twinlog_client::limits::{MAX_HOLDING_CURSORS, MAX_PLAIN_CURSORS};
@@ -216,6 +217,28 @@ async fn tail_commits_no_record_that_remains_in_its_pipe() {
     assert!(String::from_utf8(output.stderr).unwrap().contains("the next run repeats"));
     assert_eq!(describe_cursors(&client).await, [""; 0]);
     assert_eq!(shell.get_text(tail).lines().count(), 10);
+    assert_eq!(describe_cursors(&client).await, ["billing=10@1"]);
+}
+
+#[tokio::test]
+async fn tail_commits_no_record_that_remains_in_its_socket() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    append_records(&client, 10).await;
+    let start_tail = || {
+        let (reader, writer) = UnixStream::pair().unwrap();
+        let mut command = shell.create_command("tail --group 0 --cursor billing --timeout 2m --count 10");
+        (reader, command.stdout(OwnedFd::from(writer)).spawn().unwrap())
+    };
+    let (mut reader, mut child) = start_tail();
+    reader.read_exact(&mut [0]).unwrap();
+    drop(reader);
+    assert_eq!(child.wait().unwrap().code(), Some(1));
+    assert_eq!(describe_cursors(&client).await, [""; 0]);
+
+    let (reader, mut child) = start_tail();
+    assert_eq!(BufReader::new(reader).lines().take(10).count(), 10);
+    assert!(child.wait().unwrap().success());
     assert_eq!(describe_cursors(&client).await, ["billing=10@1"]);
 }
 

@@ -190,6 +190,23 @@ async fn statement_of_a_closed_account_has_the_ends_of_its_holds() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn statement_of_a_closed_account_has_a_rejected_remainder_beside_a_new_hold() {
+    let shell = Shell::new(start_without_failover(2, 1, &[]).await);
+    let client = shell.cluster.connect_client().await;
+    client.append(create_put("alice", 100)).await.unwrap();
+    shell.get_text("hold create h --from alice --amount 50 --expires-in 1h --idempotency-key hold");
+    client.append(create_append([NewRecord::delete("alice")])).await.unwrap();
+    shell.get_text(
+        "hold capture h --from alice --to shop --amount 10 --keep 15 --expires-in 1h --idempotency-key capture",
+    );
+
+    let change = client.get_history(HistoryRequest::new("alice")).await.unwrap().changes.remove(0);
+    let credits = Vec::from_iter(change.credits.iter().map(|credit| (credit.group, &credit.key[..], credit.amount)));
+    assert_eq!(credits, [(Some(0), &b"alice"[..], 25), (Some(0), &b"shop"[..], 10)]);
+    assert_eq!(change.new_hold.unwrap().amount, 15);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "expected failure: the end of a hold logs no record of a key whose value is no balance"]
 async fn statement_of_a_key_without_a_balance_has_the_capture_of_its_hold() {
     let shell = Shell::new(start_without_failover(2, 1, &[]).await);

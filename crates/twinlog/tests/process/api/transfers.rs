@@ -277,3 +277,25 @@ async fn snapshot_does_not_count_a_tail_as_the_second_replica() {
     let [two_copy_offset, end_offset] = get_offsets();
     assert!(two_copy_offset <= 1 && end_offset == 2, "{two_copy_offset}, {end_offset}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_and_remainders_that_a_recovered_group_rejects_have_its_generation_in_their_ids() {
+    let shell = Shell::new(TestCluster::start(2, 1).await);
+    let client = shell.cluster.connect_client().await;
+    client.append(create_put("alice", 100)).await.unwrap();
+    shell.cluster.inject("kill --target node:1").await;
+    client.append(create_put("lost", 1)).await.unwrap();
+    let generation = shell.recover_group_from_node_1().await;
+
+    let flags = "--from alice --timeout 2m --idempotency-key";
+    let output = shell.get_text(&format!("transfer --to closed --amount 30 --require-existing {flags} order"));
+    shell.get_text(&format!("hold create voided --amount 1 --expires-in 1h {flags} first"));
+    client.append(create_append([NewRecord::delete("alice")])).await.unwrap();
+    shell.get_text(&format!("hold void voided {flags} void"));
+
+    let holds = client.list_holds(0, "rejected/").await.unwrap();
+    let ids = Vec::from_iter(holds.iter().map(|hold| String::from_utf8_lossy(&hold.id)));
+    assert!(ids.len() == 2 && ids.iter().all(|id| id.ends_with(&format!("/{generation}"))), "{ids:?}");
+    let credit_index = holds.iter().position(|hold| hold.amount == 30).unwrap();
+    assert!(output.trim_end().ends_with(&format!("held there as {}", ids[credit_index])), "{output}");
+}
