@@ -218,10 +218,17 @@ groups:
         annotations:
           summary: "The backup of {{ $labels.instance }} is {{ $value }} s behind. Its log names the cause."
 
+      - alert: TwinlogHoldingCursorStalled
+        expr: max by (cluster, cursor) (twinlog_cursor_lag_seconds{cursor!~"backup-.*",holding="true"}) > 3600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No trim passes {{ $labels.cursor }}, which is {{ $value }} s behind, so the disks will fill. Run its consumer, or delete it."
+
       # Raise the limit if backups run on a schedule with --once.
       - alert: TwinlogBackupStalled
         expr: max by (cluster, cursor) (twinlog_cursor_lag_seconds{cursor=~"backup-.*",holding="true"}) > 120
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.cursor }} lacks records from {{ $value }} s ago, and retention keeps them. Start `twinlog backup run`."
+          summary: "{{ $labels.cursor }} lacks records from {{ $value }} s ago, and retention keeps them until the disks are full. Start `twinlog backup run`, or delete the cursor."

@@ -131,7 +131,13 @@ tests:
       - {series: 'twinlog_backup_lag_seconds{cluster="healthy"}', values: 20x10}
       - {series: 'twinlog_cursor_lag_seconds{cluster="healthy",cursor="backup-1",holding="true"}', values: 20x10}
       - {series: 'twinlog_cursor_lag_seconds{cluster="healthy",cursor="fraud",holding="true"}', values: 121x10}
+      - {series: 'twinlog_cursor_lag_seconds{cluster="healthy",cursor="report",holding="false"}', values: 3601x10}
+      - {series: 'twinlog_cursor_lag_seconds{cluster="dead",cursor="fraud",holding="true"}', values: 3601x10}
     promql_expr_test:
+      - expr: count by (cluster, cursor) (ALERTS{alertstate="firing",alertname="TwinlogHoldingCursorStalled"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{cluster="dead",cursor="fraud"}', value: 1}
       - expr: count by (alertname, cluster) (ALERTS{alertstate="firing",alertname=~"TwinlogBackup.*"})
         eval_time: 2m
         exp_samples:

@@ -13,7 +13,7 @@ use crate::{
     NodeConfig, NodeError,
     catch_up::CatchUpCheck,
     client_threads::ClientThreads,
-    disk::{DiskActivity, follow_disk_faults, report_disk_stalls, watch_data_directory},
+    disk::{DiskActivity, compute_file_system_id, follow_disk_faults, report_disk_stalls, watch_data_directory},
     error::convert_task_result,
     grpc::{AdminService, LogBackend, serve_clients},
     launcher::ShardLauncher,
@@ -121,6 +121,7 @@ impl Node {
             shard.clone(),
             backend.get_budgets(),
             witness.clone(),
+            compute_file_system_id(&config.data_dir),
         ));
         let admin = AdminService {
             status: status.clone(),

@@ -21,6 +21,7 @@ pub(crate) struct StatusReporter {
     shard: Arc<ShardHandle>,
     budgets: Arc<ClientBudgets>,
     witness: Witness,
+    file_system_id: u64,
 }
 
 impl StatusReporter {
@@ -30,8 +31,9 @@ impl StatusReporter {
         shard: Arc<ShardHandle>,
         budgets: Arc<ClientBudgets>,
         witness: Witness,
+        file_system_id: u64,
     ) -> Self {
-        Self { info, metadata, shard, budgets, witness }
+        Self { info, metadata, shard, budgets, witness, file_system_id }
     }
 
     /// Returns the node's identity, and the versions of its program, formats and metadata.
@@ -76,6 +78,9 @@ impl StatusReporter {
             }
         }
         add_process_metrics(&mut status);
+        if let Some(space) = &mut status.disk_space {
+            space.file_system_id = self.file_system_id;
+        }
         status.gauges.insert("client_buffer_bytes".into(), self.budgets.get_used_bytes() as u64);
         let metadata = cache.get_current().unwrap_or_default();
         status.gauges.insert("cluster_groups".into(), metadata.get_group_count() as u64);

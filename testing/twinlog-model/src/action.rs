@@ -30,6 +30,8 @@ pub enum Action {
     Campaign(NodeIndex, PeerHealth),
     PrepareCampaign(NodeIndex),
     Fence(NodeIndex),
+    /// Makes a solo leader fence a new epoch, so that the entries which its peer has count as two copies (R7).
+    RenewFence(NodeIndex),
     PairWith {
         leader: NodeIndex,
         follower: NodeIndex,
@@ -209,6 +211,7 @@ pub enum Budget {
     Read,
     Transfer,
     RecheckFence,
+    FenceRenewal,
     RejoinRecord,
     Compact,
     Snapshot,
@@ -274,6 +277,7 @@ impl Action {
             Self::Campaign(..) => Budget::Campaign,
             Self::PrepareCampaign(_) => Budget::CampaignPreparation,
             Self::Fence(_) => Budget::Fence,
+            Self::RenewFence(_) => Budget::FenceRenewal,
             Self::PairWith { .. } => Budget::Pair,
             Self::SetLearner { .. } => Budget::Learner,
             Self::Append(_) => Budget::Append,

@@ -107,6 +107,8 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("rejoin", PAIRED, &[(Fence, 2), (Pair, 1), (Append, 1), (CallTimeout, 1), (Deadline, 1)]),
         Scenario::new("follower-records-rejoin", CAUGHT_UP, &[(Pair, 1), (RejoinRecord, 3), (Fence, 1), (Append, 1)])
             .with_instant_flush(),
+        Scenario::new("renewed-fence", CAUGHT_UP, &[(FenceRenewal, 1), (Append, 1), (OldDisk, 1), (Pair, 1)])
+            .with_instant_flush(),
         Scenario::new("reboot", SOLO, &[(Pair, 1), (Reboot, 1), (Campaign, 1)]).with_instant_flush(),
         Scenario::new("old-follower", WITH_FOLLOWER_BACKUP, &[(Append, 1), (OldDisk, 1), (Campaign, 1)])
             .with_instant_flush(),
@@ -265,6 +267,8 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
         ),
         new("tail-memory-revert", Repair, SOLO, &[(MemoryBackup, 1), (Append, 2), (MemoryRevert, 1)]).with_liveness(),
         new("tail-rejoin", Repair, CAUGHT_UP, &[(Pair, 1), (Append, 1), (OldDisk, 1)]).with_liveness(),
+        new("tail-renewed-fence", Repair, CAUGHT_UP, &[(FenceRenewal, 1), (Pair, 1), (Append, 1), (OldDisk, 1)])
+            .with_liveness(),
         new("tail-holder-change", Repair, CAUGHT_UP, &[(HolderChange, 1), (Pair, 1), (Append, 1), (OldDisk, 1)])
             .with_liveness(),
         new(

@@ -96,6 +96,7 @@ impl World {
         actions.push(Action::Read(index));
         actions.extend((!self.holders.is_empty()).then_some(Action::AppendTimeMark(index)));
         actions.extend((mode == CommitMode::Solo).then_some(Action::RecheckFence(index)));
+        actions.extend((mode == CommitMode::Solo).then_some(Action::RenewFence(index)));
         actions.extend((mode != CommitMode::Paired).then_some(Action::VerifyFence(index)));
         actions.push(if status.is_transferring_leadership {
             Action::CancelTransfer(index)

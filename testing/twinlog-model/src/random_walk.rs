@@ -53,6 +53,7 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
         draw(&[Budget::TailDeletion], 0.7, 20.0);
     }
     weights[Budget::CampaignPreparation as usize] = weights[Budget::Campaign as usize] / 2.0;
+    weights[Budget::FenceRenewal as usize] = weights[Budget::RecheckFence as usize] / 2.0;
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];
     weights[Budget::HolderCopy as usize] = weights[Budget::HolderFailure as usize] / 10.0;
     weights[Budget::TakeoverConsent as usize] = weights[Budget::HolderChange as usize];

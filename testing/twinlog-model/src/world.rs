@@ -175,6 +175,7 @@ impl World {
                 self.call_replica(node, |replica, context| replica.campaign(context, health))
             }
             Action::Fence(node) => self.call_replica(node, Replica::fence_peer),
+            Action::RenewFence(node) => self.call_replica(node, Replica::renew_fence),
             Action::PairWith { leader, follower } => {
                 let follower = self.nodes[follower].get_replica_id();
                 self.call_replica(leader, |replica, context| replica.pair_with(context, follower))

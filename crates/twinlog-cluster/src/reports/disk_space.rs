@@ -23,18 +23,21 @@ pub(super) fn is_short_of_space(status: &NodeStatus) -> bool {
 }
 
 #[derive(Clone, Copy)]
-struct NodeSpace {
-    /// The spare bytes after the node has received its groups.
+struct DiskUsage {
+    /// The spare bytes after the disk's nodes have received their groups.
     spare_bytes: i64,
-    /// The size of the replicas that the node will delete, because they are placed elsewhere.
+    /// The size of the replicas that those nodes will delete, because they are placed elsewhere.
     leaving_bytes: i64,
     growth_reserve_bytes: i64,
 }
 
-/// Accounts for the space of the nodes while a placement changes. A node that reports no space has no limit.
+/// Accounts for the space of the nodes while a placement changes. A node that reports no space has no limit, and the
+/// nodes on one file system share theirs.
 pub(crate) struct SpaceLedger<'a> {
     replicas_by_group: &'a [GroupReplicas<'a>],
-    nodes: BTreeMap<u32, NodeSpace>,
+    disks: Vec<DiskUsage>,
+    /// The index in `disks` of each node that reports its space.
+    disk_indexes: BTreeMap<u32, usize>,
     /// The nodes that are full, or have refused the data of a replica.
     short_node_ids: BTreeSet<u32>,
     /// The nodes and groups for which the sizes have proved too low recently.
@@ -46,20 +49,30 @@ impl<'a> SpaceLedger<'a> {
     pub fn new(metadata: &ClusterMetadata, reports: &NodeReports, replicas_by_group: &'a [GroupReplicas<'a>]) -> Self {
         let mut ledger = Self {
             replicas_by_group,
-            nodes: BTreeMap::new(),
+            disks: Vec::new(),
+            disk_indexes: BTreeMap::new(),
             short_node_ids: BTreeSet::new(),
             refused_moves: BTreeSet::new(),
         };
+        let mut shared_indexes = BTreeMap::new();
         for (&node_id, report) in reports {
             let Ok(status) = report else { continue };
             if is_short_of_space(status) {
                 ledger.short_node_ids.insert(node_id);
             }
             if let Some(space) = status.disk_space {
-                let leaving_bytes = status.replicas.iter().map(get_size).sum();
-                let spare_bytes = space.spare_bytes;
-                let growth_reserve_bytes = spare_bytes.saturating_add(leaving_bytes) / GROWTH_RESERVE_DIVISOR;
-                ledger.nodes.insert(node_id, NodeSpace { spare_bytes, leaving_bytes, growth_reserve_bytes });
+                // A quota can fill one directory of a file system. Its groups then move to the others.
+                let key = (space.file_system_id, space.full, (space.file_system_id == 0).then_some(node_id));
+                let index = *shared_indexes.entry(key).or_insert_with(|| {
+                    ledger.disks.push(DiskUsage { spare_bytes: i64::MAX, leaving_bytes: 0, growth_reserve_bytes: 0 });
+                    ledger.disks.len() - 1
+                });
+                ledger.disk_indexes.insert(node_id, index);
+                let disk = &mut ledger.disks[index];
+                disk.spare_bytes = disk.spare_bytes.min(space.spare_bytes);
+                disk.leaving_bytes += status.replicas.iter().map(get_size).sum::<i64>();
+                disk.growth_reserve_bytes =
+                    disk.spare_bytes.saturating_add(disk.leaving_bytes) / GROWTH_RESERVE_DIVISOR;
             }
         }
         for (group, placement) in metadata.list_placements() {
@@ -82,10 +95,14 @@ impl<'a> SpaceLedger<'a> {
     fn charge_group(&mut self, node_id: u32, group: usize, sign: i64) {
         let (stored_bytes, missing_bytes) =
             (self.get_stored_bytes(node_id, group), self.get_missing_bytes(node_id, group));
-        if let Some(node) = self.nodes.get_mut(&node_id) {
-            node.spare_bytes = node.spare_bytes.saturating_sub(sign * missing_bytes);
-            node.leaving_bytes -= sign * stored_bytes;
+        if let Some(disk) = self.disk_indexes.get(&node_id).map(|index| &mut self.disks[*index]) {
+            disk.spare_bytes = disk.spare_bytes.saturating_sub(sign * missing_bytes);
+            disk.leaving_bytes -= sign * stored_bytes;
         }
+    }
+
+    fn find_disk(&self, node_id: u32) -> Option<&DiskUsage> {
+        self.disk_indexes.get(&node_id).map(|index| &self.disks[*index])
     }
 
     /// Returns whether the node is full, or has refused the data of a replica.
@@ -95,7 +112,7 @@ impl<'a> SpaceLedger<'a> {
 
     /// Returns whether the node has space for the groups that are placed on it, once it has deleted the others.
     pub fn is_sufficient(&self, node_id: u32) -> bool {
-        self.nodes.get(&node_id).is_none_or(|node| node.spare_bytes.saturating_add(node.leaving_bytes) >= 0)
+        self.find_disk(node_id).is_none_or(|disk| disk.spare_bytes.saturating_add(disk.leaving_bytes) >= 0)
     }
 
     /// Returns whether `group` can be added to `node_id` now.
@@ -104,13 +121,13 @@ impl<'a> SpaceLedger<'a> {
         let needed_bytes = missing_bytes + missing_bytes / HEADROOM_DIVISOR;
         !self.is_short(node_id)
             && !self.refused_moves.contains(&(node_id, group as u32))
-            && self.nodes.get(&node_id).is_none_or(|node| node.spare_bytes >= needed_bytes)
+            && self.find_disk(node_id).is_none_or(|disk| disk.spare_bytes >= needed_bytes)
     }
 
     /// Returns whether `node_id` has space for its groups to grow after it has received `group`.
     pub fn keeps_growth_reserve(&self, node_id: u32, group: usize) -> bool {
-        self.nodes.get(&node_id).is_none_or(|node| {
-            node.spare_bytes.saturating_sub(self.get_missing_bytes(node_id, group)) >= node.growth_reserve_bytes
+        self.find_disk(node_id).is_none_or(|disk| {
+            disk.spare_bytes.saturating_sub(self.get_missing_bytes(node_id, group)) >= disk.growth_reserve_bytes
         })
     }
 

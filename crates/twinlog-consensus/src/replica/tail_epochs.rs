@@ -223,11 +223,25 @@ impl Replica {
     /// Makes a solo leader fence a new epoch with `context.holder`, or without a holder if that is `None` (T6).
     /// Does nothing if the current epoch has that holder, unless it has rejected the tail. Ignored by other roles.
     pub fn replace_holder(&mut self, context: &mut Context) {
+        let is_rejected = self.get_tail_writer().is_some_and(|tail| tail.is_rejected);
+        if is_rejected || self.get_holder() != context.holder {
+            self.start_next_fence(context);
+        }
+    }
+
+    /// Makes a leader whose fence has succeeded fence a new epoch. The entries that its peer has by then count as two copies
+    /// (R7). Ignored in other states.
+    pub fn renew_fence(&mut self, context: &mut Context) {
+        if self.get_commit_mode() == Some(CommitMode::Solo) {
+            self.start_next_fence(context);
+        }
+    }
+
+    fn start_next_fence(&mut self, context: &mut Context) {
         let Some(leadership) = &self.leadership else { return };
         let is_solo = matches!(leadership.mode, CommitMode::Fencing | CommitMode::Solo);
         let is_changing_pair = leadership.move_phase.is_some() || leadership.promotes_learner_after_fence;
-        let is_rejected = self.get_tail_writer().is_some_and(|tail| tail.is_rejected);
-        if is_solo && !is_changing_pair && (is_rejected || self.get_holder() != context.holder) {
+        if is_solo && !is_changing_pair {
             self.process_input(context, |replica, context| replica.start_subterm(context, CommitMode::Fencing));
         }
     }

@@ -2,6 +2,7 @@
 
 mod directory;
 mod faults;
+mod file_system_id;
 mod paths;
 mod stalls;
 mod watched_file_system;
@@ -9,6 +10,7 @@ mod watched_file_system;
 pub(crate) use self::{
     directory::{check_directory_owner, watch_data_directory},
     faults::follow_disk_faults,
+    file_system_id::{BOOT_ID_PATH, compute_file_system_id},
     paths::{resolve_marker_path, resolve_path},
     stalls::report_disk_stalls,
     watched_file_system::{DiskActivity, WatchedFileSystem},

@@ -5,7 +5,7 @@ use std::{fs, io, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
 
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+use crate::disk::BOOT_ID_PATH;
 
 /// A file beside the restart marker. It holds the confirmed Unix time of the boot in ms, and the kernel's boot ID.
 #[derive(Clone)]

@@ -29,6 +29,7 @@ pub(crate) enum WriteClass {
     },
     /// Credits, which their source keeps in its manifest until they are applied.
     Delivery,
+    HoldExpiry,
     Seal,
     /// The next offset of a plain cursor.
     CursorAdvance,
@@ -43,8 +44,8 @@ impl Group {
             WriteClass::Append { min_copies } => min_copies,
             WriteClass::Release => return Ok(()),
             WriteClass::Seal if self.take_space_for_seal(context) => return Ok(()),
-            WriteClass::CursorAdvance if self.can_borrow_space(context) => return Ok(()),
-            WriteClass::Delivery | WriteClass::Seal => 1,
+            WriteClass::HoldExpiry | WriteClass::CursorAdvance if self.can_borrow_space(context) => return Ok(()),
+            WriteClass::Delivery | WriteClass::HoldExpiry | WriteClass::Seal => 1,
             WriteClass::CursorAdvance => 2,
         };
         let capacity = self.get_capacity(context, min_copies);

@@ -70,6 +70,7 @@ impl Shard {
                 archived_bytes: context.storage.get_quarantined_bytes()
                     + context.storage.count_tail_file_bytes(&archived_tails),
                 orphaned_bytes: context.storage.get_orphaned_bytes(),
+                ..Default::default()
             }),
             archive_hashes: archive_hashes.into_iter().map(|(group_id, hash)| (group_id.0, hash)).collect(),
             counters: collect_metrics(MetricKind::Counter, &mut context.counters.list_values().chain(witness_counters)),

@@ -144,7 +144,8 @@ impl Witness {
     pub async fn compact_history_periodically(self) {
         loop {
             sleep(COMPACTION_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-            if self.has_written_within(MIN_HISTORY_AGE)
+            // A store that is above its quota rejects every write.
+            if (self.has_written_within(MIN_HISTORY_AGE) || self.find_capacity_problem().is_some())
                 && let Ok(Err(error)) =
                     timeout(COMPACTION_CHECK_INTERVAL, self.get_store().compact_history(MIN_HISTORY_AGE)).await
             {

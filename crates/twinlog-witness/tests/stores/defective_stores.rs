@@ -24,6 +24,8 @@ enum Defect {
     ReturnsCachedValue,
     /// A create of a chunk finds other bytes, as after a corrupt request whose reply was lost.
     CorruptsChunks,
+    /// Reports a capacity problem, as etcd does above its quota.
+    IsAboveQuota,
     IgnoresVersions,
     OverwritesOnCreate,
     /// Checks the condition and writes in two steps.
@@ -111,6 +113,10 @@ impl Store for DefectiveStore {
         Ok(())
     }
 
+    fn find_capacity_problem(&self) -> Option<String> {
+        (self.defect == Defect::IsAboveQuota).then(|| "the store is above its quota".into())
+    }
+
     async fn refuses_cas_on_absent_key(&self) -> bool {
         self.defect != Defect::CreatesAbsentKeys { is_detected: true }
     }
@@ -192,6 +198,15 @@ async fn edit_with_a_corrupt_chunk_leaves_the_metadata_unchanged() {
     let error = witness.replace_metadata(&stored, metadata).await.unwrap_err();
     assert!(error.to_string().contains("the metadata is unchanged"), "{error}");
     assert_eq!(witness.get_metadata().await, Ok(Some(stored)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_compacted_while_the_quota_rejects_writes() {
+    let witness = create_witness(&MemoryStore::default(), Defect::IsAboveQuota);
+    tokio::spawn(witness.clone().compact_history_periodically());
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    let outcomes = witness.get_store().execute(vec![(Key::Named("compacted".into()), Operation::Read)]).await;
+    assert_ne!(outcomes.unwrap(), [Outcome::Absent]);
 }
 
 #[tokio::test(start_paused = true)]

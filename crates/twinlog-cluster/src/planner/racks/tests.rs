@@ -61,6 +61,20 @@ fn colocation_needs_the_loss_of_most_of_the_rack_and_format_version_5() {
 }
 
 #[test]
+fn colocation_leaves_a_quarter_of_a_shared_disk_free() {
+    for (spare_bytes, expected_move_count) in [(400, 1), (800, 4)] {
+        let metadata = create_metadata(2, 8);
+        let mut reports = create_reports(&metadata, &[2, 3]);
+        for node_id in 0..2 {
+            let status = get_node(&mut reports, node_id);
+            status.disk_space = Some(DiskSpace { spare_bytes, file_system_id: 7, ..DiskSpace::default() });
+            status.replicas.iter_mut().for_each(|replica| replica.stored_bytes = 100);
+        }
+        assert_eq!(plan_with_lost_nodes(&metadata, &reports, &[2, 3]).started_moves.len(), expected_move_count);
+    }
+}
+
+#[test]
 fn colocation_leaves_a_quarter_of_each_disk_free() {
     let metadata = create_metadata(2, 8);
     let mut reports = create_reports(&metadata, &[2, 3]);

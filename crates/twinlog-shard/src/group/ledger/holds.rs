@@ -7,6 +7,7 @@ use twinlog_state_machine::{Append, CommandHeader, Evaluation, Rows, Transaction
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::admission::WriteClass;
 
 impl Group {
     /// Handles one batch of due timers. The commit of its entry starts the next.
@@ -22,12 +23,16 @@ impl Group {
             self.log_due_time_mark(context);
         }
         let hold_time_ms = self.get_group_time(context).get_time_before_step_ms();
+        let is_due = (self.ledger.as_ref().zip(self.leader_state.as_ref()))
+            .is_some_and(|(ledger, leader)| ledger.expiry.is_due(leader.state.get_ledger(), hold_time_ms));
+        // A late expiry is safe, because a capture checks the deadline.
+        let can_log = can_log && (!is_due || self.admit_write(context, WriteClass::HoldExpiry).is_ok());
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else { return };
         if !can_log {
             return ledger.expiry_lookup.cancel_lookup();
         }
         if !ledger.expiry_lookup.is_started() {
-            ledger.is_expiry_due = ledger.expiry.is_due(leader.state.get_ledger(), hold_time_ms);
+            ledger.is_expiry_due = is_due;
             if !ledger.is_expiry_due || ledger.timer_index > self.replica.get_commit_index() {
                 return;
             }

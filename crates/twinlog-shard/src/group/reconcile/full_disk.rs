@@ -128,7 +128,20 @@ impl Group {
                 )
             }
         };
-        Err(api::Error::not_applied(code, message))
+        let hint = self.describe_holding_cursor(context).filter(|_| code == ErrorCode::DiskFull);
+        Err(api::Error::not_applied(code, message + &hint.unwrap_or_default()))
+    }
+
+    /// Returns the end of the message of a full disk, if a holding cursor keeps records of the group.
+    fn describe_holding_cursor(&self, context: &ShardContext) -> Option<String> {
+        let state = context.get_log(self.id).get_state();
+        let (name, offset) = state.get_cursors().find_lowest_holding_cursor()?;
+        let record_count = state.get_next_offset().checked_sub(offset).filter(|count| *count > 0)?;
+        Some(format!(
+            "; no trim passes the holding cursor {name}, which keeps {record_count} records of group {}: run its consumer, \
+             or `twinlog cursor delete {name} --holding`",
+            self.id
+        ))
     }
 
     fn get_paired_peer(&self) -> Option<ReplicaId> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::{LogIndex, MonotonicTime, ReplicaId};
 
+use super::partial_catch_up::Step;
 use super::{Phase, Streams};
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -20,6 +21,8 @@ pub(crate) struct Transfer {
     pub retry_at: MonotonicTime,
     /// The pause after the last of the consecutive failures.
     pub retry_delay: Duration,
+    /// Set while entries replace this transfer.
+    pub(super) step: Option<Step>,
 }
 
 impl Transfer {
@@ -143,6 +146,7 @@ impl Group {
                     bytes,
                     retry_at: context.now.monotonic,
                     retry_delay,
+                    step: None,
                 });
                 self.streams.set_phase(follower, Phase::Transferring);
             }

@@ -3,6 +3,7 @@
 use twinlog_consensus::ReplicaId;
 
 use super::Phase;
+use super::partial_catch_up::StepState;
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -44,11 +45,19 @@ impl Group {
             self.mark_ready(context);
             return None;
         }
-        if self.needs_transfer(context, follower, progress.next_index) {
-            self.queue_transfer(context, follower);
-            return None;
+        match self.advance_step(context, follower, progress.next_index) {
+            StepState::Inactive if self.needs_transfer(context, follower, progress.next_index) => {
+                self.queue_transfer(context, follower);
+                return None;
+            }
+            StepState::Inactive => self.streams.end_transfer_series(follower),
+            StepState::Sending => {}
+            StepState::Waiting => {
+                self.streams.set_phase(follower, Phase::Behind);
+                self.mark_ready(context);
+                return None;
+            }
         }
-        self.streams.end_transfer_series(follower);
         let lag_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
         let sent_bytes = self.send_next_entries(context, follower, max_bytes);
         context.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;

@@ -7,6 +7,7 @@ mod bulk;
 mod catch_up;
 pub(crate) mod commit_monitor;
 mod full_follower;
+mod partial_catch_up;
 
 use std::mem;
 
@@ -16,6 +17,7 @@ use twinlog_consensus::{
 };
 use twinlog_storage::{Lookup, ReadId};
 
+use self::partial_catch_up::StepState;
 use super::Group;
 use crate::context::ShardContext;
 use crate::peers::frame::Item;
@@ -189,7 +191,11 @@ impl Group {
         });
         if context.peers.has_full_disk() && self.is_out_of_space(context, follower, progress) {
             self.replicate_without_entries(context, follower, progress);
-            return;
+            return self.renew_fence_for_cursor(context, follower, progress.next_index);
+        }
+        if phase == Phase::Behind && self.advance_step(context, follower, progress.next_index) == StepState::Waiting {
+            self.renew_fence_for_cursor(context, follower, progress.next_index);
+            return self.request_reconcile_at_tick(context);
         }
         let is_paired =
             || self.replica.get_commit_mode() == Some(CommitMode::Paired) && self.replica.get_peer() == Some(follower);

@@ -11,6 +11,9 @@ use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::commands::data::cursor::print_cursor_table;
 use crate::output::{print_json, print_line, print_table};
 
+/// The status points out a holding cursor with this lag, as the alert `TwinlogHoldingCursorStalled` does.
+const STALLED_CURSOR_LAG_MS: u64 = 3_600_000;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The most rows of each table without `--all`.
 const DEFAULT_ROW_LIMIT: usize = 16;
@@ -177,6 +180,14 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
     }
     print_transfers(status, row_limit)?;
     print_cursor_table(&status.cursors, row_limit)?;
+    let has_full_disk = status.nodes.iter().any(|node| node.is_disk_full);
+    let blocking_cursors = status.cursors.iter().filter(|cursor| {
+        cursor.is_holding && cursor.lag_records > 0 && (has_full_disk || cursor.lag_ms >= STALLED_CURSOR_LAG_MS)
+    });
+    let blocking_rows = blocking_cursors
+        .map(|cursor| format!("{0}: run its consumer, or `twinlog cursor delete {0} --holding`", cursor.name));
+    let header = "HOLDING CURSORS that stop retention and trims, even on a full disk";
+    print_table(header, Vec::from_iter(blocking_rows).into_iter(), row_limit)?;
 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     if nodes.len() > row_limit {

@@ -2,8 +2,8 @@
 
 use twinlog_consensus::Replica;
 use twinlog_proto::v1::{
-    AppendRequest, CommitCursorRequest, Credit, DiskSpace, ErrorCode, NewRecord, Payer, RetentionPolicy, SealRequest,
-    call::Request, call_reply::Result as CallResult,
+    AppendRequest, CommitCursorRequest, Credit, DiskSpace, ErrorCode, NewHold, NewRecord, Payer, RetentionPolicy,
+    SealRequest, call::Request, call_reply::Result as CallResult,
 };
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Violation};
 
@@ -143,6 +143,26 @@ fn trim_frees_a_disk_that_another_program_has_filled_beside_a_large_outbox() -> 
 }
 
 #[test]
+fn expiries_of_holds_leave_the_space_for_a_trim() -> TestResult {
+    let mut simulation = start_cluster(create_config(1, &[None; 2]))?;
+    append_bytes(&mut simulation, 0, 1500)?;
+    for number in 0..400 {
+        let request = AppendRequest::new_transfer(Payer::new_external(format!("account-{number:0400}")), []);
+        let hold = NewHold::new(format!("hold-{number:060}"), 1, SECOND * 30);
+        assert_eq!(try_append(&mut simulation, 0, request.with_hold(hold))?, None);
+    }
+    fill_disks(&mut simulation, &[NODE_A, NODE_B], MIN_FREE_BYTES / 8 * 7)?;
+    simulation.run_for(SECOND * 60)?;
+    let expired_count = simulation.sum_metric("expired_holds")?;
+    assert!((1..400).contains(&expired_count), "{expired_count} holds have expired");
+    assert_eq!(simulation.sum_metric("storage_unflushed_bytes")?, 0);
+    simulation.trim_all_groups()?;
+    simulation.run_until("all holds have expired", SECOND * 60, |simulation| {
+        Ok(simulation.sum_metric("expired_holds")? == 400 && simulation.get_cluster_status()?.is_fully_paired())
+    })
+}
+
+#[test]
 fn last_space_of_both_disks_takes_a_bounded_number_of_seals() -> TestResult {
     let mut simulation = start_cluster(create_config(1, &[None; 2]))?;
     append_bytes(&mut simulation, 0, 100)?;
@@ -215,4 +235,52 @@ fn retention_by_size_frees_the_commits_of_a_cursor() -> TestResult {
     let segment_bytes = simulation.list_metric_values("storage_segment_bytes")?;
     assert!(segment_bytes.iter().all(|byte_count| *byte_count < 24 << 10), "{segment_bytes:?}");
     simulation.finish()
+}
+
+/// Commits the holding cursor `archive` at the end of the records that have two copies, and returns that offset.
+fn commit_two_copy_cursor(simulation: &mut Simulation) -> Result<u64, Violation> {
+    let status = simulation.collect_reports()?.remove(&NODE_A).unwrap().unwrap();
+    let (name, offset) = ("archive".into(), status.replicas[0].two_copy_offset);
+    let request = CommitCursorRequest { name, offset, holding: true, generation: 1, ..Default::default() };
+    simulation.execute_request(0, request.into()).map(|_| offset)
+}
+
+/// Returns a group whose peer has returned to a backlog of over twice its space, which a holding cursor keeps.
+fn start_backlog_behind_cursor(node_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(create_config(1, &[None, Some(1200 << 10), None, None][..node_count]))?;
+    simulation.set_retention(RetentionPolicy { max_bytes: 16 << 10, ..RetentionPolicy::default() });
+    commit_two_copy_cursor(&mut simulation)?;
+    let kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    wait_until_solo(&mut simulation, NODE_A)?;
+    append_bytes(&mut simulation, 0, 2000)?;
+    simulation.end_fault(kill);
+    Ok(simulation)
+}
+
+#[test]
+fn follower_catches_up_in_steps_beside_a_holding_cursor_that_needs_two_copies() -> TestResult {
+    for node_count in [2, 4] {
+        let mut simulation = start_backlog_behind_cursor(node_count)?;
+        simulation.run_until("the cursor has passed the backlog", SECOND * 150, |simulation| {
+            simulation.run_for(SECOND / 5)?;
+            Ok(commit_two_copy_cursor(simulation)? > 4000)
+        })?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn stopped_consumer_costs_the_follower_one_step_and_its_cursor_is_named_on_a_full_disk() -> TestResult {
+    let mut simulation = start_backlog_behind_cursor(2)?;
+    simulation.run_for(SECOND * 120)?;
+    let end_offset = simulation.collect_reports()?.remove(&NODE_B).unwrap().unwrap().replicas[0].end_offset;
+    assert!(end_offset < 4000 / 3 && !get_disk_space(&mut simulation, NODE_B)?.full, "{end_offset}");
+    assert_eq!(simulation.get_start_offset(0), 0);
+    fill_disks(&mut simulation, &[NODE_A], MIN_FREE_BYTES / 2)?;
+    let request = AppendRequest { group: Some(0), generation: 1, ..AppendRequest::new([NewRecord::put("", "")]) };
+    let result = simulation.call_node(NODE_A, 0, Request::Append(request))?;
+    let expected_hint = "twinlog cursor delete archive --holding";
+    assert!(matches!(&result, Some(CallResult::Error(error)) if error.message.contains(expected_hint)), "{result:?}");
+    Ok(())
 }

@@ -1,0 +1,112 @@
+//! Catch-up in steps, for a peer whose snapshot fails while a holding cursor waits for the second copy.
+//!
+//! No trim passes that cursor, so the snapshot would never shrink. The peer gets a part of the log as entries instead. A new
+//! fence makes that part count as two copies (R7), the cursor advances, and retention trims the part on both replicas.
+
+use std::time::Duration;
+
+use twinlog_consensus::{CommitMode, LogIndex, MonotonicTime, Replica, ReplicaId};
+use twinlog_state_machine::Cursor;
+
+use crate::context::ShardContext;
+use crate::group::Group;
+
+/// The most bytes that the peer gets ahead of the cursor and of retention. It keeps them if the cursor's consumer has stopped.
+const MAX_STEP_BYTES: u64 = 64 << 20;
+/// Snapshots are offered again if the cursor and the trims have not followed a step within this time.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// One part of the log that is sent as entries.
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    /// The last index that the peer had before.
+    base_index: LogIndex,
+    /// What the peer lacked before the first step since the transfer.
+    first_backlog_bytes: u64,
+    deadline: MonotonicTime,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StepState {
+    /// The follower catches up in the usual way.
+    Inactive,
+    Sending,
+    /// The step is sent, and the cursor or the trims are still before its end.
+    Waiting,
+}
+
+impl Group {
+    /// Starts, continues or ends the step of `follower`, whose next entry has `next_index`.
+    pub(super) fn advance_step(
+        &mut self,
+        context: &ShardContext,
+        follower: ReplicaId,
+        next_index: LogIndex,
+    ) -> StepState {
+        if !self.has_failed_transfer(follower) {
+            return StepState::Inactive;
+        }
+        let (log, now, sent_index) = (context.get_log(self.id), context.now.monotonic, next_index.get_previous());
+        let sent_offset = log.get_end_offset_at(sent_index.min(log.get_applied_index()));
+        let cursor_offset = self.find_waiting_cursor(context).filter(|offset| *offset >= sent_offset);
+        let is_trimmed = cursor_offset.is_some_and(|offset| offset <= log.get_state().get_start_offset());
+        let is_trim_due =
+            |offset| self.find_due_deletion(context).is_some_and(|deletion| deletion.before_offset >= offset);
+        let can_continue = is_trimmed || cursor_offset.is_some_and(is_trim_due);
+        let Some(transfer) = self.streams.find_last_transfer(follower) else { return StepState::Inactive };
+        let backlog_bytes = log.get_bytes_after(sent_index);
+        let has_ended = transfer.step.is_some_and(|step| {
+            now >= step.deadline || (is_trimmed && backlog_bytes < step.first_backlog_bytes / 4 * 3)
+        });
+        if has_ended || next_index < log.get_first_sendable_index() {
+            if transfer.step.is_some() {
+                // The next transfer may fit, and its offer tells the peer of the trims.
+                self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
+            }
+            return StepState::Inactive;
+        }
+        if can_continue && transfer.step.is_none_or(|step| step.base_index < sent_index) {
+            let first_backlog_bytes = transfer.step.map_or(backlog_bytes, |step| step.first_backlog_bytes);
+            transfer.step = Some(Step { base_index: sent_index, first_backlog_bytes, deadline: now + STEP_TIMEOUT });
+        }
+        let Some(step) = transfer.step else { return StepState::Inactive };
+        let sent_bytes = log.get_bytes_after(step.base_index).saturating_sub(backlog_bytes);
+        let max_bytes = MAX_STEP_BYTES.min(step.first_backlog_bytes / 4);
+        if sent_bytes <= max_bytes { StepState::Sending } else { StepState::Waiting }
+    }
+
+    /// Fences again once `follower` has stored all entries before `next_index`, if a holding cursor waits for those.
+    pub(super) fn renew_fence_for_cursor(
+        &mut self,
+        context: &mut ShardContext,
+        follower: ReplicaId,
+        next_index: LogIndex,
+    ) {
+        let replicated_index = self.replica.get_replicated_index();
+        if self.has_failed_transfer(follower)
+            && self.replica.get_two_copy_index() < replicated_index
+            && replicated_index.get_next() >= next_index
+            && self.find_waiting_cursor(context).is_some()
+            // The leader commits nothing until the witness has answered.
+            && context.witness.get_registers().is_store_answering(context.now.monotonic, context.config.fence_timeout)
+        {
+            self.step_replica(context, Replica::renew_fence);
+        }
+    }
+
+    /// Returns whether `follower` is the peer of a solo leader, and its last transfer has failed.
+    fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
+        let mut transfers = self.streams.last_transfers.iter();
+        transfers.any(|transfer| transfer.follower == follower && !transfer.retry_delay.is_zero())
+            && self.replica.get_peer() == Some(follower)
+            && matches!(self.replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo))
+    }
+
+    /// Returns the offset of the lowest holding cursor, if it is at the end of the records that have two copies.
+    fn find_waiting_cursor(&self, context: &ShardContext) -> Option<u64> {
+        let state = context.get_log(self.id).get_state();
+        let (name, offset) = state.get_cursors().find_lowest_holding_cursor()?;
+        let is_waiting = offset == self.get_two_copy_offset(context) && offset < state.get_next_offset();
+        (is_waiting && name != Cursor::REPAIR_NAME).then_some(offset)
+    }
+}
