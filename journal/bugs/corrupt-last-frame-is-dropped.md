@@ -8,5 +8,5 @@
   checksums are bound to it count, which leaves out format version 4.
 - **Cost:** None, and no change of a format. If 0.5.0 opens the directory before the next checkpoint, it refills these replicas from their peers.
 - **Tests:** `corrupt_entry_of_the_last_frame_costs_no_earlier_entry_after_any_restart`, and the reproduction of this name.
-- **What remains:** The bound checksums need the frame's last sequence and length, so a corrupt header still loses the frame
-  (`corrupt_header_of_the_last_frame_costs_no_entry`). Walking the records by their body checksums could recover both values. Not tried.
+- **A corrupt header:** The bound checksums need the frame's last sequence and length. Recovery finds both by walking the records by their body checksums, until the
+  first record's bound checksum fits (`corrupt_header_of_the_last_frame_costs_no_entry`). If a record of that last frame is corrupt too, the frame is still lost.
