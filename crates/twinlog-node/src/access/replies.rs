@@ -171,7 +171,12 @@ fn get_owner_key(record: &Record) -> Option<&[u8]> {
     let Some(system) = &record.system else { return Some(&record.key) };
     match system.row.as_ref()? {
         Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold) => Some(&hold.key),
-        Row::Outbox(outbox) => Some(outbox.credit.as_ref().map_or(&[], |credit| &credit.key)),
+        Row::Outbox(outbox) => Some(get_credited_key(outbox)),
+        Row::DebitCopy(copy) => Some(copy.outbox.as_ref().map_or(&[], get_credited_key)),
         Row::Received(_) | Row::Settled(_) => None,
     }
+}
+
+fn get_credited_key(outbox: &twinlog_proto::v1::OutboxCredit) -> &[u8] {
+    outbox.credit.as_ref().map_or(&[], |credit| &credit.key)
 }

@@ -21,7 +21,7 @@ impl SystemKey {
             Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold) => Some(Self::Hold(hold.id.clone())),
             Row::Received(position) => Some(Self::Received(position.group)),
             Row::Settled(settlement) => Some(Self::Settled(settlement.position?.group)),
-            Row::Outbox(_) => None,
+            Row::Outbox(_) | Row::DebitCopy(_) => None,
         }
     }
 }

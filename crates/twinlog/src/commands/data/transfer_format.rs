@@ -48,7 +48,7 @@ pub fn convert_row_to_json(row: Option<&SystemRow>) -> Value {
             let (position, first_sequence) = (settlement.position.unwrap_or_default(), settlement.first_sequence);
             json!({ "settled": { "group": position.group, "first_sequence": first_sequence, "sequence": position.sequence } })
         }
-        None => json!({}),
+        Some(SystemRow::DebitCopy(_)) | None => json!({}),
     }
 }
 
@@ -102,6 +102,6 @@ pub fn describe_row(row: Option<&SystemRow>) -> String {
             format!("outbox {sequence}: {}", credit.as_ref().map(describe_credit).unwrap_or_default())
         }
         Some(SystemRow::Received(position)) => format!("received {} from group {}", position.sequence, position.group),
-        Some(SystemRow::Settled(_)) | None => "system".into(),
+        Some(SystemRow::Settled(_) | SystemRow::DebitCopy(_)) | None => "system".into(),
     }
 }
