@@ -10,6 +10,7 @@ mod copier;
 mod data_file;
 mod file_presence;
 mod item;
+mod key_count;
 mod key_expiry;
 mod manifest;
 mod manifest_extension;

@@ -12,6 +12,7 @@ use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
 use crate::chain::{Chain, ChainState, PruneMarker};
 use crate::data_file::DataFile;
 use crate::item::{GroupItems, Item, Payload};
+use crate::key_count::KeyCounts;
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest, Series};
 use crate::plan::RestorePlan;
 
@@ -32,6 +33,8 @@ pub struct VerificationSummary {
     pub restorable_times: Vec<RangeInclusive<u64>>,
     /// The groups for which some of those snapshots need `--allow-lost-keys`.
     pub groups_with_lost_keys: Vec<u32>,
+    #[serde(skip)]
+    pub(crate) key_counts: KeyCounts,
 }
 
 /// The files that have failed a check.
@@ -97,7 +100,11 @@ impl Backup {
                 let previous = last_state.replace(file.into());
                 let previous = previous.filter(|state| state.create_next_manifest().file_id == manifest.file_id);
                 let previous = previous.or_else(|| (manifest.file_id.number == 1).then(|| chain.create_empty_state()));
-                (byte_count, spawn_blocking(move || check_file(&chain, previous, &manifest, items)))
+                let check = move || {
+                    let key_counts = KeyCounts::from_items(&items);
+                    check_file(&chain, previous, &manifest, items).map(|record_count| (record_count, key_counts))
+                };
+                (byte_count, spawn_blocking(check))
             });
             async move {
                 let (byte_count, task) = check?;
@@ -110,7 +117,8 @@ impl Backup {
         while let Some(result) = results.next().await {
             let file_id = files[summary.file_count as usize];
             match result {
-                Ok((byte_count, record_count)) => {
+                Ok((byte_count, (record_count, key_counts))) => {
+                    summary.key_counts.merge_counts(key_counts);
                     summary.byte_count += byte_count;
                     summary.record_count += record_count;
                 }

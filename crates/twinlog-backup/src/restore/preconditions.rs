@@ -7,13 +7,18 @@ use anyhow::{Result, anyhow, ensure};
 use twinlog_client::Client;
 use twinlog_cluster::AdminClient;
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::{ClusterMetadata, RetentionPolicy};
+use twinlog_proto::v1::{ClusterMetadata, DiskSpace, RetentionPolicy};
 
+use crate::key_count::KeyCounts;
 use crate::settings::has_access_list;
 use crate::{Catalog, Descriptor, GroupPlan, RestorePlan, format_logical_time, format_time_ranges};
 
-/// Segments and the key index add up to this percentage to the commands of payments.
+/// Segments and the rows of idempotency keys add up to this percentage to the commands of payments.
 const STORAGE_OVERHEAD_PERCENT: u64 = 50;
+/// The row of a key with a balance, and its share of the filters.
+const KEY_INDEX_BYTES: u64 = 48;
+/// With the default settings, the WAL and the reserve file of an empty node grow by up to this size.
+const MAX_WAL_BYTES: u64 = 160 << 20;
 
 pub(super) fn check_identity(metadata: &ClusterMetadata, backup: &Descriptor) -> Result<()> {
     ensure!(
@@ -109,20 +114,35 @@ fn format_argument(duration: Duration) -> String {
     format!("{}{unit}", milliseconds / size)
 }
 
-pub(super) async fn check_disk_space(client: &Client, plan: &RestorePlan) -> Result<()> {
-    let (metadata, mut node_bytes) = (client.get_metadata(), BTreeMap::<u32, u64>::new());
+/// Returns the disk space that a node needs for `groups`, each with the size of its commands.
+fn estimate_node_bytes(groups: &[(u32, u64)], key_counts: &KeyCounts) -> u64 {
+    let command_bytes: u64 = groups.iter().map(|(_, byte_count)| byte_count).sum();
+    let key_count: u64 = groups.iter().map(|(group, _)| key_counts.estimate_key_count(*group)).sum();
+    command_bytes * (100 + STORAGE_OVERHEAD_PERCENT) / 100
+        + key_count.saturating_mul(KEY_INDEX_BYTES)
+        + MAX_WAL_BYTES.min(2 * command_bytes)
+}
+
+pub(super) async fn check_disk_space(client: &Client, plan: &RestorePlan, key_counts: &KeyCounts) -> Result<()> {
+    let (metadata, mut groups_by_node) = (client.get_metadata(), BTreeMap::<u32, Vec<_>>::new());
     for (&group, plan) in plan.partitions.iter().flat_map(|partition| &partition.groups) {
         for node_id in metadata.groups[group as usize].list_node_ids() {
-            *node_bytes.entry(node_id).or_default() += plan.byte_count * (100 + STORAGE_OVERHEAD_PERCENT) / 100;
+            groups_by_node.entry(node_id).or_default().push((group, plan.byte_count));
         }
     }
     let reports = AdminClient::new(client.get_config().network.clone()).collect_reports(&metadata).await;
-    for (node_id, needed_bytes) in node_bytes {
+    let mut bytes_by_file_system = BTreeMap::<_, u64>::new();
+    for (node_id, groups) in groups_by_node {
         let status = reports[&node_id].as_ref().map_err(|cause| anyhow!("node {node_id} does not answer: {cause}"))?;
-        let spare_bytes = status.disk_space.map_or(0, |space| space.spare_bytes.max(0) as u64);
+        let DiskSpace { spare_bytes, file_system_id, .. } = status.disk_space.unwrap_or_default();
+        let needed_bytes =
+            bytes_by_file_system.entry((file_system_id, (file_system_id == 0).then_some(node_id))).or_default();
+        let subject = if *needed_bytes > 0 { "the groups of the nodes on its file system" } else { "its groups" };
+        *needed_bytes += estimate_node_bytes(&groups, key_counts);
+        let spare_bytes = spare_bytes.max(0) as u64;
         ensure!(
-            needed_bytes <= spare_bytes,
-            "node {node_id} has too little disk space: its groups need up to {} MB, and {} MB are free. Use larger \
+            *needed_bytes <= spare_bytes,
+            "node {node_id} has too little disk space: {subject} need up to {} MB, and {} MB are free. Use larger \
              disks or more nodes. If trims in the backup free the difference, pass --skip-disk-check",
             needed_bytes.div_ceil(1_000_000),
             spare_bytes / 1_000_000
@@ -148,6 +168,15 @@ mod tests {
         let mut reset = backed_up.clone();
         reset.access_lists.values_mut().for_each(|list| *list = AccessList { removed: true, ..Default::default() });
         assert_eq!(check_access_lists(&reset, &backed_up).unwrap_err().to_string(), message);
+    }
+
+    #[test]
+    fn estimate_covers_the_key_index_and_the_wal_of_small_records() {
+        // A node that has opened 4,000,000 accounts with 19 bytes each has 268 MB of data files.
+        let (key_count, data_bytes) = (40_000, 2_680_000);
+        let command_bytes = u64::from(key_count) * 19;
+        let estimate = estimate_node_bytes(&[(0, command_bytes)], &crate::key_count::tests::count_keys(0..key_count));
+        assert!((data_bytes + command_bytes..2 * data_bytes).contains(&estimate), "{estimate}");
     }
 
     #[test]

@@ -6,6 +6,7 @@ use twinlog_state_machine::Command;
 
 use super::target::Target;
 use super::{RestoreOptions, RestoreStage, get_base_id, preconditions};
+use crate::key_count::KeyCounts;
 use crate::verification::CheckError;
 use crate::{Backup, Catalog, ChainKind, Item, Payload, RestorePlan, format_logical_time, format_time_ranges};
 
@@ -41,10 +42,19 @@ impl Backup {
     ) -> Result<RestorePlan> {
         loop {
             if checks_disks {
-                preconditions::check_disk_space(&target.client, &plan).await?;
+                preconditions::check_disk_space(&target.client, &plan, &KeyCounts::default()).await?;
             }
             let report_check = |done, total| target.progress.set_stage(RestoreStage::Checking, done, total);
-            let Err(error) = self.verify_plan(&plan, &report_check).await else { return Ok(plan) };
+            let error = match self.verify_plan(&plan, &report_check).await {
+                // Only the files show the number of keys.
+                Ok(summary) if checks_disks => {
+                    return preconditions::check_disk_space(&target.client, &plan, &summary.key_counts)
+                        .await
+                        .map(|()| plan);
+                }
+                Ok(_) => return Ok(plan),
+                Err(error) => error,
+            };
             // An earlier base and the log files after it give the same snapshot.
             let failed_files = error.downcast_ref::<CheckError>().map_or(&[][..], |error| &error.failed_files);
             let base_files = failed_files.iter().filter(|file_id| file_id.kind == ChainKind::Base);
