@@ -1,11 +1,15 @@
 //! Checks the amounts of a request that repeats an append of version 1, which logs only the resulting balances.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use twinlog_proto::v1 as api;
 
 use crate::Record;
 
 const MAX_PAGE_RECORDS: u64 = 1024;
+/// The records before the append are searched in windows, from near to far. Their length doubles within these bounds.
+const WINDOW_RECORDS: RangeInclusive<u64> = 64..=4096;
 /// Bounds the reads before the append, which each correct retry needs too.
 const MAX_PAGE_COUNT: u32 = 64;
 
@@ -14,6 +18,10 @@ pub struct AmountCheck {
     first_offset: u64,
     /// The records from this offset to the append have been visited.
     visited_offset: u64,
+    /// The window from this offset to `visited_offset` is being read, in pages that can end early.
+    window_offset: u64,
+    /// The latest record so far in that window of each key of `expected_balances`.
+    window_records: Vec<Record>,
     page_count: u32,
     /// The offset of the next read, or `None` at the end of the check.
     pub next_offset: Option<u64>,
@@ -30,6 +38,8 @@ impl AmountCheck {
         Self {
             first_offset,
             visited_offset: first_offset,
+            window_offset: first_offset,
+            window_records: Vec::new(),
             page_count: 0,
             next_offset: Some(first_offset),
             logged_records,
@@ -40,14 +50,14 @@ impl AmountCheck {
 
     /// Returns how many records the read at `next_offset` needs. With 1, it needs the rest of that append.
     pub fn get_record_count(&self) -> u64 {
-        self.next_offset.map_or(0, |offset| (self.visited_offset - offset).max(1))
+        self.next_offset.map_or(0, |offset| (self.visited_offset - offset).clamp(1, MAX_PAGE_RECORDS))
     }
 
     /// Takes the `records` from `next_offset` on. The check ends if there are none.
     pub fn add_records(&mut self, request: &api::AppendRequest, records: Vec<Record>, start_offset: u64) {
-        let (first_offset, record_count) = (records.first().map(|record| record.offset), self.get_record_count());
+        let first_offset = records.first().map(|record| record.offset);
         let Some(offset) = self.next_offset.take().filter(|offset| Some(*offset) == first_offset) else { return };
-        let mut page_length = MAX_PAGE_RECORDS;
+        let mut next_offset = offset + records.len() as u64;
         if offset == self.first_offset {
             for (requested, logged) in request.records.iter().zip(&records).rev() {
                 self.visit_record(logged);
@@ -56,20 +66,29 @@ impl AmountCheck {
                 }
             }
             self.logged_records = records;
-        } else if let Some(records) = records.get(..record_count as usize) {
-            records.iter().rev().for_each(|record| self.visit_record(record));
-            (self.visited_offset, page_length) = (offset, record_count);
         } else {
-            // The byte limit has cut off the nearest records.
-            page_length = (records.len() as u64).min(record_count.isqrt());
+            let has_expected_key = |record: &Record| self.expected_balances.iter().any(|(key, _)| *key == record.key);
+            for record in
+                records.into_iter().filter(|record| record.offset < self.visited_offset && has_expected_key(record))
+            {
+                self.window_records.retain(|earlier| earlier.key != record.key);
+                self.window_records.push(record);
+            }
+        }
+        if next_offset >= self.visited_offset {
+            std::mem::take(&mut self.window_records).iter().for_each(|record| self.visit_record(record));
+            let length =
+                (2 * (self.visited_offset - self.window_offset)).clamp(*WINDOW_RECORDS.start(), *WINDOW_RECORDS.end());
+            self.visited_offset = self.window_offset;
+            self.window_offset = self.visited_offset.saturating_sub(length).max(start_offset).min(self.visited_offset);
+            next_offset = self.window_offset;
         }
         self.has_other_amount |=
             self.visited_offset == 0 && self.expected_balances.iter().any(|(_, balance)| *balance != 0);
         self.page_count += 1;
-        let earlier_offset = self.visited_offset.saturating_sub(page_length).max(start_offset);
         let needs_page = !self.has_other_amount && !self.expected_balances.is_empty();
-        self.next_offset = (needs_page && earlier_offset < self.visited_offset && self.page_count <= MAX_PAGE_COUNT)
-            .then_some(earlier_offset);
+        self.next_offset = (needs_page && next_offset < self.visited_offset && self.page_count <= MAX_PAGE_COUNT)
+            .then_some(next_offset);
     }
 
     /// Returns the error for a repeat that the completed check could not compare with the append. Neither a success nor a
@@ -113,7 +132,9 @@ mod tests {
             Record { offset, key, value: "100".into(), is_tombstone: false, attributes: Default::default() }
         };
         while let Some(offset) = check.next_offset {
-            let offsets = (offset..offset + check.get_record_count()).filter(|offset| *offset >= start_offset);
+            // A page ends with an append, and each has 1,000 records.
+            let offsets = (offset..(offset + check.get_record_count()).min(offset / 1000 * 1000 + 1000))
+                .filter(|offset| *offset >= start_offset);
             check.add_records(&request, offsets.map(create_record).collect(), start_offset);
         }
         (check.has_other_amount || check.find_inconclusive_error().is_none()).then_some(check.has_other_amount)

@@ -36,7 +36,8 @@ impl Group {
 
     /// Returns whether the log may still regain entries after a WAL gap, which a forced recovery would prevent.
     pub fn is_restoring(&self, context: &ShardContext) -> bool {
-        context.damage.is_restoring(context.now.monotonic, self.id)
+        (context.damage.is_restoring(context.now.monotonic, self.id)
+            || context.storage.has_pending_restoration_step(self.id))
             && context.storage.has_detached_entries(self.id)
             && self.replica.can_restore_entries()
     }

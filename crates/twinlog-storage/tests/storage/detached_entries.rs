@@ -393,3 +393,25 @@ fn later_corruption_of_detached_entries_costs_only_the_corrupt_ones() {
         assert_log_is_restored(&mut pair, 0, &log);
     }
 }
+
+#[test]
+fn restoration_is_pending_until_each_source_has_answered() {
+    for has_source_entries in [false, true] {
+        let mut pair = NodePair::new_at_version(0, create_config(), ClusterVersion::NEWEST);
+        let mut log = pair.log.clone();
+        push_records(&mut log, 30);
+        if has_source_entries {
+            write_damaged_log(&mut pair, 1, &log, &[]);
+        }
+        write_damaged_log(&mut pair, 0, &log, &[5]);
+        let is_pending = |pair: &NodePair| pair.nodes[0].storage.has_pending_restoration_step(GROUP);
+        for (sources, is_pending_expected) in [(&[NodeId(1)][..], true), (&[], false), (&[NodeId(1)], true)] {
+            assert_eq!(pair.nodes[0].storage.take_restoration_step(GROUP, sources), None);
+            pair.nodes[0].run_for(Duration::from_secs(10));
+            assert_eq!(is_pending(&pair), is_pending_expected);
+        }
+        restore_logs_of(&mut pair, &[0]);
+        assert!(!is_pending(&pair));
+        assert_eq!(pair.nodes[0].storage.has_detached_entries(GROUP), !has_source_entries);
+    }
+}

@@ -58,6 +58,11 @@ impl Storage {
         ranges.iter().map(|range| range.offsets.clone()).filter(|offsets| !offsets.is_empty()).collect()
     }
 
+    /// Returns whether a source of the last [`Self::take_restoration_step`] has yet to answer, or has supplied the next step.
+    pub fn has_pending_restoration_step(&self, group_id: GroupId) -> bool {
+        self.reattachment.has_pending_step(group_id)
+    }
+
     /// Returns whether recovery has found intact entries of the group that corruption in the WAL separates from its log.
     pub fn has_detached_entries(&self, group_id: GroupId) -> bool {
         self.context.replicas.get_detached_entries().contains_key(&group_id)

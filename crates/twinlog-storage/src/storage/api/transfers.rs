@@ -97,8 +97,10 @@ impl Storage {
                 self.gap_server.handle_gap_request(&mut self.context, group_id, peer, request)
             }
             Message::GapEntries { request, checksum } => {
-                self.reattachment.handle_gap_entries(&mut self.context, group_id, request, checksum, &entries)?
+                self.reattachment.handle_gap_entries(&mut self.context, group_id, request, checksum, &entries)?;
+                self.reattachment.record_answer(group_id, peer, request);
             }
+            Message::GapUnavailable(request) => self.reattachment.record_answer(group_id, peer, request),
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinlog_consensus::{Entry, Generation, GroupId, LogPosition, NodeId};
+use twinlog_consensus::{Entry, Generation, GroupId, LogIndex, LogPosition, NodeId};
 use twinlog_state_machine::{get_entry_offsets, visit_index_rows};
 
 use crate::codec::{compute_checksum, decode_entries};
@@ -14,13 +14,18 @@ use crate::disk::detached_entries::{DetachedEntries, Fragment, get_last_generati
 use crate::storage::context::Context;
 use crate::storage::transfer::message::{GapRequest, Message, Offer, send_message};
 use crate::storage::transfer::ranges::collect_chunk;
-use crate::{DecodeError, Event, RestorationStep};
+use crate::{ClusterVersion, DecodeError, Event, RestorationStep};
 
 #[derive(Default)]
 pub(in crate::storage) struct Reattachment {
     /// The latest answer for each group, and the end of the log that it applies to.
     received_steps: BTreeMap<GroupId, (LogPosition, RestorationStep)>,
+    /// For each group, whether each of its latest requests has been answered.
+    requests: BTreeMap<GroupId, BTreeMap<RequestKey, bool>>,
 }
+
+/// The source of a request, the end of the log, and the index of the link.
+type RequestKey = (NodeId, LogPosition, LogIndex);
 
 impl Reattachment {
     pub fn take_restoration_step(
@@ -48,12 +53,31 @@ impl Reattachment {
             if links.len() > 2 {
                 links.drain(1..links.len() - 1);
             }
+            let (earlier_requests, mut requests) =
+                (self.requests.remove(&group_id).unwrap_or_default(), BTreeMap::new());
             for link in links {
+                let keys = sources.iter().map(|peer| (*peer, previous, link.position.index));
+                requests.extend(keys.map(|key| (key, earlier_requests.get(&key) == Some(&true))));
                 let message = Message::RequestGap(GapRequest { generation, previous, link });
                 sources.iter().for_each(|peer| send_message(context, group_id, *peer, &message));
             }
+            if context.get_format_version() >= ClusterVersion::V6 {
+                self.requests.insert(group_id, requests);
+            }
         }
         step
+    }
+
+    pub fn record_answer(&mut self, group_id: GroupId, peer: NodeId, request: GapRequest) {
+        let key = (peer, request.previous, request.link.position.index);
+        if let Some(is_answered) = self.requests.get_mut(&group_id).and_then(|requests| requests.get_mut(&key)) {
+            *is_answered = true;
+        }
+    }
+
+    pub fn has_pending_step(&self, group_id: GroupId) -> bool {
+        self.received_steps.contains_key(&group_id)
+            || self.requests.get(&group_id).is_some_and(|requests| requests.values().any(|is_answered| !is_answered))
     }
 
     pub fn release_detached_entries(
@@ -63,6 +87,7 @@ impl Reattachment {
         leader_generation: Option<Generation>,
     ) {
         self.received_steps.remove(&group_id);
+        self.requests.remove(&group_id);
         let Some(detached) = context.replicas.take_detached_entries(group_id) else { return };
         let losses = context.get_log(group_id).map(|log| &log.stored.layout.losses).filter(|losses| !losses.is_empty());
         if leader_generation != Some(detached.generation) {

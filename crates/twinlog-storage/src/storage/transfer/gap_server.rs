@@ -11,7 +11,7 @@ use crate::disk::detached_entries::get_last_generation;
 use crate::disk::segment::Scan;
 use crate::disk::{Disk, ReadError};
 use crate::storage::context::Context;
-use crate::{Event, JobClass};
+use crate::{ClusterVersion, Event, JobClass};
 
 /// A request beyond this number is ignored, and repeated at the requester's next tick.
 const MAX_RUNNING_READ_COUNT: usize = 64;
@@ -29,11 +29,13 @@ pub(in crate::storage) struct GapServer {
 }
 
 impl GapServer {
-    /// Answers from the segments, the memtable or the detached entries, or not at all.
+    /// Answers from the segments, the memtable or the detached entries.
     pub fn handle_gap_request(&mut self, context: &mut Context, group_id: GroupId, peer: NodeId, request: GapRequest) {
         let GapRequest { generation, previous, link } = request;
-        let can_read = self.running_read_count < MAX_RUNNING_READ_COUNT;
-        let Some(log) = context.get_log(group_id).filter(|_| can_read) else { return };
+        if self.running_read_count >= MAX_RUNNING_READ_COUNT {
+            return;
+        }
+        let Some(log) = context.get_log(group_id) else { return reject_request(context, group_id, peer, request) };
         let (summary, last_index) = (log.get_summary(), link.position.index);
         let detached =
             context.replicas.get_detached_entries().get(&group_id).filter(|own| own.generation == generation);
@@ -100,13 +102,22 @@ impl GapServer {
     ) {
         self.running_read_count -= 1;
         match result {
-            Ok(bytes) if bytes.is_empty() => {}
+            Ok(bytes) if bytes.is_empty() => reject_request(context, group_id, peer, request),
             Ok(bytes) => {
                 let message = Message::GapEntries { request, checksum: compute_checksum(&bytes) };
                 let message = message.encode(context.get_format_version(), group_id, &bytes);
                 context.events.push_back(Event::SendTransferMessage { peer, message });
             }
-            Err(error) => context.requests.report_read_errors(group_id, [error]),
+            Err(error) => {
+                context.requests.report_read_errors(group_id, [error]);
+                reject_request(context, group_id, peer, request);
+            }
         }
+    }
+}
+
+fn reject_request(context: &mut Context, group_id: GroupId, peer: NodeId, request: GapRequest) {
+    if context.get_format_version() >= ClusterVersion::V6 {
+        send_message(context, group_id, peer, &Message::GapUnavailable(request));
     }
 }

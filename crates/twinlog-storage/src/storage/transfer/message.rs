@@ -117,7 +117,7 @@ pub(in crate::storage) enum Message {
     /// Asks for a `LossReport`.
     RequestLossReport(ChunkRequest),
     LossReport(LossReport),
-    /// There is no answer if the receiver has none of the entries.
+    /// Before format version 6, there is no answer if the receiver has none of the entries.
     RequestGap(GapRequest),
     /// The first of the requested entries follow. If none does, the sender has `link`, and `previous`
     /// does not precede it.
@@ -125,6 +125,8 @@ pub(in crate::storage) enum Message {
         request: GapRequest,
         checksum: u32,
     },
+    /// From format version 6: the sender has none of the requested entries, or cannot read them.
+    GapUnavailable(GapRequest),
 }
 
 impl Message {

@@ -214,7 +214,6 @@ async fn scan_that_lacks_a_key_is_refused() {
 }
 
 #[tokio::test]
-#[ignore = "expected failure: an export of 0.3.0 with a gap in its first append equals an intact export of a trimmed log"]
 async fn export_of_release_0_3_that_lacks_a_line_of_its_first_append_is_refused() {
     let shell = Shell::start().await;
     let mut lines = export_transfers(&shell, &shell.cluster.connect_client().await).await;
@@ -222,6 +221,7 @@ async fn export_of_release_0_3_that_lacks_a_line_of_its_first_append_is_refused(
     let text = lines.concat().replace(",\"first_in_append\":true", "").replace(",\"first_in_append\":false", "");
     write_records_file(&shell, &text);
     shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
+    assert_eq!(shell.get_text("read --group 1"), "");
 }
 
 #[tokio::test]

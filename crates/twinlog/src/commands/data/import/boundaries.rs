@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::commands::data::record_format::RecordLine;
@@ -38,6 +38,8 @@ pub struct BoundaryDetector {
     is_log_range: bool,
     /// The keys since the last gap.
     key_hashes: HashSet<u64>,
+    /// The offset before the first gap inside an append that only the closing line of a scan would explain.
+    unexplained_gap_offset: Option<u64>,
 }
 
 impl BoundaryDetector {
@@ -49,6 +51,11 @@ impl BoundaryDetector {
         self.is_after_unmarked_line
     }
 
+    /// Fails if the lines so far are complete only as a scan. Call it if no closing line of a scan follows.
+    pub fn check_gaps(&self) -> anyhow::Result<()> {
+        self.unexplained_gap_offset.map_or(Ok(()), |offset| Err(create_gap_error(offset)))
+    }
+
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
         self.record_count += u64::from(line.system.is_none());
@@ -58,14 +65,15 @@ impl BoundaryDetector {
         if let Some(previous_offset) = std::mem::replace(&mut self.previous_offset, line.offset)
             && line.offset != previous_offset.checked_add(1)
         {
-            ensure!(
-                !(self.is_inside_append && self.is_log_range),
-                "the record after offset {previous_offset} is missing, which is inside an append"
-            );
+            if self.is_inside_append && self.is_log_range {
+                return Err(create_gap_error(previous_offset));
+            }
+            let is_unexplained = self.is_inside_append && self.previous_trim_offset.is_none();
             *self = Self {
                 record_count: self.record_count,
                 previous_offset: line.offset,
                 has_manual_markers: self.has_manual_markers,
+                unexplained_gap_offset: self.unexplained_gap_offset.or(is_unexplained.then_some(previous_offset)),
                 ..Self::default()
             };
         }
@@ -98,4 +106,8 @@ impl BoundaryDetector {
         let starts_append = !std::mem::replace(&mut self.is_inside_append, !ends_append);
         Ok(Boundaries { starts_append, ends_append, continues_unmarked_lines })
     }
+}
+
+fn create_gap_error(previous_offset: u64) -> anyhow::Error {
+    anyhow!("the record after offset {previous_offset} is missing, which is inside an append")
 }

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::io::{Seek, SeekFrom};
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, anyhow, ensure};
+use memchr::memmem::Finder;
 use twinlog_client::NewRecord;
 use twinlog_client::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADER_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -28,6 +30,8 @@ pub struct InputOptions {
     /// Treats each line as an append of its own.
     pub allow_partial_appends: bool,
     pub is_regular_file: bool,
+    /// False for a regular file without the closing line of a scan.
+    pub may_have_scan: bool,
     /// Covers the canonical path of a regular file.
     pub path_hash: Option<u64>,
 }
@@ -65,6 +69,19 @@ impl Batch {
 
 fn is_within_append_limits(record_count: usize, byte_count: usize) -> bool {
     record_count <= MAX_APPEND_RECORDS && byte_count <= MAX_APPEND_BYTES
+}
+
+/// Returns whether the regular file `input` has the closing line of a scan. Keeps the position of the file.
+pub fn has_scan_end(mut input: &File) -> anyhow::Result<bool> {
+    let start_position = input.stream_position()?;
+    let (mut lines, finder, mut is_found) =
+        (LineReader::new(input.try_clone()?), Finder::new(br#""key_count""#), false);
+    while !is_found && lines.peek_line()?.is_some() {
+        let text = lines.consume_line();
+        is_found = finder.find(text).is_some() && matches!(parse_json_line(text), Ok(InputLine::ScanEnd { .. }));
+    }
+    input.seek(SeekFrom::Start(start_position))?;
+    Ok(is_found)
 }
 
 /// Reads an input from its start. Every method blocks.
@@ -148,6 +165,9 @@ impl InputReader {
                     "the input ends inside the append that starts at line {}: {PARTIAL_APPEND_ADVICE}",
                     self.open_append_line_number
                 );
+                let result = self.detector.check_gaps();
+                result
+                    .map_err(|error| anyhow!("the input is no complete scan, and {error}: {PARTIAL_APPEND_ADVICE}"))?;
                 if batch.records.is_empty() {
                     self.open_amounts.check_empty()?;
                 }
@@ -228,7 +248,10 @@ impl InputReader {
         let boundaries = if self.options.allow_partial_appends {
             Boundaries { starts_append: true, ends_append: true, continues_unmarked_lines: false }
         } else {
-            let result = self.detector.classify_line(&line);
+            let mut result = self.detector.classify_line(&line);
+            if !self.options.may_have_scan {
+                result = self.detector.check_gaps().and(result);
+            }
             result.map_err(|error| anyhow!("before line {line_number}, {error}: {PARTIAL_APPEND_ADVICE}"))?
         };
         if boundaries.continues_unmarked_lines {
