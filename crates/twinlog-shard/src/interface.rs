@@ -10,7 +10,7 @@ use twinlog_consensus::{
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{Job, JobResult};
-use twinlog_witness_scheduler::{BatchResult, ProbeId, RegisterBatch};
+use twinlog_witness_scheduler::{BatchResult, ProbeId, RegisterBatch, TakeoverReading, TakeoverRequest};
 
 /// The largest peer frame. A driver closes a connection that announces a larger one.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -85,6 +85,15 @@ pub enum Input {
         call_id: CounterCallId,
         reading: Option<RecordReading>,
     },
+    /// `reading` is `None` if the call has failed.
+    TakeoverCallCompleted {
+        sent_at: MonotonicTime,
+        reading: Option<TakeoverReading>,
+    },
+    /// A client has answered a ping of [`Output::PingClients`].
+    ClientAnswered {
+        has_appended: bool,
+    },
     ProbeAnswered {
         probe_id: ProbeId,
         /// The time that the reply asks for between two probes.
@@ -154,6 +163,13 @@ pub enum Output {
         call_id: CounterCallId,
         request: RecordRequest,
     },
+    /// A call on the key that names the rack which takes over in a cut. The reply repeats `sent_at`.
+    TakeoverCall {
+        sent_at: MonotonicTime,
+        request: TakeoverRequest,
+    },
+    /// The driver pings each client that has just sent a call. One that waits for its reply sends nothing else.
+    PingClients,
     Probe(ProbeId),
     /// The time is confirmed. The driver continues it with a clock that runs until the next reboot, and passes the
     /// result as [`crate::ShardSetup::saved_unix_ms`] to the node's next process.

@@ -7,6 +7,7 @@ mod probes;
 mod queue;
 mod record_schedule;
 mod registers;
+mod takeover;
 
 pub use probe_channel::ProbeSequence;
 pub use probe_queue::{PROBE_WAIT_TIMEOUT, ProbeQueue};
@@ -14,3 +15,4 @@ pub use probes::{ProbeConfig, ProbeId, ProbeRoute, ProbeScheduler};
 pub use queue::Priority;
 pub use record_schedule::RecordSchedule;
 pub use registers::{BatchId, BatchResult, RegisterBatch, RegisterScheduler, SchedulerConfig, SchedulerStatistics};
+pub use takeover::{TakeoverClaim, TakeoverReading, TakeoverRequest};

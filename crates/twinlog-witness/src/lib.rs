@@ -13,6 +13,7 @@ mod error;
 mod relay_client;
 mod store;
 mod store_clock;
+mod takeover_claim;
 mod witness;
 
 pub use backend::s3::{CheckedConnector, ContentDigest, RedactingConnector, has_s3_credentials, install_tls_provider};

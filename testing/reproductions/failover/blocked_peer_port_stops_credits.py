@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: isolated_node_lets_its_peers_go_first_and_takes_the_groups_that_are_left
 """A node whose peer links fail takes over its groups without a holder, so their credits stay pending.
 
 Steps, on 6 nodes with 12 groups and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: one_rack_takes_over_from_busy_nodes
 """Busy nodes without transfers keep their leaders in a rack cut, so a client in the preferred rack loses half of the groups.
 
 Steps, on 4 nodes with 16 groups and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: one_rack_takes_over_after_a_flap
 """A rack link that flaps once before it fails leaves leaders in both racks, so credits stay pending.
 
 Steps, on 6 nodes with 24 groups and default settings, for up to 2 rounds:

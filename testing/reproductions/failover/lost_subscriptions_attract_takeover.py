@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: rack_that_a_waiting_writer_reaches_takes_over
 """If rack-a loses rack-b and all clients, its remaining `Subscribe` streams must not make it take over every group.
 
 Steps, on 4 nodes with 24 groups and default settings, up to 6 times:

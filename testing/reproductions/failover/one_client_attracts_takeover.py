@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: rack_with_the_writers_wins_against_the_preferred_one_with_readers
 """One client that still reaches the preferred rack makes it take over, so all clients of the other rack lose every group.
 
 Steps, on 4 nodes with 16 groups and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: one_rack_takes_over_on_a_slow_witness_whatever_its_clock_shows
 """With a witness that answers after 150 ms, a rack cut leaves leaders in both racks, so credits between them wait for the heal.
 
 Steps, on 4 nodes with 8 groups and default settings, up to 4 times because the split is a race:

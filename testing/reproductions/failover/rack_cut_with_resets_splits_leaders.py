@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: preferred_rack_takes_over_if_the_cut_resets_connections
 """In a rack cut that resets connections, as a firewall or a tunnel does, no rack takes over, so credits stay pending.
 
 Steps, on 6 nodes with 24 groups and default settings, in a network namespace. It needs root. For up to 3 rounds:

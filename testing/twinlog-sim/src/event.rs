@@ -71,6 +71,7 @@ pub(crate) enum Event {
         input: Input,
     },
     Relay(u32, RelayEvent),
+    CheckCut(FaultId),
     CreateOperation,
     /// Sends another attempt, unless the operation has ended or has made more than `attempt_count`.
     RetryOperation {

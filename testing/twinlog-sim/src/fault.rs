@@ -24,6 +24,11 @@ pub enum Fault {
         from: Target,
         to: Target,
     },
+    /// Like `Cut`, but a frame resets its connection, and new connections between nodes are refused.
+    RejectingCut {
+        from: Target,
+        to: Target,
+    },
     OneWayCut {
         from: Target,
         to: Target,
@@ -151,6 +156,7 @@ impl Fault {
     fn get_name(&self) -> &'static str {
         match self {
             Self::Cut { .. } => "fault_cut",
+            Self::RejectingCut { .. } => "fault_rejecting_cut",
             Self::OneWayCut { .. } => "fault_one_way_cut",
             Self::Delay { .. } => "fault_delay",
             Self::ResetConnections { .. } => "fault_reset_connections",
@@ -196,6 +202,7 @@ impl Simulation {
         self.fault_count += 1;
         let fault_id = FaultId(self.fault_count);
         self.faults.insert(fault_id, fault);
+        self.start_cut_check(fault_id, fault);
         match fault {
             Fault::ResetConnections { node_id } => self.reset_connections(node_id),
             Fault::Kill { node_id } => self.exit_process(node_id),
@@ -242,7 +249,7 @@ impl Simulation {
         let Some(fault) = self.faults.remove(&fault_id) else { return };
         tracing::info!(time = ?self.now, ?fault, "a fault ends");
         match fault {
-            Fault::Cut { .. } | Fault::OneWayCut { .. } => self.resume_traffic(),
+            Fault::Cut { .. } | Fault::RejectingCut { .. } | Fault::OneWayCut { .. } => self.resume_traffic(),
             Fault::Pause { node_id } => {
                 if let Some(key) = self.get_process(node_id).map(|process| process.key) {
                     self.request_step(key, Duration::ZERO);

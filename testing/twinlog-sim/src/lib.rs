@@ -14,6 +14,7 @@ mod config;
 mod consumers;
 mod convergence;
 mod copy;
+mod cut_check;
 mod damage;
 mod disk;
 mod event;

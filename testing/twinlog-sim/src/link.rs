@@ -78,11 +78,15 @@ impl Simulation {
         let is_reachable = peer.is_powered
             && !self.is_paused(process.node_id)
             && self.is_connected(Target::Node(process.node_id), Target::Node(peer_id));
+        let refusal = Input::ConnectionRefused { node_id: NodeId(peer_id) };
         match peer.process.as_ref().map(|running| running.key) {
             Some(peer_process) if is_reachable && !self.is_paused(peer_id) => {
                 return self.establish_connection([process, peer_process], kind);
             }
-            None if is_reachable => self.deliver_input(process, Input::ConnectionRefused { node_id: NodeId(peer_id) }),
+            _ if self.is_rejected(Target::Node(process.node_id), Target::Node(peer_id)) => {
+                self.deliver_input(process, refusal)
+            }
+            None if is_reachable => self.deliver_input(process, refusal),
             _ => {}
         }
         self.schedule_dial(process, peer_id, kind, REDIAL_DELAY);
@@ -134,6 +138,12 @@ impl Simulation {
     pub(crate) fn deliver_packets(&mut self, connection_id: ConnectionId, receiver_side: usize) {
         let Some(connection) = self.links.connections.get(&connection_id) else { return };
         let (sender, receiver) = connection.get_route(receiver_side);
+        let sender_side = &connection.sides[1 - receiver_side];
+        if sender_side.is_open && self.is_rejected(sender, receiver) {
+            let process = sender_side.process;
+            self.close_connection(process.node_id, connection_id);
+            return self.deliver_input(process, Input::LinkClosed { link_id: connection_id });
+        }
         if self.is_cut(sender, receiver) {
             return;
         }

@@ -31,16 +31,24 @@ impl Target {
     }
 }
 
+fn is_between([first, second]: [Target; 2], sender: Target, receiver: Target) -> bool {
+    (first.contains(sender) && second.contains(receiver)) || (second.contains(sender) && first.contains(receiver))
+}
+
 impl Simulation {
     /// Returns whether traffic from `sender` to `receiver` is dropped.
     pub(crate) fn is_cut(&self, sender: Target, receiver: Target) -> bool {
         self.faults.values().any(|fault| match *fault {
-            Fault::Cut { from, to } => {
-                (from.contains(sender) && to.contains(receiver)) || (to.contains(sender) && from.contains(receiver))
-            }
+            Fault::Cut { from, to } | Fault::RejectingCut { from, to } => is_between([from, to], sender, receiver),
             Fault::OneWayCut { from, to } => from.contains(sender) && to.contains(receiver),
             _ => false,
         })
+    }
+
+    /// Returns whether traffic from `sender` to `receiver` is answered with a reset.
+    pub(crate) fn is_rejected(&self, sender: Target, receiver: Target) -> bool {
+        let is_rejecting = |fault: &Fault| matches!(*fault, Fault::RejectingCut { from, to } if is_between([from, to], sender, receiver));
+        self.faults.values().any(is_rejecting)
     }
 
     /// Returns whether a request and its reply can travel between two hosts.

@@ -434,6 +434,11 @@ impl Simulation {
             Output::StorageJob(job) => self.start_job(key, job),
             Output::RegisterBatch { batch, call_id } => self.send_store_call(key, StoreCall::Batch(batch, call_id)),
             Output::RecordCall { call_id, request } => self.send_store_call(key, StoreCall::Record(call_id, request)),
+            Output::TakeoverCall { sent_at, request } => {
+                self.send_store_call(key, StoreCall::Takeover(sent_at, request))
+            }
+            // The simulated clients repeat their calls instead.
+            Output::PingClients => {}
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
             Output::SaveTime { unix_ms } => {
                 let error_ms = unix_ms as i64 - convert_to_unix_ms(self.now) as i64;

@@ -51,6 +51,8 @@ pub struct Simulation {
     pub(crate) metadata_versions: BTreeMap<u64, Arc<ClusterMetadata>>,
     pub(crate) faults: BTreeMap<FaultId, Fault>,
     pub(crate) fault_count: u64,
+    /// Set once a fault has started after which any side of a cut may get a group.
+    pub(crate) has_had_other_fault: bool,
     /// For each group, generation and offset of a lost record, a node that has had it since the last fault of a disk.
     pub(crate) restorable_offsets: BTreeMap<(u32, Generation, u64), u32>,
     /// The requests and replies that a cut holds back until it ends, with their sender and receiver.
@@ -106,6 +108,7 @@ impl Simulation {
             metadata_versions: BTreeMap::new(),
             faults: BTreeMap::new(),
             fault_count: 0,
+            has_had_other_fault: false,
             restorable_offsets: BTreeMap::new(),
             stalled_messages: Vec::new(),
             statistics: Statistics::default(),
@@ -234,6 +237,7 @@ impl Simulation {
             }
             Event::DeliverChannelMessage { node_id, message } => self.deliver_channel_message(node_id, message),
             Event::Library(event) => self.handle_library_event(event)?,
+            Event::CheckCut(fault_id) => self.check_cut(fault_id)?,
             Event::EndFault(fault_id) => self.end_fault(fault_id),
             Event::StepBackup => self.step_backup()?,
             Event::StepConsumers => self.step_consumers()?,

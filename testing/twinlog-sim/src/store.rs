@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use rand::{Rng, seq::SliceRandom};
 use twinlog_consensus::{
-    CounterCallId, Generation, NodeId, RecordRequest, Register, RegisterReply, RegisterRequest, RegisterVersion,
-    ReplicationSet, VersionedRegister,
+    CounterCallId, Generation, MonotonicTime, NodeId, RecordRequest, Register, RegisterReply, RegisterRequest,
+    RegisterVersion, ReplicationSet, VersionedRegister,
 };
 use twinlog_shard::Input;
-use twinlog_witness::{BatchResult, ProbeId, ProbeRoute, RegisterBatch};
+use twinlog_witness::{
+    BatchResult, ProbeId, ProbeRoute, RegisterBatch, TakeoverClaim, TakeoverReading, TakeoverRequest,
+};
 
 use crate::{
     Fault, Simulation, Target,
@@ -27,6 +29,7 @@ pub(crate) struct StoreContents {
     pub registers: Vec<Option<VersionedRegister>>,
     pub metadata_version: Option<u64>,
     pub records: RecordTable,
+    takeover: TakeoverReading,
 }
 
 impl StoreContents {
@@ -60,6 +63,7 @@ pub(crate) struct StoreRequest {
 pub(crate) enum StoreCall {
     Batch(RegisterBatch, CounterCallId),
     Record(CounterCallId, RecordRequest),
+    Takeover(MonotonicTime, TakeoverRequest),
     Probe(ProbeId),
 }
 
@@ -72,6 +76,7 @@ impl StoreCall {
                 reading: None,
             },
             Self::Record(call_id, _) => Input::RecordCallCompleted { call_id, reading: None },
+            Self::Takeover(sent_at, _) => Input::TakeoverCallCompleted { sent_at, reading: None },
             Self::Probe(probe_id) => Input::ProbeFailed { probe_id },
         }
     }
@@ -80,6 +85,7 @@ impl StoreCall {
         match self {
             Self::Batch(batch, _) => batch.calls.iter().any(|(_, request)| *request != RegisterRequest::Read),
             Self::Record(_, request) => *request != RecordRequest::Read,
+            Self::Takeover(_, request) => *request != TakeoverRequest::Read,
             Self::Probe(_) => false,
         }
     }
@@ -89,6 +95,7 @@ impl StoreCall {
         match self {
             Self::Batch(batch, _) => batch.calls.len() as u64 + RECORD_OPERATION_COUNT,
             Self::Record(..) => RECORD_OPERATION_COUNT,
+            Self::Takeover(..) => 1,
             Self::Probe(_) => 0,
         }
     }
@@ -101,8 +108,12 @@ impl Store {
     }
 
     fn assign_version(&mut self, register: Register) -> VersionedRegister {
+        VersionedRegister { register, version: self.create_version() }
+    }
+
+    fn create_version(&mut self) -> RegisterVersion {
         self.write_count += 1;
-        VersionedRegister { register, version: RegisterVersion(self.write_count.to_le_bytes().to_vec().into()) }
+        RegisterVersion(self.write_count.to_le_bytes().to_vec().into())
     }
 
     /// Returns whether the register, or a compare-and-swap that can still succeed, names `node_id` alone.
@@ -125,6 +136,11 @@ impl Simulation {
     /// Returns the stored register of `group`.
     pub fn get_register(&self, group: u32) -> Option<&Register> {
         self.store.contents.registers[group as usize].as_ref().map(|stored| &stored.register)
+    }
+
+    /// Returns the stored claim of a rack to take over.
+    pub fn get_takeover_claim(&self) -> Option<&TakeoverClaim> {
+        self.store.contents.takeover.claim.as_ref()
     }
 
     /// Saves a backup of the store, for [`Fault::RestoreStore`].
@@ -246,6 +262,17 @@ impl Simulation {
                 let result = BatchResult { id, replies: calls.into_iter().map(execute_call).collect() };
                 let reading = Some(self.store.contents.records.read_record(call_id.key));
                 Input::RegisterBatchCompleted { result, call_id, reading }
+            }
+            StoreCall::Takeover(sent_at, request) => {
+                self.statistics.add_count("witness_takeover_calls", 1);
+                if let TakeoverRequest::Write { expected_version, claim } = request
+                    && expected_version == self.store.contents.takeover.version
+                {
+                    tracing::debug!(time = ?self.now, ?claim, "the store writes the claim to take over");
+                    let version = Some(self.store.create_version());
+                    self.store.contents.takeover = TakeoverReading { version, claim: Some(claim) };
+                }
+                Input::TakeoverCallCompleted { sent_at, reading: Some(self.store.contents.takeover.clone()) }
             }
             StoreCall::Record(call_id, request) => {
                 self.statistics.add_count("witness_record_calls", 1);

@@ -167,6 +167,13 @@ impl EventLoop {
                     Input::RecordCallCompleted { call_id, reading }
                 });
             }
+            Output::TakeoverCall { sent_at, request } => {
+                let witness = self.io.witness.clone();
+                self.spawn_for_input(async move {
+                    Input::TakeoverCallCompleted { sent_at, reading: witness.execute_takeover_call(request).await }
+                });
+            }
+            Output::PingClients => self.io.channels.client_pings.send_replace(()),
             Output::Probe(probe_id) => {
                 let witness = self.io.witness.clone();
                 self.spawn_for_input(async move {

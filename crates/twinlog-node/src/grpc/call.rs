@@ -65,6 +65,9 @@ pub(super) fn submit_call(
     };
     let (route, reply_filter) =
         admit_request().inspect_err(|error| caller.get_backend().metrics.record_error(kind, error))?;
+    if origin == Origin::Client {
+        caller.record_client_call(arrival_time, matches!(request, Request::Append(_)));
+    }
     if let Some(action) = describe_call(&request).filter(|_| !is_forwarded(caller, origin)) {
         caller.get_connection_info().log_admin_action(&action);
     }

@@ -1,6 +1,12 @@
 //! What a client may do and occupy, by its role and its budget.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use h2::server::SendResponse;
@@ -28,6 +34,8 @@ const UNCHARGED_HEALTH_STREAMS_PER_CONNECTION: usize = 4;
 /// The tasks and buffers that tonic keeps for one stream.
 const HEALTH_STREAM_BYTES: usize = 16 << 10;
 const REFLECTION_STREAM_BYTES: usize = 128 << 10;
+/// A call counts as recent for this long, which exceeds the detection of a rack cut.
+const RECENT_CALL_DURATION: Duration = Duration::from_secs(2);
 
 /// The state that the streams of one connection share.
 pub(super) struct ClientConnection {
@@ -37,6 +45,10 @@ pub(super) struct ClientConnection {
     long_call_permits: Semaphore,
     pause_limits: PauseLimits,
     health_permits: Arc<Semaphore>,
+    opened_at: Instant,
+    /// The times from `opened_at` until which the last append and the last other call are recent.
+    append_expiry_ms: AtomicU64,
+    other_call_expiry_ms: AtomicU64,
 }
 
 /// What a health or reflection stream holds until its last byte is written.
@@ -56,7 +68,22 @@ impl ClientConnection {
             long_call_permits: Semaphore::new(MAX_LONG_CALLS_PER_CONNECTION),
             pause_limits: PauseLimits { permits: Semaphore::new(MAX_PAUSED_STREAMS_PER_CONNECTION), unread_budget },
             health_permits: Semaphore::new(UNCHARGED_HEALTH_STREAMS_PER_CONNECTION).into(),
+            opened_at: Instant::now(),
+            append_expiry_ms: AtomicU64::new(0),
+            other_call_expiry_ms: AtomicU64::new(0),
         }
+    }
+
+    pub fn has_recent_append(&self) -> bool {
+        self.is_recent(&self.append_expiry_ms)
+    }
+
+    pub fn has_recent_call(&self) -> bool {
+        self.has_recent_append() || self.is_recent(&self.other_call_expiry_ms)
+    }
+
+    fn is_recent(&self, expiry_ms: &AtomicU64) -> bool {
+        self.opened_at.elapsed() < Duration::from_millis(expiry_ms.load(Ordering::Relaxed))
     }
 
     pub fn admit_health_stream(&self) -> Result<StreamReservation, Error> {
@@ -122,6 +149,14 @@ impl Caller {
 
     pub fn get_budget(&self) -> &Arc<Budget> {
         &self.budget
+    }
+
+    /// Reports a call that no node has forwarded.
+    pub fn record_client_call(&self, arrival_time: Instant, is_append: bool) {
+        let ClientConnection { opened_at, append_expiry_ms, other_call_expiry_ms, .. } = &*self.connection;
+        let expiry = arrival_time.saturating_duration_since(*opened_at) + RECENT_CALL_DURATION;
+        if is_append { append_expiry_ms } else { other_call_expiry_ms }
+            .store(expiry.as_millis() as u64, Ordering::Relaxed);
     }
 
     pub fn get_pause_limits(&self) -> &PauseLimits {

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use h2::{Ping, PingPong, RecvStream, server::SendResponse};
 use http::Request;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 use twinlog_net::{Connection, HANDSHAKE_TIMEOUT, SERVER_KEEPALIVE_INTERVAL, create_http2_server};
 use twinlog_proto::v1::{Error, ErrorCode};
 
@@ -64,7 +64,8 @@ pub(super) async fn serve_connection(
     else {
         return;
     };
-    let mut silence = pin!(wait_for_silence(connection.ping_pong().expect("nothing else sends pings")));
+    let pings = connection.ping_pong().expect("nothing else sends pings");
+    let mut silence = pin!(wait_for_silence(pings, &backend, client.clone()));
     // A client with a renewed certificate moves to a new connection without a failed call.
     let mut draining =
         pin!(backend.shard.get_draining_token().child_token().run_until_cancelled_owned(invalid_certificate));
@@ -185,12 +186,17 @@ impl ConnectionDriver {
     }
 }
 
-/// Returns once the client has left a ping unanswered.
-async fn wait_for_silence(mut pings: PingPong) {
+/// Returns once the client has left a ping unanswered. In a rack cut, tells the shard whether a recent caller still reaches this node.
+async fn wait_for_silence(mut pings: PingPong, backend: &LogBackend, client: Arc<ClientConnection>) {
+    let mut client_pings = backend.shard.subscribe_to_client_pings();
     loop {
-        sleep(SERVER_KEEPALIVE_INTERVAL).await;
+        let wait_for_request = async { while client_pings.changed().await.is_ok() && !client.has_recent_call() {} };
+        let is_requested = timeout(SERVER_KEEPALIVE_INTERVAL, wait_for_request).await.is_ok();
         if !matches!(timeout(SERVER_KEEPALIVE_INTERVAL, pings.ping(Ping::opaque())).await, Ok(Ok(_))) {
             return;
+        }
+        if is_requested {
+            backend.shard.report_client_answer(client.has_recent_append());
         }
     }
 }

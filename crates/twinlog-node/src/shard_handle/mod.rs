@@ -22,6 +22,7 @@ pub(crate) struct ShardHandle {
     events: EventSender,
     queue: ShardQueue,
     unready_reason: watch::Sender<Option<UnreadyReason>>,
+    client_pings: watch::Sender<()>,
     stopping: CancellationToken,
     draining: CancellationToken,
 }
@@ -31,6 +32,7 @@ pub(crate) struct ShardChannels {
     pub events: EventSender,
     pub replies: ReplySender,
     pub unready_reason: watch::Sender<Option<UnreadyReason>>,
+    pub client_pings: watch::Sender<()>,
     pub draining: CancellationToken,
 }
 
@@ -39,13 +41,19 @@ impl ShardHandle {
         let (events, event_receiver) = EventSender::create_channel();
         let (queue, replies) = ShardQueue::start(events.clone(), spawner);
         let (unready_reason, draining) = (watch::Sender::default(), CancellationToken::new());
+        let client_pings = watch::Sender::default();
         let channels = ShardChannels {
             events: events.clone(),
             replies,
             unready_reason: unready_reason.clone(),
+            client_pings: client_pings.clone(),
             draining: draining.clone(),
         };
-        (Self { events, queue, unready_reason, stopping: CancellationToken::new(), draining }, channels, event_receiver)
+        (
+            Self { events, queue, unready_reason, client_pings, stopping: CancellationToken::new(), draining },
+            channels,
+            event_receiver,
+        )
     }
 
     pub fn get_queue(&self) -> &ShardQueue {
@@ -61,6 +69,15 @@ impl ShardHandle {
     /// Returns a receiver of the shard's reason for serving no call.
     pub fn subscribe_to_unready_reason(&self) -> watch::Receiver<Option<UnreadyReason>> {
         self.unready_reason.subscribe()
+    }
+
+    /// Returns a receiver that changes at each `Output::PingClients`.
+    pub fn subscribe_to_client_pings(&self) -> watch::Receiver<()> {
+        self.client_pings.subscribe()
+    }
+
+    pub fn report_client_answer(&self, has_appended: bool) {
+        self.events.send_event(Event::Input(Input::ClientAnswered { has_appended }));
     }
 
     /// Begins a graceful stop. Without a shard, the node drains at once.

@@ -59,13 +59,14 @@ impl ShardContext {
         self.peers.nodes.values().any(|peer| peer.detector.is_suspected())
     }
 
-    /// Keeps one check in progress while a peer is suspected and calls on registers or on the record are unanswered.
+    /// Keeps one check in progress while a peer is suspected and calls on registers or on the record are unanswered or held.
     fn update_contact_check(&mut self, unanswered_record_call_count: u8) {
         let (now, delay) = (self.now.monotonic, self.config.fence_timeout / 4);
         let previous_check = self.readiness.contact_check.take();
-        if (self.witness.get_registers().is_store_answering(now, delay) && unanswered_record_call_count == 0)
-            || !self.has_suspected_peer()
-        {
+        let is_answering = self.witness.get_registers().is_store_answering(now, delay)
+            && unanswered_record_call_count == 0
+            && !self.peers.rack_cut.are_register_calls_held();
+        if is_answering || !self.has_suspected_peer() {
             return;
         }
         let new_check = ContactCheck {
@@ -89,6 +90,10 @@ impl ShardContext {
         if let Some(check) = self.readiness.contact_check {
             self.witness.request_contact(check.sequence);
         }
+    }
+
+    pub fn is_contact_check_overdue(&self) -> bool {
+        self.readiness.contact_check.is_some_and(|check| check.is_overdue)
     }
 
     pub fn is_store_silent(&self) -> bool {

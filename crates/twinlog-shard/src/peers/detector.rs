@@ -46,6 +46,8 @@ pub(crate) struct FailureDetector {
     /// The start of the current silence that is no sign of a failure, because the peer has announced it. A ping ends it.
     expected_silence: Duration,
     report: LinkReport,
+    /// When the peer last received a frame of this node, by `report`.
+    heard_at: Option<MonotonicTime>,
     has_connected: bool,
     has_process_exited: bool,
     ping_timer: PingTimer,
@@ -71,6 +73,7 @@ impl FailureDetector {
             last_frame_at: grace_end,
             expected_silence: Duration::ZERO,
             report: LinkReport::default(),
+            heard_at: None,
             has_connected: false,
             has_process_exited: false,
             ping_timer: PingTimer::default(),
@@ -100,6 +103,11 @@ impl FailureDetector {
 
     pub fn get_silence(&self, now: MonotonicTime) -> Duration {
         now.duration_since(self.last_frame_at)
+    }
+
+    /// Returns whether the link has worked in both directions after `time`.
+    pub fn has_heard_since(&self, time: MonotonicTime) -> bool {
+        self.heard_at > Some(time)
     }
 
     /// Returns the part of the silence that counts toward the timeouts.
@@ -200,6 +208,7 @@ impl FailureDetector {
         }
         self.ping_timeout = None;
         self.last_frame_at = now;
+        self.heard_at = now.0.checked_sub(report.silence.as_nanos() as u64).map(MonotonicTime);
         // The timeouts allow for two heartbeat intervals between frames.
         self.expected_silence =
             Duration::from_millis(report.extension.next_frame_ms.into()).saturating_sub(config.heartbeat_interval * 2);

@@ -40,6 +40,8 @@ pub(crate) struct Link {
     /// For each unflushed frame, the last storage write after handling it, and `received_bytes` at its end.
     unflushed_frames: VecDeque<(WriteSequence, u64)>,
     pub is_report_due: bool,
+    /// The next frame is a ping, even if the remote process keeps sending.
+    pub is_ping_due: bool,
     unsent_notice: Option<RackNotice>,
     /// When the last frame was output.
     pub sent_at: MonotonicTime,
@@ -63,6 +65,7 @@ impl Link {
             reported_bytes: 0,
             unflushed_frames: VecDeque::new(),
             is_report_due: true,
+            is_ping_due: false,
             unsent_notice: None,
             sent_at: now,
             heartbeat_due_at: now,

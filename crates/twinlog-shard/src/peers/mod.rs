@@ -7,9 +7,8 @@ pub(crate) mod frame;
 pub(crate) mod frame_error;
 mod jitter;
 mod link;
-mod load_meter;
 mod ping;
-mod preparation;
+mod rack_claim;
 mod rack_cut;
 pub(crate) mod report;
 mod short_connections;
@@ -25,9 +24,9 @@ pub(crate) use self::detector::FailureChange;
 use self::detector::{FailureDetector, OwnHealth};
 use self::frame::Item;
 pub(crate) use self::link::Link;
-pub(crate) use self::preparation::TakeoverPreparation;
+pub(crate) use self::rack_claim::{ClaimState, Claimant};
 use self::rack_cut::RackCutMonitor;
-pub(crate) use self::rack_cut::RackNotice;
+pub(crate) use self::rack_cut::{Cut, RackNotice};
 use crate::config::ShardConfig;
 use crate::interface::{ConnectionKind, LinkId};
 use crate::policy::failure::{FailureCause, PeerFailure};
@@ -60,6 +59,11 @@ impl Peer {
 
     pub fn is_linked_across_racks(&self) -> bool {
         self.is_in_other_rack && self.link.is_some()
+    }
+
+    /// Returns whether the peer is suspected, and may be running behind a cut between the racks.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_in_other_rack && self.detector.get_failure().is_some_and(|failure| failure.cause.may_be_cut())
     }
 
     /// Returns the connection, unless the peer is suspected.
@@ -174,9 +178,35 @@ impl PeerTable {
 
     /// Returns the stage that applies to a group with the peer `replica_id`. No cut separates a pair within one rack.
     pub fn get_takeover_stage(&self, replica_id: Option<ReplicaId>) -> TakeoverStage {
-        let is_in_other_rack = |id: ReplicaId| self.nodes.get(&id.node_id).is_some_and(|peer| peer.is_in_other_rack);
-        let is_cut_off = self.rack_cut.is_cut() && replica_id.is_some_and(is_in_other_rack);
-        if is_cut_off { self.rack_cut.get_stage() } else { TakeoverStage::PerGroup }
+        let is_cut_off = |id: ReplicaId| self.nodes.get(&id.node_id).is_some_and(Peer::is_cut_off);
+        let stage = self.rack_cut.get_stage();
+        if stage == TakeoverStage::PerGroup || replica_id.is_some_and(is_cut_off) {
+            stage
+        } else {
+            TakeoverStage::PerGroup
+        }
+    }
+
+    pub fn list_remote_peers(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.nodes.values().filter(|peer| peer.is_in_other_rack)
+    }
+
+    /// Returns the time since the last frame from the other rack.
+    pub fn get_rack_silence(&self, now: MonotonicTime) -> Duration {
+        self.list_remote_peers().map(|peer| peer.detector.get_silence(now)).min().unwrap_or_default()
+    }
+
+    /// Pings the connected peers in the other rack, or in this one, at once.
+    pub fn request_answers(&mut self, is_in_other_rack: bool) {
+        self.activate_all_peers();
+        for peer in self.nodes.values_mut().filter(|peer| peer.is_in_other_rack == is_in_other_rack) {
+            let Some(link) = &mut peer.link else { continue };
+            link.is_ping_due = true;
+            // A holder that is slow during the failover must not be suspected for this ping.
+            if is_in_other_rack {
+                peer.detector.request_ping();
+            }
+        }
     }
 
     pub fn is_suspected(&self, replica_id: ReplicaId) -> bool {
@@ -213,6 +243,13 @@ impl PeerTable {
 
     pub fn is_flapping(&self, now: MonotonicTime, config: &ShardConfig, replica_id: ReplicaId) -> bool {
         self.nodes.get(&replica_id.node_id).is_some_and(|peer| peer.detector.is_flapping(now, config))
+    }
+
+    /// Returns whether the link to `replica_id` flaps, and the other rack has won one of its latest cuts.
+    pub fn has_lost_flapping_cut(&self, now: MonotonicTime, config: &ShardConfig, replica_id: ReplicaId) -> bool {
+        self.rack_cut.lost_at.is_some_and(|time| now < time + config.max_rejoin_delay)
+            && self.nodes.get(&replica_id.node_id).is_some_and(|peer| peer.is_in_other_rack)
+            && self.is_flapping(now, config, replica_id)
     }
 
     /// Returns whether the disk of this node or of any peer is full.

@@ -6,43 +6,60 @@
 use twinlog_consensus::MonotonicTime;
 use twinlog_witness_scheduler::ProbeSequence;
 
-use super::TakeoverPreparation;
-use super::load_meter::LoadMeter;
+use super::rack_claim::{ClaimState, RackClaim};
 use crate::config::ShardConfig;
-use crate::policy::rack::{
-    NodeLoad, TakeoverInput, TakeoverRole, TakeoverStage, choose_takeover_stage, get_preparation_delay,
-};
+use crate::policy::rack::{ClientContact, CutProperties, TakeoverStage, get_claim_delay};
 use crate::policy::timeouts::get_rack_timeout;
 
 /// Says that the other rack is silent. The recipient pings its own peers there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RackNotice {
-    /// The first sender has detected a cut, and takes over for a client.
+    /// The first sender has detected a cut, and its rack has won the claim.
     pub is_takeover: bool,
     /// The links that the notice may still cross, including the current one.
     pub hop_limit: u32,
 }
 
-struct Takeover {
-    role: TakeoverRole,
-    detected_at: MonotonicTime,
-    stage: TakeoverStage,
-    stage_started_at: MonotonicTime,
+/// One cut, from its detection until its links have returned.
+pub(crate) struct Cut {
+    properties: CutProperties,
+    pub detected_at: MonotonicTime,
+    /// Calls from this time on have arrived during the cut.
+    started_by: MonotonicTime,
+    /// Set once a node of this rack has answered during the cut, or if there is none.
+    pub reaches_own_rack: bool,
+    /// When the first link returned. The decision still applies to the others, which TCP delays.
+    pub healed_at: Option<MonotonicTime>,
+    pub claim: RackClaim,
+}
+
+impl Cut {
+    pub fn new(now: MonotonicTime, started_by: MonotonicTime, properties: CutProperties) -> Self {
+        Self {
+            properties,
+            detected_at: now,
+            started_by,
+            reaches_own_rack: false,
+            healed_at: None,
+            claim: RackClaim::new(now),
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct RackCutMonitor {
     /// Taken when the pings of all peers in the other rack became overdue.
     pub probe_sequence: Option<ProbeSequence>,
-    takeover: Option<Takeover>,
-    /// The latest preparation, and when it expires.
-    preparation: Option<(TakeoverPreparation, MonotonicTime)>,
-    /// Set if the next check of the pings confirms a cut.
-    is_cut_imminent: bool,
-    next_imminent_cut_at: MonotonicTime,
-    preparation_due_at: Option<MonotonicTime>,
-    load: LoadMeter,
-    last_call_at: Option<MonotonicTime>,
+    /// Set from the failure of a peer in the other rack until another one there answers, or the cut is detected.
+    pub unconfirmed_since: Option<MonotonicTime>,
+    pub cut: Option<Cut>,
+    /// Set if several peers in the other rack are suspected, and none is healthy. One peer is no evidence about its rack.
+    pub is_other_rack_lost: bool,
+    /// When a reading last showed a recent claim of the other rack, unless this rack has won since.
+    pub lost_at: Option<MonotonicTime>,
+    stage: TakeoverStage,
+    last_writer_contact: Option<MonotonicTime>,
+    last_reader_contact: Option<MonotonicTime>,
     /// When the last notice was accepted, indexed by `RackNotice::is_takeover`.
     notice_times: [Option<MonotonicTime>; 2],
     unsent_notice: Option<RackNotice>,
@@ -50,60 +67,25 @@ pub(crate) struct RackCutMonitor {
 
 impl RackCutMonitor {
     pub fn get_stage(&self) -> TakeoverStage {
-        self.takeover.as_ref().map_or(TakeoverStage::PerGroup, |takeover| takeover.stage)
-    }
-
-    /// Returns whether the second rack awaits the result of its fences. Its votes need no flush, so they would overtake the
-    /// fences of a first rack with slow disks.
-    pub fn are_campaigns_deferred(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
-        self.takeover.as_ref().is_some_and(|takeover| {
-            (takeover.role, takeover.stage) == (TakeoverRole::Second, TakeoverStage::Fencing)
-                && now < takeover.stage_started_at + get_rack_timeout(config)
-        })
+        self.stage
     }
 
     pub fn is_cut(&self) -> bool {
-        self.takeover.is_some()
+        self.cut.as_ref().is_some_and(|cut| cut.healed_at.is_none()) || self.is_other_rack_lost
     }
 
-    pub fn record_client_call(&mut self, now: MonotonicTime) {
-        self.last_call_at = Some(now);
-        self.load.record_call(now);
+    /// Returns whether the node must send no register call, because the other rack may take over.
+    pub fn are_register_calls_held(&self) -> bool {
+        let is_held = |cut: &Cut| matches!(cut.claim.get_state(), ClaimState::Undecided | ClaimState::Lost);
+        self.cut.as_ref().is_some_and(|cut| cut.healed_at.is_none() && is_held(cut))
     }
 
-    pub fn record_forwarding_client(&mut self, now: MonotonicTime) {
-        self.load.record_forwarding_client(now);
-    }
-
-    pub fn get_load(&self, now: MonotonicTime) -> NodeLoad {
-        self.load.get_load(now)
-    }
-
-    /// Counts once per rack timeout, because the choice of a role visits all groups.
-    pub fn record_imminent_cut(&mut self, now: MonotonicTime, config: &ShardConfig) {
-        if now >= self.next_imminent_cut_at {
-            (self.is_cut_imminent, self.next_imminent_cut_at) = (true, now + get_rack_timeout(config));
+    pub fn record_client_contact(&mut self, now: MonotonicTime, contact: ClientContact) {
+        match contact {
+            ClientContact::Writer => self.last_writer_contact = Some(now),
+            ClientContact::Reader => self.last_reader_contact = Some(now),
+            ClientContact::None => {}
         }
-    }
-
-    pub fn take_imminent_cut(&mut self) -> bool {
-        std::mem::take(&mut self.is_cut_imminent)
-    }
-
-    /// Returns whether a preparation must start: on request, or at its time in a cut. None starts until the previous one
-    /// has expired, which limits the reads of false alarms.
-    pub fn poll_preparation_start(&mut self, now: MonotonicTime, is_requested: bool) -> bool {
-        self.preparation.take_if(|(_, expiry_time)| now >= *expiry_time);
-        let is_due = self.preparation_due_at.take_if(|due_at| now >= *due_at).is_some();
-        (is_requested || is_due) && self.preparation.is_none()
-    }
-
-    pub fn start_preparation(&mut self, now: MonotonicTime, config: &ShardConfig, preparation: TakeoverPreparation) {
-        self.preparation = Some((preparation, now + config.campaign_timeout));
-    }
-
-    pub fn get_preparation(&mut self) -> Option<&mut TakeoverPreparation> {
-        self.preparation.as_mut().map(|(preparation, _)| preparation)
     }
 
     /// Queues `notice` for the own rack. Returns false, and drops it, if one of its kind has just been accepted.
@@ -126,47 +108,33 @@ impl RackCutMonitor {
         self.notice_times[usize::from(true)].is_some_and(|notice_time| notice_time + config.fence_timeout >= time)
     }
 
-    pub fn start_cut(&mut self, now: MonotonicTime, config: &ShardConfig, role: TakeoverRole) {
-        self.preparation_due_at = get_preparation_delay(config, role).map(|delay| now + delay);
-        self.takeover = Some(Takeover { role, detected_at: now, stage: TakeoverStage::Waiting, stage_started_at: now });
+    /// Returns when the next call on the key `takeover` is due.
+    pub fn get_call_time(&self, config: &ShardConfig) -> Option<MonotonicTime> {
+        let cut = self.cut.as_ref()?;
+        let contacts =
+            [(self.last_writer_contact, ClientContact::Writer), (self.last_reader_contact, ClientContact::Reader)];
+        let contact = contacts.into_iter().find(|(time, _)| *time >= Some(cut.started_by));
+        let contact = contact.map_or(ClientContact::None, |(_, contact)| contact);
+        cut.claim
+            .get_call_time(cut.detected_at + get_claim_delay(config, cut.properties, contact, cut.reaches_own_rack))
     }
 
-    pub fn end_cut(&mut self) {
-        (self.takeover, self.preparation_due_at) = (None, None);
-    }
-
-    /// Enters the stage that is due. Returns true if a call to this node has started the takeover.
-    pub fn advance_stage(
-        &mut self,
-        now: MonotonicTime,
-        config: &ShardConfig,
-        has_unfinished_fence: impl FnOnce() -> bool,
-    ) -> bool {
-        let Some(Takeover { role, detected_at, stage, stage_started_at }) = self.takeover else { return false };
-        // The cut began at least a rack timeout before its detection.
-        let has_call = self.last_call_at.is_some_and(|time| time + get_rack_timeout(config) / 2 >= detected_at);
-        let has_notice = self.has_takeover_notice(detected_at, config);
-        let input = TakeoverInput {
-            stage,
-            stage_duration: now.duration_since(stage_started_at),
-            cut_duration: now.duration_since(detected_at),
-            role,
-            has_client_contact: has_call || has_notice,
-            is_prepared: self.preparation.as_ref().is_some_and(|(preparation, _)| preparation.has_succeeded()),
+    /// Enters the stage that is due, and returns whether it is another.
+    pub fn update_stage(&mut self, now: MonotonicTime, config: &ShardConfig, is_store_late: bool) -> bool {
+        let stage = match &self.cut {
+            _ if self.unconfirmed_since.is_some() => TakeoverStage::Waiting,
+            None => TakeoverStage::PerGroup,
+            Some(cut) => match cut.claim.get_state() {
+                // Otherwise leaders must stop logging calls that they cannot commit. Their fences wait for the decision.
+                ClaimState::Undecided if !is_store_late && now < cut.detected_at + config.campaign_timeout * 2 => {
+                    TakeoverStage::Waiting
+                }
+                ClaimState::Undecided | ClaimState::Unused => TakeoverStage::PerGroup,
+                ClaimState::Lost => TakeoverStage::Yielding,
+                _ if cut.claim.has_other_rack_acted(now, config) => TakeoverStage::Completing,
+                ClaimState::Won | ClaimState::Expired => TakeoverStage::TakingOver,
+            },
         };
-        let next_stage = choose_takeover_stage(config, input, has_unfinished_fence);
-        if next_stage == stage {
-            return false;
-        }
-        self.takeover = Some(Takeover { role, detected_at, stage: next_stage, stage_started_at: now });
-        stage < TakeoverStage::Fencing && next_stage >= TakeoverStage::Fencing && has_call && !has_notice
-    }
-
-    /// Returns when [`Self::advance_stage`] must be called before the next tick.
-    pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
-        let is_timed =
-            |takeover: &&Takeover| takeover.stage == TakeoverStage::Waiting || self.preparation_due_at.is_some();
-        let takeover = self.takeover.as_ref().filter(is_timed)?;
-        (1..).map(|count| takeover.detected_at + get_rack_timeout(config) / 2 * count).find(|time| *time > now)
+        std::mem::replace(&mut self.stage, stage) != stage
     }
 }

@@ -75,6 +75,9 @@ pub(crate) struct ReportExtension {
     pub notice_hop_limit: u32,
     #[prost(bool, tag = "41")]
     pub is_takeover_notice: bool,
+    /// The sender leads a group alone. Release 0.5 omits this.
+    #[prost(bool, tag = "42")]
+    pub has_solo_leader: bool,
     /// The sender's next frame on this link follows within this time. Version 5.
     #[prost(uint32, tag = "15")]
     pub next_frame_ms: u32,

@@ -88,16 +88,11 @@ pub(crate) fn find_fence_cause(config: &ShardConfig, input: FenceInput) -> Optio
     }
 }
 
-/// A peer that has exited cannot take over, and a takeover at each flap would overload the witness.
-fn get_applicable_stage(failure: PeerFailure, stage: TakeoverStage) -> TakeoverStage {
-    if failure.cause.is_silence() && !failure.is_flapping { stage } else { TakeoverStage::PerGroup }
-}
-
 fn is_fence_due(config: &ShardConfig, failure: PeerFailure, calls: WaitingCalls, stage: TakeoverStage) -> bool {
-    match get_applicable_stage(failure, stage) {
-        TakeoverStage::Waiting => return false,
+    match stage {
+        TakeoverStage::Waiting | TakeoverStage::Yielding => return false,
         TakeoverStage::PerGroup => {}
-        TakeoverStage::Fencing | TakeoverStage::Campaigning => return true,
+        TakeoverStage::TakingOver | TakeoverStage::Completing => return true,
     }
     // Other calls can only fail sooner after a fence, and they succeed if a flapping peer returns instead.
     let is_busy = if failure.is_flapping { calls.has_single_copy_call } else { calls.has_any_call };
@@ -119,10 +114,14 @@ pub(crate) struct CampaignInput {
 /// Returns whether the replica must ask the witness for its vote now (R5).
 pub(crate) fn is_witness_campaign_due(config: &ShardConfig, input: CampaignInput) -> bool {
     let CampaignInput { failure, calls, witness, has_only_full_disk, is_corrupt, takeover_stage } = input;
-    match get_applicable_stage(failure, takeover_stage) {
-        TakeoverStage::Waiting => return false,
-        TakeoverStage::Campaigning if !has_only_full_disk && !is_corrupt => return true,
-        _ => {}
+    match takeover_stage {
+        TakeoverStage::Waiting | TakeoverStage::Yielding => return false,
+        TakeoverStage::PerGroup => {}
+        TakeoverStage::TakingOver if has_only_full_disk || is_corrupt => return false,
+        // The silence of one peer is weaker evidence than that of a rack, and a vote cannot be cancelled like a fence.
+        TakeoverStage::TakingOver | TakeoverStage::Completing => {
+            return failure.cause != FailureCause::Silence || failure.is_fence_overdue_since_last_frame(config);
+        }
     }
     let timeouts = failure.get_timeouts(config);
     // A full follower would reject every append, so an idle leader with free space must fence first.
@@ -220,19 +219,21 @@ mod tests {
     }
 
     #[test]
-    fn takeover_stage_overrides_the_calls_only_for_a_silent_peer_that_does_not_flap() {
+    fn takeover_stage_overrides_the_calls() {
         use TakeoverStage::*;
         let exit = PeerFailure::new_certain(FailureCause::ProcessExit);
         let cut = PeerFailure { cause: FailureCause::RackCut, duration: Duration::from_millis(400), ..exit };
+        let silence = PeerFailure { cause: FailureCause::Silence, duration: Duration::from_millis(100), ..exit };
         for case @ (failure, takeover_stage, calls, has_only_full_disk, is_corrupt, expected) in [
             (cut, Waiting, BUSY, false, false, (false, false)),
-            (cut, Fencing, IDLE, false, false, (true, false)),
-            (cut, Fencing, BUSY, false, false, (true, true)),
-            (cut, Campaigning, IDLE, false, false, (true, true)),
-            (cut, Campaigning, IDLE, true, false, (true, false)),
-            (cut, Campaigning, IDLE, false, true, (true, false)),
-            (PeerFailure { is_flapping: true, ..cut }, Campaigning, IDLE, false, false, (false, false)),
-            (exit, Waiting, IDLE, false, false, (true, true)),
+            (exit, Waiting, IDLE, false, false, (false, false)),
+            (cut, Yielding, BUSY, false, false, (false, false)),
+            (cut, TakingOver, IDLE, false, false, (true, true)),
+            (PeerFailure { is_flapping: true, ..cut }, TakingOver, IDLE, false, false, (true, true)),
+            (silence, TakingOver, IDLE, false, false, (true, false)),
+            (cut, TakingOver, BUSY, true, false, (true, false)),
+            (cut, TakingOver, BUSY, false, true, (true, false)),
+            (cut, Completing, IDLE, true, true, (true, true)),
         ] {
             let (config, witness) = (ShardConfig::default(), WitnessLoad::default());
             let peer = Some(FollowerState { failure: Some(failure), ..FollowerState::default() });

@@ -19,9 +19,9 @@ pub(crate) enum FailureCause {
 }
 
 impl FailureCause {
-    /// Returns whether the peer may be running behind a cut.
-    pub fn is_silence(self) -> bool {
-        matches!(self, Self::Silence | Self::RackCut)
+    /// Returns whether the peer may be running behind a cut. A firewall or a proxy can refuse its connections.
+    pub fn may_be_cut(self) -> bool {
+        !matches!(self, Self::StalledFlush | Self::GracefulStop | Self::ReplacedDisk)
     }
 
     pub fn get_description(self) -> &'static str {

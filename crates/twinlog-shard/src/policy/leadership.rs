@@ -42,6 +42,8 @@ pub(crate) struct LeaderRank {
     pub is_running: bool,
     pub has_free_space: bool,
     pub is_intact: bool,
+    /// False on a flapping link whose last cut the other rack has won. The next cut then needs no election.
+    pub may_win_cut: bool,
     pub role: PlacementRole,
 }
 
@@ -51,6 +53,7 @@ pub(crate) enum TransferReason {
     Shutdown,
     FullDisk,
     Corruption,
+    FlappingLink,
     Placement,
 }
 
@@ -87,6 +90,8 @@ pub(crate) fn choose_leader(mut local: LeaderRank, mut peer: LeaderRank, expects
         TransferReason::FullDisk
     } else if local.is_intact != peer.is_intact {
         TransferReason::Corruption
+    } else if local.may_win_cut != peer.may_win_cut {
+        TransferReason::FlappingLink
     } else {
         TransferReason::Placement
     })
@@ -111,6 +116,7 @@ pub(crate) fn is_transfer_due(config: &ShardConfig, reason: TransferReason, succ
             TransferReason::Shutdown => true,
             // Calls reach only the nodes that the placement lists.
             TransferReason::FullDisk | TransferReason::Corruption => rank.role != PlacementRole::Unlisted,
+            TransferReason::FlappingLink => is_second_node,
             TransferReason::Placement => {
                 is_second_node && healthy_duration >= config.leader_return_delay && !has_fragmented_key_index
             }
@@ -124,11 +130,11 @@ mod tests {
     use super::TransferReason::*;
     use super::*;
 
-    /// `faults` has any of the words "stopping", "full" and "corrupt".
+    /// `faults` has any of the words "stopping", "full", "corrupt" and "yielding".
     fn create_rank((role, faults): (PlacementRole, &str)) -> LeaderRank {
-        let [is_running, has_free_space, is_intact] =
-            ["stopping", "full", "corrupt"].map(|fault| !faults.contains(fault));
-        LeaderRank { is_running, has_free_space, is_intact, role }
+        let [is_running, has_free_space, is_intact, may_win_cut] =
+            ["stopping", "full", "corrupt", "yielding"].map(|fault| !faults.contains(fault));
+        LeaderRank { is_running, has_free_space, is_intact, may_win_cut, role }
     }
 
     #[test]
@@ -137,6 +143,8 @@ mod tests {
             ((Primary, ""), (Secondary, ""), false, Local),
             ((Secondary, ""), (Primary, ""), false, Peer(Placement)),
             ((Secondary, "corrupt"), (Primary, "corrupt"), false, Peer(Placement)),
+            ((Primary, "yielding"), (Secondary, ""), false, Peer(FlappingLink)),
+            ((Primary, "yielding"), (Secondary, "corrupt"), false, Local),
             ((Primary, "corrupt"), (Secondary, ""), false, Peer(Corruption)),
             ((Primary, "full"), (Secondary, "corrupt"), false, Peer(FullDisk)),
             ((Primary, "full corrupt"), (Secondary, "full"), false, Peer(Corruption)),
@@ -158,10 +166,11 @@ mod tests {
     #[test]
     fn both_replicas_choose_the_same_leader() {
         let create_ranks = |role| {
-            (0..8).map(move |bits| LeaderRank {
+            (0..16).map(move |bits| LeaderRank {
                 is_running: bits & 1 > 0,
                 has_free_space: bits & 2 > 0,
                 is_intact: bits & 4 > 0,
+                may_win_cut: bits & 8 > 0,
                 role,
             })
         };

@@ -11,14 +11,18 @@ use super::prefetch::PREFETCH_BATCH_SIZE;
 use crate::calls::{Call, Caller};
 use crate::group::Group;
 use crate::interface::ClientId;
+use crate::policy::rack::ClientContact;
 
-/// Returns whether `request` shows that a client reaches this rack now. Nodes repeat other reads by themselves, for
-/// subscriptions and forwarded calls.
-fn is_sent_by_client(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Append(_) | Request::Get(_) | Request::GetLeader(api::GetLeaderRequest { from_node: false, .. })
-    )
+/// Returns which client `request` shows to reach this rack now. Nodes repeat other reads by themselves, for subscriptions and
+/// forwarded calls.
+fn get_client_contact(request: &Request) -> ClientContact {
+    match request {
+        Request::Append(_) | Request::GetLeader(api::GetLeaderRequest { from_node: false, .. }) => {
+            ClientContact::Writer
+        }
+        Request::Get(_) => ClientContact::Reader,
+        _ => ClientContact::None,
+    }
 }
 
 impl Shard {
@@ -50,9 +54,7 @@ impl Shard {
     fn admit_call(&mut self, mut caller: Caller, request: Option<Request>) -> Result<(), api::Error> {
         let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
-        if is_sent_by_client(&request) {
-            context.peers.rack_cut.record_client_call(context.now.monotonic);
-        }
+        context.peers.rack_cut.record_client_contact(context.now.monotonic, get_client_contact(&request));
         if context.get_format_version() < ClusterVersion::V5
             && let Some(feature) = request.find_version_5_feature()
         {

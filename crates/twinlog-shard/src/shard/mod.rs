@@ -26,6 +26,7 @@ pub(crate) mod startup;
 mod status;
 mod status_requests;
 mod tails;
+mod takeover;
 mod transfers;
 mod witness_calls;
 
@@ -46,6 +47,7 @@ use crate::context::ShardContext;
 use crate::group::table::GroupTable;
 use crate::interface::{Input, MAX_FRAME_BYTES, Now, Output};
 use crate::lifecycle::Lifecycle;
+use crate::policy::rack::ClientContact;
 
 /// All replicas of one node.
 ///
@@ -97,6 +99,11 @@ impl Shard {
             Input::RecordCallCompleted { call_id, reading } => {
                 self.step_witness(|witness, io| witness.handle_record_reply(io, call_id, reading))
             }
+            Input::TakeoverCallCompleted { sent_at, reading } => self.context.handle_takeover_reply(sent_at, reading),
+            Input::ClientAnswered { has_appended } => {
+                let contact = if has_appended { ClientContact::Writer } else { ClientContact::Reader };
+                self.context.peers.rack_cut.record_client_contact(now.monotonic, contact)
+            }
             Input::ProbeAnswered { probe_id, spacing } => {
                 self.context.witness.handle_probe_reply(now.monotonic, probe_id, spacing)
             }
@@ -138,7 +145,7 @@ impl Shard {
             context.storage.get_next_deadline(),
             context.channels.get_next_deadline(),
             context.calls.credit_waits.get_next_deadline(),
-            context.witness.get_next_deadline(self.get_awaited_probe()),
+            context.witness.get_next_deadline(self.get_register_hold()),
             Some(self.detection_deadline),
             context.catch_up.backfills.get_next_deadline(),
             self.get_next_catch_up_deadline(),
@@ -215,8 +222,8 @@ impl Shard {
         self.context.storage.poll_jobs(now, &mut jobs);
         self.context.outputs.extend(jobs.into_iter().map(Output::StorageJob));
         self.output_frames(is_tick);
-        let awaited_probe = self.get_awaited_probe();
-        self.step_witness(|witness, io| witness.output_calls(io, awaited_probe));
+        let hold = self.get_register_hold();
+        self.step_witness(|witness, io| witness.output_calls(io, hold));
         self.context.calls.output_replies(&mut self.context.outputs);
         self.feeds.answer_polls(&mut self.context, &self.groups);
         self.schedule_detection();

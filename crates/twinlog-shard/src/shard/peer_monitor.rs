@@ -183,7 +183,13 @@ impl Shard {
                 group.mark_ready(&mut self.context);
             }
         }
-        self.advance_takeover(is_full_check || !changes.is_empty());
+        if is_full_check || !changes.is_empty() {
+            let has_new_failure = changes.iter().any(|(node_id, change)| {
+                *change == FailureChange::Started && self.context.peers.nodes[node_id].is_cut_off()
+            });
+            self.context.update_cut(has_new_failure, self.generation_check.has_solo_leader);
+        }
+        self.advance_takeover();
         for (node_id, change) in changes {
             let detector = &self.context.peers.nodes[&node_id].detector;
             self.context.peers.storm_end_time = now + self.context.config.campaign_timeout;
@@ -284,6 +290,7 @@ impl Shard {
         if format_version >= twinlog_core::ClusterVersion::V5 {
             report.extension.follower_outbox_percent = context.channels.follower_outbox_percent;
             report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
+            report.extension.has_solo_leader = self.generation_check.has_solo_leader;
         }
         report.extension.has_fragmented_key_index = context.storage.has_fragmented_key_index();
         let (now, tick_interval) = (context.now.monotonic, context.config.heartbeat_interval);
@@ -293,7 +300,7 @@ impl Shard {
             if !is_window_withheld {
                 link.record_flush(context.storage.get_durable_sequence());
             }
-            let is_ping = peer.detector.poll_ping(now, &context.config);
+            let is_ping = peer.detector.poll_ping(now, &context.config) | std::mem::take(&mut link.is_ping_due);
             link.is_report_due |= is_ping;
             if link.has_frames() {
                 let mut report = LinkReport { silence: peer.detector.get_silence(context.now.monotonic), ..report };
@@ -340,7 +347,7 @@ impl Shard {
             // An unanswered ping may be part of a rack cut, which involves the other peers.
             peers.is_full_check_due |= peer.detector.is_timing_ping(now, config);
         }
-        let takeover_deadline = peers.rack_cut.get_next_deadline(now, config);
+        let takeover_deadline = peers.rack_cut.get_call_time(config);
         self.detection_deadline = peers
             .deadlines
             .values()

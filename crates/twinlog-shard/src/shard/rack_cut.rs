@@ -1,28 +1,30 @@
-//! Recognizes a cut, and starts the takeover: no peer in the other rack answers, while this node runs and reaches the witness.
+//! Recognizes a cut: no peer in the other rack answers, while this node runs and reaches the witness.
 //!
 //! Independent peers rarely pause together, so this needs a shorter silence than the failure of one peer.
 
-use twinlog_consensus::{CommitMode, NodeId, Replica, ReplicaId};
+use std::time::Duration;
+
+use twinlog_consensus::{MonotonicTime, NodeId};
 use twinlog_core::ClusterVersion;
 
-use super::Shard;
 use crate::context::ShardContext;
-use crate::group::table::GroupTable;
-use crate::peers::{Peer, RackNotice, TakeoverPreparation};
-use crate::policy::rack::{TakeoverRole, choose_takeover_role, is_rack_preferred};
-use crate::policy::timeouts::{get_ping_delay, get_rack_timeout};
+use crate::interface::Output;
+use crate::peers::{Cut, Peer, RackNotice};
+use crate::policy::failure::FailureCause;
+use crate::policy::rack::{CutProperties, is_rack_preferred};
+use crate::policy::timeouts::get_rack_timeout;
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
 pub(super) const MIN_SILENT_PEER_COUNT: usize = 2;
 
 impl ShardContext {
     /// Returns an empty name for a node that the metadata does not list.
-    fn get_rack(&self, node_id: NodeId) -> &str {
+    pub(super) fn get_rack(&self, node_id: NodeId) -> &str {
         self.metadata.find_node(node_id.0).map_or("", |node| &node.rack)
     }
 
     /// Returns the peer, which is created if necessary. The silence of a new one counts after `grace`.
-    pub(super) fn add_peer(&mut self, node_id: NodeId, grace: std::time::Duration) -> &mut Peer {
+    pub(super) fn add_peer(&mut self, node_id: NodeId, grace: Duration) -> &mut Peer {
         let is_in_other_rack = self.get_rack(node_id) != self.get_rack(self.get_node_id());
         let peer = self.peers.get_or_insert(node_id, self.now.monotonic + grace);
         peer.is_in_other_rack = is_in_other_rack;
@@ -59,36 +61,11 @@ impl ShardContext {
         if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
             remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, self.peers.own_health));
         } else if remote_peers.iter().all(|peer| peer.detector.is_answer_late(now, config)) {
-            let next_check_time = now + get_ping_delay(config);
-            let is_last_check = remote_peers
-                .iter()
-                .all(|peer| peer.detector.has_reached_rack_timeout(next_check_time, config, own_health));
             self.notify_own_rack(false);
-            if is_last_check {
-                self.peers.rack_cut.record_imminent_cut(now, &self.config);
-            }
         }
     }
 
-    fn choose_role(&self, groups: &GroupTable) -> TakeoverRole {
-        let own_rack = self.get_rack(self.get_node_id());
-        let remote_peer = self.peers.nodes.iter().find(|(_, peer)| peer.is_in_other_rack);
-        let is_preferred =
-            remote_peer.is_some_and(|(node_id, _)| is_rack_preferred(&self.config, own_rack, self.get_rack(*node_id)));
-        let has_transfers = || groups.list_groups().any(|group| self.get_log(group.id).get_state().has_ledger());
-        choose_takeover_role(is_preferred, self.peers.rack_cut.get_load(self.now.monotonic), has_transfers)
-    }
-
-    /// Returns whether a takeover would make the followers of `leader` campaign.
-    fn is_takeover_target(&self, leader: ReplicaId) -> bool {
-        let is_target =
-            |peer: &Peer| peer.is_in_other_rack && !peer.detector.is_flapping(self.now.monotonic, &self.config);
-        self.config.fail_over_to_one_rack
-            && self.get_format_version() >= ClusterVersion::V5
-            && self.peers.nodes.get(&leader.node_id).is_some_and(is_target)
-    }
-
-    fn notify_own_rack(&mut self, is_takeover: bool) {
+    pub(super) fn notify_own_rack(&mut self, is_takeover: bool) {
         // The links of a rack form a ring, on which no node is further away than this.
         let hop_limit = self.metadata.nodes.len() as u32 / 2;
         self.peers.rack_cut.accept_notice(self.now.monotonic, &self.config, RackNotice { is_takeover, hop_limit });
@@ -103,71 +80,72 @@ impl ShardContext {
         }
     }
 
-    /// Nodes of an older format fence without waiting for the preferred rack, so they get no takeover.
-    fn update_cut(&mut self, groups: &GroupTable) {
-        let remote_peers = self.peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack);
-        if self.get_format_version() < ClusterVersion::V5
-            || remote_peers.clone().any(|(_, peer)| peer.get_healthy_link().is_some())
-            || remote_peers.clone().filter(|(_, peer)| peer.detector.is_suspected()).count() < MIN_SILENT_PEER_COUNT
-        {
-            self.peers.rack_cut.end_cut();
-        } else if !self.peers.rack_cut.is_cut() {
-            let role = self.choose_role(groups);
-            self.peers.rack_cut.start_cut(self.now.monotonic, &self.config, role);
+    /// Starts or ends the cut. `has_new_failure` says that a peer in the other rack has just been cut off.
+    pub(super) fn update_cut(&mut self, has_new_failure: bool, has_solo_leader: bool) {
+        let now = self.now.monotonic;
+        let cut_off_count = self.peers.list_remote_peers().filter(|peer| peer.is_cut_off()).count();
+        // Nodes of an older format have no links within their rack, and a single group cannot be split.
+        let min_count = if self.metadata.groups.len() > 1 { 1 } else { MIN_SILENT_PEER_COUNT };
+        let has_takeover = self.get_format_version() >= ClusterVersion::V5;
+        let has_healthy_peer = self.peers.list_remote_peers().any(|peer| peer.get_healthy_link().is_some());
+        let suspected_count = self.peers.list_remote_peers().filter(|peer| peer.detector.is_suspected()).count();
+        self.peers.rack_cut.is_other_rack_lost =
+            has_takeover && !has_healthy_peer && suspected_count >= MIN_SILENT_PEER_COUNT;
+        let cut = &mut self.peers.rack_cut.cut;
+        if has_healthy_peer {
+            cut.take_if(|cut| {
+                cut_off_count == 0 || now >= *cut.healed_at.get_or_insert(now) + self.config.link_timeout
+            });
+        } else if !has_takeover || cut_off_count < min_count {
+            *cut = None;
+        } else if cut.as_ref().is_none_or(|cut| cut.healed_at.is_some()) {
+            self.peers.rack_cut.cut = Some(self.create_cut(has_solo_leader));
+            self.peers.request_answers(false);
+            self.outputs.push(Output::PingClients);
         }
-    }
-}
-
-impl Shard {
-    fn prepare_takeover(&mut self) {
-        let (now, context) = (self.context.now.monotonic, &mut self.context);
-        let is_early_start =
-            context.peers.rack_cut.take_imminent_cut() && context.choose_role(&self.groups) == TakeoverRole::First;
-        if context.peers.rack_cut.poll_preparation_start(now, is_early_start)
-            && context.witness.get_rollback_guard().get_slow_round_trip().is_zero()
-        {
-            let followers = self.groups.list_groups().filter(|group| !group.replica.is_leader());
-            let targets =
-                followers.filter(|group| group.replica.get_peer().is_some_and(|peer| context.is_takeover_target(peer)));
-            let preparation = TakeoverPreparation::new(now, targets.map(|group| group.id).collect());
-            context.peers.rack_cut.start_preparation(now, &context.config, preparation);
-        }
-        let Some(preparation) = context.peers.rack_cut.get_preparation() else { return };
-        let check_fenced =
-            |group_id| self.groups.get(group_id).map_or(Some(false), |group| group.replica.check_behind_register());
-        for group_id in preparation.start_next_round(now, get_rack_timeout(&context.config), check_fenced) {
-            if let Some(group) = self.groups.get_mut(group_id) {
-                group.step_replica(context, Replica::prepare_campaign);
-            }
+        // The links of a cut fail one after another. A failover for the first would ignore the claim.
+        if !has_healthy_peer || !has_takeover || cut_off_count == 0 {
+            self.peers.rack_cut.unconfirmed_since = None;
+        } else if has_new_failure {
+            self.peers.rack_cut.unconfirmed_since = Some(now);
+            self.peers.request_answers(true);
         }
     }
 
-    /// Enters the stage of the takeover that is due. Without `has_checked_peers`, no suspicion has changed.
-    pub(super) fn advance_takeover(&mut self, has_checked_peers: bool) {
-        let previous_stage = self.context.peers.rack_cut.get_stage();
-        if has_checked_peers {
-            self.context.update_cut(&self.groups);
+    /// Applies the answers to the pings of [`Self::update_cut`].
+    pub(super) fn check_answers(&mut self) {
+        let peers = &mut self.peers;
+        let list_peers = |is_remote| peers.nodes.values().filter(move |peer| peer.is_in_other_rack == is_remote);
+        peers.rack_cut.unconfirmed_since.take_if(|time| {
+            list_peers(true).any(|peer| !peer.detector.is_suspected() && peer.detector.has_heard_since(*time))
+        });
+        if let Some(cut) = peers.rack_cut.cut.as_mut().filter(|cut| !cut.reaches_own_rack) {
+            cut.reaches_own_rack = list_peers(false).all(|peer| peer.detector.get_report().is_stopped)
+                || list_peers(false).any(|peer| peer.detector.has_heard_since(cut.detected_at));
         }
-        self.prepare_takeover();
-        let (now, context) = (self.context.now.monotonic, &mut self.context);
-        // A term without an entry shows a fence that the other rack's vote has rejected.
-        let has_unfinished_fence = || {
-            self.groups.list_groups().map(|group| &group.replica).any(|replica| {
-                replica.get_commit_mode() == Some(CommitMode::Fencing)
-                    || replica.get_epoch().term > replica.get_log().get_last_position().epoch.term
-            })
+    }
+
+    fn create_cut(&self, has_solo_leader: bool) -> Cut {
+        let (now, config) = (self.now.monotonic, &self.config);
+        let remote_peers = self.peers.list_remote_peers();
+        let silence = self.peers.get_rack_silence(now);
+        // A peer that failed before the cut tells nothing about it.
+        let recent_peers =
+            remote_peers.clone().filter(|peer| peer.detector.get_silence(now) <= silence + config.link_timeout);
+        let has_remote_solo_leader =
+            recent_peers.clone().any(|peer| peer.detector.get_report().extension.has_solo_leader);
+        let remote_node_id = self.peers.nodes.iter().find(|(_, peer)| peer.is_in_other_rack).map(|(id, _)| *id);
+        let racks = [Some(self.get_node_id()), remote_node_id].map(|id| id.map_or("", |id| self.get_rack(id)));
+        let has_refusal = recent_peers
+            .clone()
+            .any(|peer| peer.detector.get_failure().is_some_and(|failure| failure.cause == FailureCause::ProcessExit));
+        let properties = CutProperties {
+            is_preferred: is_rack_preferred(config, racks, [has_solo_leader, has_remote_solo_leader]),
+            is_flapping: recent_peers.clone().all(|peer| peer.detector.is_flapping(now, config)),
+            is_process_exit: has_refusal && recent_peers.count() == 1,
         };
-        if context.peers.rack_cut.advance_stage(now, &context.config, has_unfinished_fence) {
-            context.notify_own_rack(true);
-        }
-        if let Some(notice) = context.peers.rack_cut.take_unsent_notice()
-            && context.get_format_version() >= ClusterVersion::V5
-        {
-            context.peers.send_to_own_rack(notice);
-        }
-        let stage = context.peers.rack_cut.get_stage();
-        if stage > previous_stage {
-            self.groups.for_each_group(|group| group.request_reconcile(context));
-        }
+        // A silence is detected at least a rack timeout after its start, and a refusal at once.
+        let min_age = if has_refusal { Duration::ZERO } else { get_rack_timeout(config) / 2 };
+        Cut::new(now, MonotonicTime(now.0.saturating_sub(min_age.as_nanos() as u64)), properties)
     }
 }

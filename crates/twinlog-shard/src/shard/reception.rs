@@ -7,6 +7,7 @@ use twinlog_witness_scheduler::ProbeSequence;
 
 use super::Shard;
 use crate::peers::{Peer, ReceptionCheck};
+use crate::witness::RegisterHold;
 
 impl Shard {
     /// Starts a check if every connected peer with a second copy is late, and ends it at a frame from one.
@@ -34,8 +35,14 @@ impl Shard {
         context.peers.reception_check = current_check.or(is_silent.then_some(new_check));
     }
 
+    /// Returns what the register calls wait for, if anything.
+    pub(crate) fn get_register_hold(&self) -> Option<RegisterHold> {
+        let awaits_claim = self.context.peers.rack_cut.are_register_calls_held();
+        self.get_awaited_probe().map(RegisterHold::Probe).or(awaits_claim.then_some(RegisterHold::TakeoverClaim))
+    }
+
     /// Returns the probe for which register calls wait. A later reading of the node's record replaces it.
-    pub(crate) fn get_awaited_probe(&self) -> Option<ProbeSequence> {
+    fn get_awaited_probe(&self) -> Option<ProbeSequence> {
         let check = self.context.peers.reception_check?;
         let is_answered = check.sequence <= self.context.witness.get_probes().get_proven_sequence()
             || self.get_rollback_guard().has_read_record_since(check.started_at);

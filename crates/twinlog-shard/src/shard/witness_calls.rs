@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{Context, Holder, LogPosition, Replica};
+use twinlog_consensus::{Context, Holder, LogPosition, RegisterReply, Replica};
 
 use super::Shard;
 use crate::replica_handle::ReplicaHandle;
@@ -31,6 +31,9 @@ impl Shard {
     pub(super) fn handle_register_replies(&mut self) {
         self.context.witness.handle_register_timeouts(self.context.now.monotonic);
         while let Some((caller, reply)) = self.context.witness.poll_register_reply() {
+            if let (Some(cut), RegisterReply::Written(_)) = (&mut self.context.peers.rack_cut.cut, &reply) {
+                cut.claim.record_progress(self.context.now.monotonic);
+            }
             match caller {
                 RegisterCaller::Replica(handle, tag) => {
                     if let Some(group) = self.groups.get_by_handle(handle) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinlog_consensus::{DiskCheckResult, GroupId, LogPosition, RegisterCallTag};
 use twinlog_storage::Storage;
+use twinlog_witness_scheduler::ProbeSequence;
 
 use crate::config::ShardConfig;
 use crate::counters::Counters;
@@ -24,6 +25,15 @@ pub(crate) enum RegisterCaller {
     Replica(ReplicaHandle, RegisterCallTag),
     /// The holder, which deletes the tails of this group that the register has outdated.
     Holder(GroupId),
+}
+
+/// What the register calls of a node wait for.
+#[derive(Clone, Copy)]
+pub(crate) enum RegisterHold {
+    /// The answer to this probe, which shows that the node receives.
+    Probe(ProbeSequence),
+    /// The claim of its rack to take over in a cut, or the expiry of the other rack's.
+    TakeoverClaim,
 }
 
 /// A result of the calls on the node's record.

@@ -16,7 +16,7 @@ use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness_scheduler::{BatchResult, Priority, ProbeId, ProbeScheduler, ProbeSequence, RegisterScheduler};
 
 use self::campaign_reads::CampaignReads;
-pub(crate) use self::interface::{RegisterCaller, WitnessEvent, WitnessIo};
+pub(crate) use self::interface::{RegisterCaller, RegisterHold, WitnessEvent, WitnessIo};
 use self::record_waits::RecordWaits;
 pub(crate) use self::rollback::{RollbackDriver, STARTUP_CHECK_TIMEOUT};
 use crate::interface::Output;
@@ -217,28 +217,28 @@ impl WitnessDriver {
         self.rollback.poll_event().or_else(|| self.waits.poll_event(now, self.rollback.get_guard()))
     }
 
-    /// Outputs the probes that are due, and the register calls unless they wait for `awaited_probe`.
-    pub fn output_calls(&mut self, io: &mut WitnessIo, awaited_probe: Option<ProbeSequence>) {
+    /// Outputs the probes that are due, and the register calls unless they wait for `hold`.
+    pub fn output_calls(&mut self, io: &mut WitnessIo, hold: Option<RegisterHold>) {
         let now = io.now.monotonic;
         self.submit_campaign_reads(now);
-        self.registers.set_held(now, awaited_probe.is_some());
-        if let Some(sequence) = awaited_probe {
+        self.registers.set_held(now, hold.is_some());
+        if let Some(RegisterHold::Probe(sequence)) = hold {
             self.probes.request_contact(sequence);
         }
         while let Some(probe_id) = self.probes.poll_probe(now) {
             io.counters.witness_probes += 1;
             io.outputs.push(Output::Probe(probe_id));
         }
-        while self.may_call_registers(awaited_probe)
+        while self.may_call_registers(hold)
             && let Some(batch) = self.registers.poll_batch(now)
         {
             io.outputs.push(Output::RegisterBatch { batch, call_id: self.get_rollback_guard().create_call_id(now) });
         }
     }
 
-    /// Returns when the next call or timeout is due. See [`Self::output_calls`] for `awaited_probe`.
-    pub fn get_next_deadline(&self, awaited_probe: Option<ProbeSequence>) -> Option<MonotonicTime> {
-        let register_deadline = self.registers.get_next_deadline().filter(|_| self.may_call_registers(awaited_probe));
+    /// Returns when the next call or timeout is due. See [`Self::output_calls`] for `hold`.
+    pub fn get_next_deadline(&self, hold: Option<RegisterHold>) -> Option<MonotonicTime> {
+        let register_deadline = self.registers.get_next_deadline().filter(|_| self.may_call_registers(hold));
         let deadlines =
             [register_deadline, self.probes.get_next_deadline(), self.get_rollback_guard().get_next_deadline()];
         deadlines.into_iter().flatten().min()
@@ -254,7 +254,7 @@ impl WitnessDriver {
         }
     }
 
-    fn may_call_registers(&self, awaited_probe: Option<ProbeSequence>) -> bool {
-        self.get_rollback_guard().may_call_registers() && awaited_probe.is_none()
+    fn may_call_registers(&self, hold: Option<RegisterHold>) -> bool {
+        self.get_rollback_guard().may_call_registers() && hold.is_none()
     }
 }

@@ -321,6 +321,9 @@ async fn call_witness(witness: &Witness, output: Output) -> Option<Input> {
         Output::RecordCall { call_id, request } => {
             Input::RecordCallCompleted { call_id, reading: witness.execute_record_call(call_id.key, request).await }
         }
+        Output::TakeoverCall { sent_at, request } => {
+            Input::TakeoverCallCompleted { sent_at, reading: witness.execute_takeover_call(request).await }
+        }
         Output::Probe(probe_id) => {
             Input::ProbeAnswered { probe_id, spacing: witness.send_probe(probe_id.route).await.ok()? }
         }

@@ -13,7 +13,9 @@ use twinlog_net::{
     fault::{DirectionFaults, FaultFile, LinkRule},
 };
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor};
-use twinlog_witness::{BatchId, Key, Operation, RegisterBatch, Witness, WitnessConfig};
+use twinlog_witness::{
+    BatchId, Key, Operation, RegisterBatch, TakeoverClaim, TakeoverReading, TakeoverRequest, Witness, WitnessConfig,
+};
 
 use crate::{connect, wait_until};
 
@@ -49,6 +51,25 @@ async fn execute_operation(witness: &Witness, group_id: GroupId, operation: Oper
     witness.get_store().execute(vec![(Key::Register(group_id), operation)]).await.unwrap();
 }
 
+/// Races both racks for an absent key and for an old claim. Every caller must learn the same winner.
+async fn check_takeover_claims(witness: &Witness) {
+    let mut previous = TakeoverReading::default();
+    for unix_ms in 0..3 {
+        assert_eq!(witness.execute_takeover_call(TakeoverRequest::Read).await.as_ref(), Some(&previous));
+        let readings = join_all(["a", "b", "a", "b"].map(|rack| {
+            let claim = TakeoverClaim { rack: rack.into(), writer: NodeId(1), unix_ms };
+            witness.execute_takeover_call(TakeoverRequest::Write { expected_version: previous.version.clone(), claim })
+        }))
+        .await;
+        let stored = witness.execute_takeover_call(TakeoverRequest::Read).await.unwrap();
+        assert_eq!(stored.claim.as_ref().map(|claim| claim.unix_ms), Some(unix_ms));
+        // On S3, a concurrent write can fail, and the read after a conflict can precede the winner's write.
+        let is_consistent = readings.iter().flatten().all(|reading| [&stored, &previous].contains(&reading));
+        assert!(is_consistent && readings.contains(&Some(stored.clone())), "{readings:?}");
+        previous = stored;
+    }
+}
+
 /// Runs the suite, and the checks that need further clients.
 pub async fn run_suite_on_backend(config: WitnessConfig) {
     let witness = connect(&config);
@@ -57,6 +78,7 @@ pub async fn run_suite_on_backend(config: WitnessConfig) {
     assert_eq!(other_cluster.get_metadata_summary().await, Ok(None));
     assert_eq!(read_register(&other_cluster, GroupId(0)).await, None);
     check_probe_needs_contact(&config).await;
+    check_takeover_claims(&witness).await;
     crate::records::check_record_calls(&witness).await;
 }
 

@@ -72,8 +72,21 @@ fn work_per_node_is_constant_up_to_2000_nodes() -> TestResult {
 
 #[test]
 fn backlog_drains_near_the_rate_of_a_slow_witness() -> TestResult {
+    // The detection of the cut and the delay of the last reply are not the store's time.
+    assert_backlog_drains(false, SECOND * 2)
+}
+
+#[test]
+fn backlog_of_a_takeover_drains_near_the_rate_of_a_slow_witness() -> TestResult {
+    // Nor are the delays of the claim's read and write, which precede all register calls, and that of the last vote.
+    assert_backlog_drains(true, SECOND * 5)
+}
+
+fn assert_backlog_drains(fail_over_to_one_rack: bool, idle_time: Duration) -> TestResult {
     let (group_count, operations_per_second) = (1000, 250);
-    let mut simulation = start_cluster(SimulationConfig::new(1, 8, group_count))?;
+    let mut config = SimulationConfig::new(1, 8, group_count);
+    config.shard.fail_over_to_one_rack = fail_over_to_one_rack;
+    let mut simulation = start_cluster(config)?;
     simulation.start_fault(Fault::WitnessLimit { operations_per_second });
     simulation.start_fault(Fault::WitnessDelay { delay: SECOND, reply_loss: 0.0 });
     simulation.start_fault(RACK_CUT);
@@ -85,8 +98,7 @@ fn backlog_drains_near_the_rate_of_a_slow_witness() -> TestResult {
     let statistics = simulation.take_statistics();
     let call_count = statistics.get_count("witness_reads") + statistics.get_count("witness_cas");
     assert!(call_count <= 4 * u64::from(group_count), "{statistics:?}");
-    // The detection of the cut and the delay of the last reply are not the store's time.
-    let busy_time = simulation.get_time() - start_time - SECOND * 2;
+    let busy_time = simulation.get_time() - start_time - idle_time;
     let call_rate = call_count as f64 / busy_time.as_secs_f64();
     assert!(call_rate >= 0.8 * f64::from(operations_per_second), "{call_count} calls in {busy_time:?}");
     simulation.end_all_faults();

@@ -403,15 +403,29 @@ fn leaders_with_a_holder_overlap_their_probes_on_a_slow_store_and_rarely_write()
     Ok(())
 }
 
-#[test]
-fn campaign_reads_do_not_double_the_queue_of_a_limited_store() -> TestResult {
-    let config = SimulationConfig { has_two_copy_appends: false, ..SimulationConfig::new(0, 8, 1500) };
+/// Returns the stall of a rack cut of 1,500 groups on a store that executes 1,000 operations per second.
+fn measure_stall_on_limited_store(fail_over_to_one_rack: bool) -> Result<Duration, Violation> {
+    let mut config = SimulationConfig { has_two_copy_appends: false, ..SimulationConfig::new(0, 8, 1500) };
+    config.shard.fail_over_to_one_rack = fail_over_to_one_rack;
     let mut simulation = start_cluster(config)?;
     simulation.start_fault(Fault::WitnessLimit { operations_per_second: 1000 });
     simulation.start_fault(RACK_CUT);
     simulation.run_for(SECOND * 5)?;
+    Ok(simulation.take_statistics().max_append_latency)
+}
+
+#[test]
+fn campaign_reads_do_not_double_the_queue_of_a_limited_store() -> TestResult {
     // The fences take 1.5 s, and so would one read per group.
-    let stall = simulation.take_statistics().max_append_latency;
+    let stall = measure_stall_on_limited_store(false)?;
     assert!((SECOND..SECOND * 3).contains(&stall), "{stall:?}");
+    Ok(())
+}
+
+#[test]
+fn calls_of_the_losing_rack_do_not_delay_the_takeover_on_a_limited_store() -> TestResult {
+    // The fences, reads and votes of the winners take 3 s. One call of the losers per group would add 1.5 s.
+    let stall = measure_stall_on_limited_store(true)?;
+    assert!((SECOND * 2..SECOND * 4).contains(&stall), "{stall:?}");
     Ok(())
 }

@@ -116,20 +116,138 @@ fn other_rack_takes_over_if_the_preferred_one_has_lost_power() -> TestResult {
 }
 
 #[test]
-fn leaders_stay_without_the_setting_or_on_a_slow_witness() -> TestResult {
+fn leaders_stay_without_the_setting() -> TestResult {
     let mut config = create_config(0, 8, 1000.0);
-    let slow_witness = Fault::WitnessDelay { delay: Duration::from_millis(60), reply_loss: 0.0 };
-    let slow_simulation = run_cut(config.clone(), &[slow_witness])?;
     config.shard.fail_over_to_one_rack = false;
+    let simulation = run_cut(config, &[])?;
     // A follower with a call still goes before an idle leader.
-    for simulation in [slow_simulation, run_cut(config, &[])?] {
-        let changed_placements = simulation.get_metadata().list_placements().filter(|(group, placement)| {
-            simulation.get_replica(placement.primary_node_id, *group).and_then(Replica::get_commit_mode)
-                != Some(CommitMode::Solo)
-        });
-        let change_count = changed_placements.count();
-        assert!(change_count <= 3, "{change_count} of 64 leaders changed");
+    let changed_placements = simulation.get_metadata().list_placements().filter(|(group, placement)| {
+        simulation.get_replica(placement.primary_node_id, *group).and_then(Replica::get_commit_mode)
+            != Some(CommitMode::Solo)
+    });
+    let change_count = changed_placements.count();
+    assert!(change_count <= 3, "{change_count} of 64 leaders changed");
+    Ok(())
+}
+
+#[test]
+fn one_rack_takes_over_on_a_slow_witness_whatever_its_clock_shows() -> TestResult {
+    for (delay_ms, error_ms) in [(20, 0), (60, 0), (150, 3_600_000), (300, -3_600_000), (1000, 0)] {
+        let config = SimulationConfig {
+            wrong_clock: Some((0, error_ms)),
+            has_rack_clocks: true,
+            ..create_config(delay_ms, 8, 400.0)
+        };
+        let delay = Duration::from_millis(delay_ms);
+        let mut simulation = run_cut(config, &[Fault::WitnessDelay { delay, reply_loss: 0.0 }])?;
+        simulation.run_for(delay * 20)?;
+        assert!(measure_solo_percentages(&simulation).contains(&100), "{delay:?}");
+        assert!(simulation.take_statistics().get_count("cut_checks") > 0);
     }
+    Ok(())
+}
+
+#[test]
+fn preferred_rack_takes_over_if_the_cut_resets_connections() -> TestResult {
+    for (node_count, rate) in [(4, 1000.0), (8, 0.0), (8, 2500.0), (40, 1000.0)] {
+        let mut simulation = start_cluster(create_config(0, node_count, rate))?;
+        simulation.start_fault(Fault::RejectingCut { from: Target::Rack(0), to: Target::Rack(1) });
+        simulation.run_for(SECOND)?;
+        assert_eq!(measure_solo_percentages(&simulation), [100, 0], "{node_count} nodes, {rate} calls/s");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_rack_takes_over_after_a_flap() -> TestResult {
+    for heal_ms in [100, 400, 2000, 3500] {
+        let mut simulation = start_cluster(create_config(heal_ms, 6, 300.0))?;
+        simulation.inject_fault(RACK_CUT, SECOND / 2);
+        simulation.run_for(SECOND / 2 + Duration::from_millis(heal_ms))?;
+        simulation.start_fault(RACK_CUT);
+        simulation.run_for(SECOND)?;
+        assert!(measure_solo_percentages(&simulation).contains(&100), "{heal_ms} ms");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_of_two_nodes_takes_over() -> TestResult {
+    assert_winner(|seed| create_config(seed, 2, 1000.0), &[], 0)?;
+    assert_winner(
+        |seed| create_config(seed, 2, 1000.0),
+        &[Fault::Cut { from: Target::Rack(0), to: Target::Clients }],
+        1,
+    )
+}
+
+#[test]
+fn isolated_node_lets_its_peers_go_first_and_takes_the_groups_that_are_left() -> TestResult {
+    for (node_id, rate, fail_over_to_one_rack) in [(2, 0.0, true), (2, 1000.0, true), (3, 1000.0, false)] {
+        for is_peer_dead in [false, true] {
+            let mut config = create_config(0, 6, rate);
+            config.shard.fail_over_to_one_rack = fail_over_to_one_rack;
+            let mut simulation = start_cluster(config)?;
+            let pairs =
+                Vec::from_iter((0..).map_while(|group| (group < 48).then(|| simulation.find_pair(group).unwrap())));
+            let find_peer = |pair: &[u32; 2]| pair.iter().position(|id| *id == node_id).map(|index| pair[1 - index]);
+            let dead_node_id = pairs.iter().find_map(find_peer).filter(|_| is_peer_dead);
+            simulation.start_fault(Fault::Cut { from: Target::Node(node_id), to: Target::AllNodes });
+            dead_node_id.into_iter().for_each(|node_id| _ = simulation.start_fault(Fault::Kill { node_id }));
+            simulation.run_for(SECOND * 2)?;
+            for (group, peer) in (0..).zip(&pairs).filter_map(|(group, pair)| Some((group, find_peer(pair)?))) {
+                let expected = if Some(peer) == dead_node_id { node_id } else { peer };
+                let mode = simulation.get_replica(expected, group).and_then(Replica::get_commit_mode);
+                assert_eq!(mode, Some(CommitMode::Solo), "node {expected}, group {group}, {rate} calls/s");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn rack_with_the_writers_wins_against_the_preferred_one_with_readers() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 0.0))?;
+    simulation.start_fault(RACK_CUT);
+    for _ in 0..50 {
+        let append =
+            AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+        let writer_node_id = simulation.get_metadata().groups[1].list_node_ids().find(|id| id % 2 == 1).unwrap();
+        simulation.submit_call(writer_node_id, 1, Request::Append(append));
+        simulation.submit_call(0, 0, Request::Get(GetRequest { group: Some(0), ..GetRequest::new(["key-0"]) }));
+        simulation.run_for(SECOND / 100)?;
+    }
+    assert_eq!(measure_solo_percentages(&simulation), [0, 100]);
+    Ok(())
+}
+
+#[test]
+fn other_rack_takes_the_groups_if_the_winner_fails_after_its_claim() -> TestResult {
+    let witness_cut = Fault::Cut { from: Target::Rack(0), to: Target::Witness };
+    for faults in [&[witness_cut][..], &[0, 2].map(|node_id| Fault::PowerLoss { node_id })] {
+        let mut simulation = start_cluster(create_config(0, 4, 1000.0))?;
+        simulation.start_fault(Fault::WitnessDelay { delay: SECOND / 20, reply_loss: 0.0 });
+        simulation.start_fault(RACK_CUT);
+        simulation
+            .run_until("rack 0 has the claim", SECOND, |simulation| Ok(simulation.get_takeover_claim().is_some()))?;
+        assert_eq!(simulation.get_takeover_claim().unwrap().rack, "rack-0");
+        faults.iter().for_each(|fault| _ = simulation.start_fault(*fault));
+        simulation.run_for(SECOND * 3 / 2)?;
+        assert_eq!(measure_solo_percentages(&simulation), [0, 100], "{faults:?}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn rack_that_leads_groups_alone_wins() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 6, 1000.0))?;
+    simulation.start_fault(Fault::Kill { node_id: 0 });
+    simulation.run_for(SECOND * 3)?;
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND)?;
+    assert_eq!(measure_solo_percentages(&simulation), [0, 100]);
     Ok(())
 }
 
@@ -170,10 +288,10 @@ fn preferred_rack_takes_over_although_its_flushes_are_slow() -> TestResult {
 }
 
 #[test]
-fn busy_nodes_without_transfers_keep_their_leaders_unless_the_other_rack_hangs() -> TestResult {
+fn one_rack_takes_over_from_busy_nodes() -> TestResult {
     let pauses = [0, 2].map(|node_id| Fault::Pause { node_id });
     for (transfer_share, faults, expected) in
-        [(0.0, &[RACK_CUT][..], [50, 50]), (0.0, &pauses, [0, 100]), (0.5, &[RACK_CUT], [100, 0])]
+        [(0.0, &[RACK_CUT][..], [100, 0]), (0.0, &pauses, [0, 100]), (0.5, &[RACK_CUT], [100, 0])]
     {
         let mut simulation = start_cluster(SimulationConfig { transfer_share, ..create_config(0, 4, 400.0) })?;
         for index in 0..44_000 {

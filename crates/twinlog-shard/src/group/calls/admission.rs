@@ -8,6 +8,7 @@ use crate::calls::Caller;
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::interface::UnreadyReason;
+use crate::policy::rack::TakeoverStage;
 
 /// A group counts as stalled while a call has waited this long for a leader, a commit or a proof.
 const STALL_DURATION: Duration = Duration::from_secs(1);
@@ -58,6 +59,13 @@ impl Group {
         let is_inactive = matches!(context.get_unready_reason(), Some(UnreadyReason::Inactive(_)));
         let has_lost_peer = || self.replica.get_peer().is_none_or(|peer| context.peers.is_suspected(peer));
         (!self.can_serve_calls(context) || self.is_solo())
-            && (is_inactive || (context.is_store_silent() && has_lost_peer()))
+            && (is_inactive || (context.is_store_silent() && has_lost_peer()) || self.is_yielding(context))
+    }
+
+    /// Returns whether the other rack takes this group over in a cut.
+    pub(super) fn is_yielding(&self, context: &ShardContext) -> bool {
+        context.peers.rack_cut.get_stage() == TakeoverStage::Yielding
+            && context.peers.get_takeover_stage(self.replica.get_peer()) == TakeoverStage::Yielding
+            && !self.is_solo()
     }
 }

@@ -14,9 +14,6 @@ use crate::group::Group;
 
 impl Group {
     pub(super) fn start_append(&mut self, context: &mut ShardContext, mut call: Call<api::AppendRequest>) {
-        if call.caller.is_redirectable {
-            context.peers.rack_cut.record_forwarding_client(context.now.monotonic);
-        }
         call.caller.credit_wait_ms = call.request.credit_wait_ms;
         self.continue_append(context, WaitingAppend { call, reads: AppendReads::default() });
     }

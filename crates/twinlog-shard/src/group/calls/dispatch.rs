@@ -35,6 +35,7 @@ impl Group {
     pub fn can_serve_calls(&self, context: &ShardContext) -> bool {
         matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo))
             && context.lifecycle.is_serving()
+            && !self.is_yielding(context)
             && !(self.reconcile.is_transferring_leadership() && self.replica.get_status().is_transferring_leadership)
     }
 
@@ -121,7 +122,9 @@ impl Group {
         self.expire_long_polls(context);
         let callers = self.calls.take_expired_calls(expiry);
         if !callers.is_empty() {
-            let cause = if expiry.is_cut_off {
+            let cause = if self.is_yielding(context) {
+                "is cut off from the other rack, which takes over"
+            } else if expiry.is_cut_off {
                 "reaches neither its peer nor the witness store for"
             } else if self.is_solo() {
                 "has no peer, and got no confirmation from the witness in time for"

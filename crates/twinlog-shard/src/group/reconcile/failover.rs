@@ -12,6 +12,7 @@ use crate::policy::failover::{
     CampaignInput, FenceInput, FollowerState, WaitingCalls, WitnessLoad, find_fence_cause, is_witness_campaign_due,
 };
 use crate::policy::leadership::LeaderChoice;
+use crate::policy::rack::TakeoverStage;
 
 impl Group {
     /// Starts a solo subterm if the peer has failed, or would delay commits while it catches up (R1, R3).
@@ -89,9 +90,14 @@ impl Group {
     fn needs_witness_vote(&self, context: &ShardContext, peer: ReplicaId) -> bool {
         let Some(failure) = context.peers.get_failure(peer) else { return false };
         let (now, registers) = (context.now.monotonic, context.witness.get_registers());
-        if failure.cause.is_silence() && context.peers.rack_cut.are_campaigns_deferred(now, &context.config) {
-            return false;
-        }
+        // The register would only show the fence that the log already has, again at each flap.
+        let is_fenced = self.replica.get_log().get_last_epoch_start().is_some_and(|start| start.is_solo);
+        let takeover_stage = match context.peers.get_takeover_stage(Some(peer)) {
+            TakeoverStage::TakingOver | TakeoverStage::Completing if is_fenced && failure.is_flapping => {
+                TakeoverStage::PerGroup
+            }
+            stage => stage,
+        };
         let input = CampaignInput {
             failure,
             calls: self.summarize_waiting_calls(),
@@ -102,7 +108,7 @@ impl Group {
             },
             has_only_full_disk: context.storage.get_pressure().is_disk_full && !context.peers.is_disk_full(peer),
             is_corrupt: context.damage.has_lasting_corruption(now, self.id),
-            takeover_stage: context.peers.get_takeover_stage(Some(peer)),
+            takeover_stage,
         };
         is_witness_campaign_due(&context.config, input)
     }

@@ -139,6 +139,7 @@ impl Group {
             is_running: context.lifecycle == Lifecycle::Running,
             has_free_space: !context.storage.get_pressure().is_disk_full,
             is_intact: !context.damage.has_lasting_corruption(context.now.monotonic, self.id),
+            may_win_cut: !context.peers.has_lost_flapping_cut(context.now.monotonic, &context.config, peer),
             role: PlacementRole::new(placement, context.get_node_id()),
         };
         choose_leader(local_rank, self.get_peer_rank(context, placement, peer), expects_append)
@@ -166,6 +167,7 @@ impl Group {
             is_running: !context.peers.is_stopping(peer.node_id),
             has_free_space: !context.peers.is_disk_full(peer),
             is_intact: self.get_peer_health(context, Evidence::Reported) == ReplicaHealth::Intact,
+            may_win_cut: true,
             role: PlacementRole::new(placement, peer.node_id),
         }
     }

@@ -66,7 +66,8 @@ impl Group {
                 && !peers.full_node_ids.contains(&node_id)
                 && peers.nodes.get(&node_id).is_none_or(|node| !node.detector.is_suspected())
         };
-        if peers.rack_cut.is_cut() || !context.holder_candidates.list_remote_node_ids(now).any(may_hold_tail) {
+        if peers.rack_cut.is_other_rack_lost || !context.holder_candidates.list_remote_node_ids(now).any(may_hold_tail)
+        {
             return false;
         }
         self.tail.remote_move_deadline.take_if(|(deadline_epoch, _)| *deadline_epoch != epoch);

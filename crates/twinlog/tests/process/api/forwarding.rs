@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use twinlog_tools::wait::wait_until;
+use twinlog_tools::{local::ClusterSetup, wait::wait_until, workload::ClusterShape};
 
 use crate::api::*;
 
@@ -56,6 +56,28 @@ async fn in_a_rack_cut_the_wrong_side_names_a_node_that_serves_the_call() {
     cluster.heal_faults().await.unwrap();
     cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
     assert_eq!(list_values(&read_log(&client, 0).await), ["1", "2", "3", "4"]);
+}
+
+/// The writer's only call arrives before the detection of the cut, and it sends nothing while that call waits.
+#[tokio::test]
+async fn rack_that_a_waiting_writer_reaches_takes_over() {
+    // The longer timeouts keep a busy machine from reordering the claims.
+    let node_settings = ["fence_timeout=2s", "campaign_timeout=4s", "disk_stall_timeout=5s", "link_timeout=10s"];
+    let setup = ClusterSetup {
+        node_settings: node_settings.map(|setting| format!("shard.{setting}")).into(),
+        ..ClusterSetup::default()
+    };
+    let cluster = TestCluster::start_with(ClusterShape { nodes: 4, groups: 8, witness_delay_ms: 0.0 }, setup).await;
+    let (placements, endpoints) =
+        (cluster.connect_client().await.get_metadata().groups.clone(), &cluster.get_layout().endpoints);
+    let group = placements.iter().position(|placement| placement.primary_node_id == 1).unwrap() as u32;
+    cluster.inject("cut --from rack-a --to rack-b").await;
+    let reply = append_at(&cluster, &endpoints[1], &create_deposit(group, "first".into())).await.unwrap();
+    assert_eq!(reply.copies, 1);
+    for group in 0..8 {
+        let reply = append_at(&cluster, &endpoints[1], &create_deposit(group, "second".into())).await.unwrap();
+        assert_eq!(reply.header.unwrap().leader_node_id % 2, 1, "group {group}");
+    }
 }
 
 /// Sends `append` through the follower after the leader has been paused. Returns the result and the log's values.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use twinlog_tools::bench::FaultDriver;
 use twinlog_tools::history::{Outcome, StreamRole};
+use twinlog_tools::wait::wait_until;
 use twinlog_tools::workload::ClientKind;
 
 use crate::faults::scenario::*;
-use crate::support::TestCluster;
+use crate::support::{CONDITION_TIMEOUT, TestCluster};
 
 /// Scenario 1.
 #[tokio::test(flavor = "multi_thread")]
@@ -16,6 +17,9 @@ async fn rack_cut_settles_without_growth_of_terms_or_cas_traffic() {
     let script = cluster.run_scenario(async |driver| {
         driver.inject_fault(RACK_CUT).await?;
         cluster.wait_for_solo_commits().await?;
+        // The other node learns of the takeover from its own register calls, once the winner's claim has expired.
+        let has_one_ready_node = async || cluster.is_node_ready(0).await != cluster.is_node_ready(1).await;
+        wait_until("the losing node to be not ready", CONDITION_TIMEOUT, has_one_ready_node).await?;
         let converged_state = (cluster.get_terms().await, cluster.sum_counter("witness_cas").await);
         observe_load(driver).await;
         assert_eq!((cluster.get_terms().await, cluster.sum_counter("witness_cas").await), converged_state);

@@ -1,0 +1,226 @@
+//! One node's calls on the key `takeover` during one cut.
+//!
+//! The node reads the key, and writes its rack's name unless the other rack has done so in this cut. The winners renew the claim
+//! while their register calls succeed. When that ends, the losers take the groups that are left.
+
+use std::time::Duration;
+
+use twinlog_consensus::{MonotonicTime, RegisterVersion};
+use twinlog_core::Backoff;
+use twinlog_witness_scheduler::{TakeoverClaim, TakeoverReading, TakeoverRequest};
+
+use crate::config::ShardConfig;
+use crate::policy::rack::{get_claim_timeout, get_renewal_interval};
+
+/// An unanswered call is repeated after this time. Its reply still counts.
+const CALL_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_millis(1600));
+const RETRY_DELAY: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(400));
+/// After this many failed calls on a store that answers other calls, the groups fail over without a claim.
+const MAX_FAILURE_COUNT: u32 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ClaimState {
+    Undecided,
+    Won,
+    Lost,
+    /// The other rack has won, and no longer renews its claim.
+    Expired,
+    /// The store fails the calls on this key only, or the node does not use it.
+    Unused,
+}
+
+/// What a reading of the key names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Claimant {
+    None,
+    OwnRack,
+    /// `is_recent` says that the claim's time is within this cut.
+    OtherRack {
+        is_recent: bool,
+    },
+}
+
+pub(crate) struct RackClaim {
+    state: ClaimState,
+    /// When `state` was entered, or the latest sign that the winner's takeover goes on.
+    active_at: MonotonicTime,
+    /// The key's version in the latest reading, if there is one.
+    version: Option<Option<RegisterVersion>>,
+    /// Set if a register was written since the last renewal.
+    has_progress: bool,
+    next_call_at: MonotonicTime,
+    /// When the last answered call was sent. It starts with the cut, so that no reply from an earlier one counts.
+    answered_call_time: MonotonicTime,
+    round_trip: Duration,
+    call_timeout: Backoff,
+    retry_delay: Backoff,
+    /// When a call last failed, and how many have failed since the last reading while the store was answering.
+    last_failure: Option<(MonotonicTime, u32)>,
+}
+
+impl RackClaim {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self {
+            state: ClaimState::Undecided,
+            active_at: now,
+            version: None,
+            has_progress: false,
+            next_call_at: now,
+            answered_call_time: now,
+            round_trip: Duration::ZERO,
+            call_timeout: CALL_TIMEOUT,
+            retry_delay: RETRY_DELAY,
+            last_failure: None,
+        }
+    }
+
+    pub fn get_state(&self) -> ClaimState {
+        self.state
+    }
+
+    pub fn set_state(&mut self, now: MonotonicTime, state: ClaimState) {
+        if std::mem::replace(&mut self.state, state) != state {
+            self.active_at = now;
+            tracing::info!(?state, "the claim of this rack to take over in the cut is decided");
+        }
+    }
+
+    /// Returns whether the losers have seen the claim expire by now, and have fenced for the groups that are left.
+    pub fn has_other_rack_acted(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
+        self.state != ClaimState::Won
+            || now >= self.active_at + config.campaign_timeout + get_claim_timeout(config, self.round_trip) * 2
+    }
+
+    /// Reports that the node has written a register.
+    pub fn record_progress(&mut self, now: MonotonicTime) {
+        if self.state == ClaimState::Won {
+            (self.has_progress, self.active_at) = (true, now);
+        }
+    }
+
+    /// Returns when the next call is due, if the first one is at `claim_time`.
+    pub fn get_call_time(&self, claim_time: MonotonicTime) -> Option<MonotonicTime> {
+        match self.state {
+            ClaimState::Undecided => Some(self.next_call_at.max(claim_time)),
+            ClaimState::Won => self.has_progress.then_some(self.next_call_at),
+            ClaimState::Lost => Some(self.next_call_at),
+            ClaimState::Expired | ClaimState::Unused => None,
+        }
+    }
+
+    /// Returns the request of the call that is due.
+    pub fn start_call(&mut self, now: MonotonicTime, claim: TakeoverClaim) -> TakeoverRequest {
+        self.call_timeout.record_failure();
+        (self.next_call_at, self.has_progress) = (now + self.call_timeout.get_delay() + self.round_trip * 2, false);
+        match (self.state, self.version.clone()) {
+            (ClaimState::Undecided, Some(expected_version)) => TakeoverRequest::Write { expected_version, claim },
+            // After a notice the version is unknown, and the conflict returns it.
+            (ClaimState::Won, version) => TakeoverRequest::Write { expected_version: version.flatten(), claim },
+            _ => TakeoverRequest::Read,
+        }
+    }
+
+    /// Handles the reply to the call that was sent at `sent_at`.
+    pub fn handle_reading(
+        &mut self,
+        now: MonotonicTime,
+        config: &ShardConfig,
+        sent_at: MonotonicTime,
+        reading: TakeoverReading,
+        claimant: Claimant,
+    ) {
+        if sent_at < self.answered_call_time {
+            return;
+        }
+        (self.answered_call_time, self.round_trip) = (sent_at, now.duration_since(sent_at));
+        (self.call_timeout, self.retry_delay, self.last_failure) = (CALL_TIMEOUT, RETRY_DELAY, None);
+        let has_changed = self.version.replace(reading.version.clone()).is_some_and(|known| known != reading.version);
+        let is_overdue = sent_at >= self.active_at + get_claim_timeout(config, self.round_trip);
+        match (self.state, claimant) {
+            // An unchanged claim of this rack is written again, because the other rack may count it as expired.
+            (ClaimState::Undecided | ClaimState::Lost, Claimant::OwnRack) if has_changed => {
+                self.set_state(now, ClaimState::Won)
+            }
+            (ClaimState::Undecided, Claimant::OtherRack { is_recent }) if is_recent || has_changed => {
+                self.set_state(now, ClaimState::Lost)
+            }
+            (ClaimState::Lost, Claimant::OtherRack { .. }) if has_changed => self.active_at = now,
+            (ClaimState::Lost, _) if is_overdue => self.set_state(now, ClaimState::Expired),
+            _ => {}
+        }
+        let is_undecided = self.state == ClaimState::Undecided;
+        self.next_call_at = if is_undecided { now } else { now + get_renewal_interval(config, self.round_trip) };
+    }
+
+    /// Handles a failed call. `has_answered_since` returns whether the store has answered another call from after a time.
+    pub fn handle_failure(&mut self, now: MonotonicTime, has_answered_since: impl Fn(MonotonicTime) -> bool) {
+        self.retry_delay.record_failure();
+        (self.next_call_at, self.call_timeout) = (now + self.retry_delay.get_delay(), CALL_TIMEOUT);
+        let failure_count = self.last_failure.map_or(0, |(time, count)| count + u32::from(has_answered_since(time)));
+        self.last_failure = Some((now, failure_count));
+        if failure_count >= MAX_FAILURE_COUNT && matches!(self.state, ClaimState::Undecided | ClaimState::Lost) {
+            self.set_state(now, ClaimState::Unused);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ClaimState::*;
+    use super::*;
+
+    const OLD: Claimant = Claimant::OtherRack { is_recent: false };
+    const RECENT: Claimant = Claimant::OtherRack { is_recent: true };
+
+    fn create_time(time_ms: u64) -> MonotonicTime {
+        MonotonicTime(0) + Duration::from_millis(time_ms)
+    }
+
+    /// Returns the state after `replies`, each with the times of its call and its arrival, and the key's version.
+    fn apply_replies(replies: &[(u64, u64, u8, Claimant)]) -> ClaimState {
+        let mut claim = RackClaim::new(create_time(100));
+        for &(sent_ms, arrival_ms, version, claimant) in replies {
+            let reading = TakeoverReading { version: Some(RegisterVersion(vec![version].into())), claim: None };
+            let config = ShardConfig::default();
+            claim.handle_reading(create_time(arrival_ms), &config, create_time(sent_ms), reading, claimant);
+        }
+        claim.get_state()
+    }
+
+    #[test]
+    fn only_a_claim_from_this_cut_decides_it() {
+        for (replies, expected) in [
+            (&[(100, 101, 1, OLD)][..], Undecided),
+            (&[(100, 101, 1, Claimant::OwnRack)], Undecided),
+            (&[(99, 101, 1, RECENT)], Undecided),
+            (&[(100, 101, 1, RECENT)], Lost),
+            (&[(100, 101, 1, OLD), (101, 102, 2, OLD)], Lost),
+            (&[(100, 101, 1, OLD), (101, 102, 2, Claimant::OwnRack)], Won),
+        ] {
+            assert_eq!(apply_replies(replies), expected, "{replies:?}");
+        }
+    }
+
+    #[test]
+    fn claim_expires_without_renewals_and_later_on_a_slow_store() {
+        for (replies, expected) in [
+            (&[(499, 499, 1, RECENT)][..], Lost),
+            (&[(500, 500, 1, RECENT)], Expired),
+            (&[(500, 600, 1, RECENT)], Lost),
+            (&[(1300, 1400, 1, RECENT)], Expired),
+            (&[(400, 400, 2, RECENT), (799, 799, 2, RECENT)], Lost),
+            (&[(400, 400, 2, RECENT), (800, 800, 2, RECENT)], Expired),
+        ] {
+            assert_eq!(apply_replies(&[&[(100, 100, 1, RECENT)], replies].concat()), expected, "{replies:?}");
+        }
+    }
+
+    #[test]
+    fn failures_end_the_wait_only_if_the_store_answers_other_calls() {
+        for (is_answering, expected) in [(false, Undecided), (true, Unused)] {
+            let mut claim = RackClaim::new(create_time(0));
+            (0..=MAX_FAILURE_COUNT).for_each(|index| claim.handle_failure(create_time(index.into()), |_| is_answering));
+            assert_eq!(claim.get_state(), expected);
+        }
+    }
+}
