@@ -11,6 +11,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The shape of the consensus core](protocol/consensus-core.md)
 - [When to suspect a peer](protocol/failover-timing.md)
 - [Failover to one rack](protocol/failover-to-one-rack.md)
+- [One claim decides a cut](protocol/takeover-claim.md)
 - [The stall of a takeover](protocol/takeover-preparation.md)
 - [Verdicts that no delay can produce](protocol/false-verdicts.md)
 - [The work after a heal](protocol/heal-storm.md)

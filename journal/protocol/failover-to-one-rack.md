@@ -1,5 +1,7 @@
 # Failover to one rack
 
+[One claim](takeover-claim.md) has replaced these timers in 0.6.0.
+
 ## Problem
 
 After a cut each leader fenced its peer, so both racks led half of the groups. Half of the calls of a generated client were sent twice, and half of all credits stayed pending.

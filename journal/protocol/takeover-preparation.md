@@ -1,5 +1,7 @@
 # The stall of a takeover
 
+[One claim](takeover-claim.md) has replaced the preparation and the rule for busy nodes in 0.6.0.
+
 The failover to one rack had raised the stall of `authorizations-rack-cut` from 99 to 260 ms. A temporary build counted events, calls and the time of each part of the loop for each 10 ms.
 Figures are single runs of that build on a quiet 32-core machine, without LTO, and with shortened workloads. Its solo and catch-up p99 are about twice those of a release build.
 

@@ -9,6 +9,7 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 - `repair_cursor_blocks_catch_up` and `trim_of_pending_debit_fills_outbox` are outages that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
   [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. It would be sound if a holder in the other rack kept its tail until the pairing.
 - `restore_until_omits_payments_after_unnoticed_correction`: the logged steps must sum to within 1 s of zero, which downtime or small steps prevent.
+- No shard calls `Replica::prepare_campaign` since [the claim](../protocol/takeover-claim.md). It remains to be removed from the consensus core and the model.
 
 ## Open bugs without a test
 
