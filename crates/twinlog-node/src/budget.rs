@@ -91,6 +91,16 @@ impl Budget {
         self.used_bytes.load(Relaxed)
     }
 
+    /// Returns the most bytes of `priority` that this budget and its ancestors admit while they are empty.
+    pub fn get_limit_bytes(&self, priority: Priority) -> usize {
+        self.iterate_ancestors().map(|budget| priority.get_limit_bytes(budget.limit_bytes)).fold(usize::MAX, usize::min)
+    }
+
+    /// Charges `byte_count` bytes if this budget and its ancestors admit them for `priority`.
+    pub fn reserve_bytes(self: &Arc<Self>, priority: Priority, byte_count: usize) -> Result<Charge, BudgetExceeded> {
+        self.check_capacity_for(priority, byte_count).map(|()| self.force_charge(byte_count))
+    }
+
     /// Checks that this budget and its ancestors admit `byte_count` more bytes of `priority`.
     pub fn check_capacity_for(&self, priority: Priority, byte_count: usize) -> Result<(), BudgetExceeded> {
         self.check_capacity(byte_count, |limit_bytes| priority.get_limit_bytes(limit_bytes))

@@ -18,7 +18,9 @@ impl ConsumeRequest {
             }
         }
         self.groups.iter().try_for_each(|group| check_group_exists("groups: ", *group, metadata))?;
-        let mut groups = BTreeSet::from_iter(self.groups.iter().copied());
+        // `from_iter` would sort a copy with all repeats.
+        let mut groups = BTreeSet::new();
+        groups.extend(&self.groups);
         if groups.is_empty() {
             groups.extend(0..metadata.get_group_count() as u32);
         }

@@ -18,6 +18,8 @@ use crate::v1::{
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
 const CALL_OVERHEAD_BYTES: usize = 512;
+/// What a node keeps for each further key of a get until it builds the reply.
+const KEY_RESULT_BYTES: usize = 256;
 /// Format version 4 has no `GetLeader`. Its leader query is a read at this offset, which only a leader finds out of range.
 const V4_LEADER_QUERY_OFFSET: u64 = u64::MAX;
 
@@ -272,9 +274,9 @@ impl Request {
             }
             Self::Get(get) => {
                 let key_bytes = get.keys.iter().chain(&get.hold_ids).map(|key| size_of_val(key) + key.len());
-                key_bytes.sum::<usize>()
-                    + size_of_val(&get.source_groups[..])
-                    + size_of_val(&get.destination_groups[..])
+                let key_count =
+                    get.keys.len() + get.hold_ids.len() + get.source_groups.len() + get.destination_groups.len();
+                key_bytes.sum::<usize>() + key_count.saturating_sub(1) * KEY_RESULT_BYTES
             }
             Self::Scan(scan) => scan.prefix.len(),
             Self::Restore(restore) => restore.commands.len(),

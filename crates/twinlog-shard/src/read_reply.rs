@@ -1,8 +1,9 @@
 //! The reply to a read, which the driver builds on another thread than the shard's.
 
+use bytes::Bytes;
 use twinlog_proto::v1 as api;
 use twinlog_proto::v1::call_reply::Result as Reply;
-use twinlog_state_machine::{RecordPage, ReplySize};
+use twinlog_state_machine::{IndexValue, OutboxCredit, RecordPage, ReplySize};
 
 pub(crate) struct UnbuiltPage {
     request: api::ReadRequest,
@@ -39,12 +40,14 @@ impl UnbuiltPage {
     }
 }
 
-/// The reply to a `Read` or a `Fetch`.
+/// The reply to a call that can return many records.
 pub struct UnbuiltReadReply(UnbuiltResult);
 
 enum UnbuiltResult {
     Read(Box<UnbuiltPage>),
     Fetch(api::FetchReply, Vec<UnbuiltPage>),
+    Get(api::GetReply, Vec<(Bytes, Option<IndexValue>)>),
+    ListCredits(Box<api::ListCreditsReply>, Vec<OutboxCredit>),
 }
 
 impl UnbuiltReadReply {
@@ -56,14 +59,41 @@ impl UnbuiltReadReply {
         Self(UnbuiltResult::Fetch(reply, pages))
     }
 
+    /// `values` has each key of the request with its value.
+    pub(super) fn from_get(reply: api::GetReply, values: Vec<(Bytes, Option<IndexValue>)>) -> Self {
+        Self(UnbuiltResult::Get(reply, values))
+    }
+
+    pub(super) fn from_credits(reply: api::ListCreditsReply, credits: Vec<OutboxCredit>) -> Self {
+        Self(UnbuiltResult::ListCredits(reply.into(), credits))
+    }
+
     pub fn build_call_reply(self, call_id: u64) -> api::CallReply {
-        let result = match self.0 {
+        api::CallReply { id: call_id, result: Some(self.build_result()) }
+    }
+
+    pub fn build_result(self) -> Reply {
+        match self.0 {
             UnbuiltResult::Read(page) => Reply::Read(page.build_reply()),
             UnbuiltResult::Fetch(reply, pages) => Reply::Fetch(api::FetchReply {
                 pages: pages.into_iter().map(UnbuiltPage::build_reply).collect(),
                 ..reply
             }),
-        };
-        api::CallReply { id: call_id, result: Some(result) }
+            UnbuiltResult::Get(reply, values) => build_get_reply(reply, values),
+            UnbuiltResult::ListCredits(mut reply, credits) => {
+                reply.records = credits.iter().map(|credit| credit.to_record().into()).collect();
+                Reply::ListCredits(reply)
+            }
+        }
     }
+}
+
+pub(super) fn build_get_reply(
+    reply: api::GetReply,
+    values: impl IntoIterator<Item = (Bytes, Option<IndexValue>)>,
+) -> Reply {
+    let results = values.into_iter().map(|(key, value)| api::KeyResult {
+        record: value.and_then(IndexValue::into_record).map(|latest| latest.into_api_record(key)),
+    });
+    Reply::Get(api::GetReply { results: results.collect(), ..reply })
 }

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: history_and_list_of_credits_reserve_their_page_before_it_is_built
 """History calls of one reader take several times the node's memory budget.
 
 1. Start two nodes with memory_budget_mb = 256, and make 1,200 single payments to one account.

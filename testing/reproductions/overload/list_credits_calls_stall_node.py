@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: history_and_list_of_credits_reserve_their_page_before_it_is_built
 """ListCredits calls of one reader stall the node for seconds, and take several times its memory budget.
 
 1. Start four nodes with memory_budget_mb = 256, and cut nodes 0 and 1 from nodes 2 and 3. Each pair keeps its groups.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: read_of_a_replica_waits_for_buffer_space
 """Admin.ReadReplica passes none of the limits on reads, so each concurrent call takes about 5 MiB beyond the budget.
 
 Steps, on 2 nodes with 8 groups and memory_budget_mb = 128:

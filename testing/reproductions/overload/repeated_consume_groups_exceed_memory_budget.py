@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: consumer_keeps_no_repeated_groups
 """The node keeps the decoded request of each Consume stream, and does not charge it to any buffer.
 
 1. Start two nodes with the default buffers.

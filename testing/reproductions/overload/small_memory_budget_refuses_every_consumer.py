@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: consumer_of_all_groups_fits_into_the_smallest_memory_budget
 """An idle node with a small memory budget refuses every Consume stream of a few groups, with an error that asks for a retry.
 
 Steps:

@@ -56,11 +56,12 @@ impl Consumer {
         client: Client,
         runtime: Handle,
         request: ConsumeRequest,
-        is_in_node: bool,
+        node_memory_bytes: Option<usize>,
     ) -> Result<Self, Error> {
         let cursor = CursorCommitter::new(client.clone(), &request.cursor);
-        let read_count = if is_in_node { MAX_CONCURRENT_READS_IN_NODE } else { MAX_CONCURRENT_READS };
-        let state = ConsumerState::new(request, &client.get_metadata(), read_count, rand::random())?;
+        let read_count = if node_memory_bytes.is_some() { MAX_CONCURRENT_READS_IN_NODE } else { MAX_CONCURRENT_READS };
+        let mut state = ConsumerState::new(request, &client.get_metadata(), read_count, rand::random())?;
+        node_memory_bytes.map_or(Ok(()), |max_bytes| state.limit_memory(max_bytes))?;
         let mut consumer = Self {
             client,
             runtime,

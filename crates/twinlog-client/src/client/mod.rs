@@ -240,9 +240,13 @@ impl Client {
 
     /// Follows the committed records of many groups, across failovers. Needs format version 5.
     pub fn consume(&self, request: ConsumeRequest) -> Result<Consumer, Error> {
-        let is_in_node = self.owner.0.update_dispatcher(|dispatcher| dispatcher.is_in_node);
-        let client = if is_in_node { self.clone() } else { self.get_page_client() };
-        Consumer::new(client, self.owner.0.runtime.clone(), request, is_in_node)
+        Consumer::new(self.get_page_client(), self.owner.0.runtime.clone(), request, None)
+    }
+
+    /// Like [`Self::consume`] for a client of [`Self::for_node`]. Fails unless the consumer can work with `max_memory_bytes`.
+    #[doc(hidden)]
+    pub fn consume_in_node(&self, request: ConsumeRequest, max_memory_bytes: usize) -> Result<Consumer, Error> {
+        Consumer::new(self.clone(), self.owner.0.runtime.clone(), request, Some(max_memory_bytes))
     }
 
     fn get_page_client(&self) -> Self {

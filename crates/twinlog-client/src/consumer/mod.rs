@@ -94,7 +94,9 @@ pub struct ConsumerState {
     changed_node_ids: BTreeSet<u32>,
     fetch_template: FetchRequest,
     last_session_id: u64,
-    memory_bytes: usize,
+    /// The expected number of feeds.
+    feed_count: usize,
+    max_concurrent_reads: usize,
     result_age: Duration,
     calls: Vec<ConsumerCall>,
     pages: VecDeque<ReadReply>,
@@ -103,7 +105,7 @@ pub struct ConsumerState {
 impl ConsumerState {
     /// `seed` must be random, because consumers can share a connection.
     pub fn new(
-        request: ConsumeRequest,
+        mut request: ConsumeRequest,
         metadata: &ClusterMetadata,
         max_concurrent_reads: usize,
         seed: u64,
@@ -111,9 +113,13 @@ impl ConsumerState {
         let groups = request.validate_and_list_groups(metadata)?;
         let feed_count = metadata.nodes.len().min(groups.len()).max(1);
         let max_bytes = (TOTAL_FETCH_BYTES / feed_count).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES);
-        let read_bytes = groups.len().min(max_concurrent_reads) * DEFAULT_READ_BYTES;
+        // It can repeat a group a million times.
+        request.groups = Vec::new();
         let mut state = Self {
-            given_positions: request.positions.iter().map(|position| (position.group, *position)).collect(),
+            given_positions: std::mem::take(&mut request.positions)
+                .into_iter()
+                .map(|position| (position.group, position))
+                .collect(),
             groups: groups.iter().map(|group| (*group, GroupState::default())).collect(),
             failures: BTreeMap::new(),
             read_queue: ReadQueue::new(max_concurrent_reads),
@@ -126,7 +132,8 @@ impl ConsumerState {
                 ..Default::default()
             },
             last_session_id: seed,
-            memory_bytes: groups.len() * GROUP_BYTES + feed_count * 2 * max_bytes + read_bytes,
+            feed_count,
+            max_concurrent_reads,
             result_age: Duration::ZERO,
             calls: Vec::new(),
             pages: VecDeque::new(),
@@ -138,7 +145,27 @@ impl ConsumerState {
 
     /// Returns about how much memory the consumer takes while it is behind.
     pub fn estimate_memory_bytes(&self) -> usize {
-        self.memory_bytes
+        let read_bytes = self.groups.len().min(self.max_concurrent_reads) * DEFAULT_READ_BYTES;
+        self.groups.len() * GROUP_BYTES + self.feed_count * 2 * self.fetch_template.max_bytes as usize + read_bytes
+    }
+
+    /// Halves the concurrent reads and the size of fetches until the consumer takes at most `max_bytes`. Call it before
+    /// the first result.
+    pub fn limit_memory(&mut self, max_bytes: usize) -> Result<(), Error> {
+        while self.estimate_memory_bytes() > max_bytes {
+            let fetch_bytes = &mut self.fetch_template.max_bytes;
+            if (self.max_concurrent_reads, *fetch_bytes as usize) == (1, MIN_FETCH_BYTES) {
+                let (group_count, byte_count) = (self.groups.len(), self.estimate_memory_bytes());
+                return Err(Error::invalid_argument(format!(
+                    "a stream of {group_count} groups needs {byte_count} bytes, above its limit of {max_bytes}; use \
+                     several streams, or raise limits.max_buffer_mb and limits.max_buffer_per_address_mb"
+                )));
+            }
+            *fetch_bytes = (*fetch_bytes / 2).max(MIN_FETCH_BYTES as u32);
+            self.max_concurrent_reads = self.max_concurrent_reads.div_ceil(2);
+        }
+        self.read_queue = ReadQueue::new(self.max_concurrent_reads);
+        Ok(())
     }
 
     /// Returns the errors of the groups whose last call has failed.

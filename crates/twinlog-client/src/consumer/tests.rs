@@ -98,3 +98,26 @@ fn reads_at_a_slow_leader_do_not_delay_a_group_of_another() {
         state.handle_result(id, CallResult::Read(page)).unwrap();
     }
 }
+
+#[test]
+fn consumer_keeps_no_repeated_groups() {
+    let metadata = ClusterMetadata { groups: vec![Default::default()], ..Default::default() };
+    let request = ConsumeRequest { groups: vec![0; 1000], ..Default::default() };
+    let state = ConsumerState::new(request, &metadata, 1, 0).unwrap();
+    assert_eq!((state.groups.len(), state.request.groups.capacity()), (1, 0));
+}
+
+#[test]
+fn memory_limit_reduces_the_concurrent_reads_or_is_invalid() {
+    let metadata = ClusterMetadata { groups: vec![Default::default(); 8], ..Default::default() };
+    for (max_mebibytes, expected_count) in [(5, Ok(3)), (3, Ok(2)), (2, Ok(1)), (1, Err(ErrorCode::InvalidArgument))] {
+        let mut state = ConsumerState::new(ConsumeRequest::default(), &metadata, 4, 0).unwrap();
+        let read_count = state.limit_memory(max_mebibytes << 20).map_err(|error| error.code()).map(|()| {
+            assert!(state.estimate_memory_bytes() <= max_mebibytes << 20);
+            state.take_calls();
+            (0..8).for_each(|group| answer_status(&mut state, group));
+            state.take_calls().len()
+        });
+        assert_eq!(read_count, expected_count, "max_mebibytes {max_mebibytes}");
+    }
+}

@@ -35,6 +35,7 @@ use super::{
     decoding::{decode_call_id, decode_request},
     framing::{MessageReader, encode_message},
     origin::Origin,
+    reads::needs_page_permit,
     routing::is_routing_error,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
@@ -83,7 +84,7 @@ struct BatchSession<'a> {
     pending_bytes: usize,
     /// Follows `pending_bytes` after each batch of calls or replies, which spares each call the atomic operations.
     pending_charge: Charge,
-    /// The calls that do not go straight to the shard: reads of the log, and calls for another leader.
+    /// The calls that do not go straight to the shard: reads of pages, and calls for another leader.
     indirect_calls: IndirectCalls<'a>,
     unsent: BatchReply,
     unsent_bytes: usize,
@@ -149,7 +150,10 @@ fn poll_indirect_calls(calls: &mut IndirectCalls<'_>, context: &mut Context<'_>)
     let (budget, mut results) = (ready!(coop::poll_proceed(context)), Vec::new());
     while results.len() < MAX_INDIRECT_RESULTS
         && results.last().is_none_or(|(_, result)| {
-            !matches!(result, CallResult::Read(_) | CallResult::Scan(_) | CallResult::History(_))
+            !matches!(
+                result,
+                CallResult::Read(_) | CallResult::Scan(_) | CallResult::History(_) | CallResult::ListCredits(_)
+            )
         })
         && let Poll::Ready(Some(result)) = pin!(coop::unconstrained(calls.next())).poll(context)
     {
@@ -258,7 +262,7 @@ impl BatchSession<'_> {
             return Ok(None);
         }
         let timeout_ms = call.times.get_remaining_ms(now)?;
-        let is_direct = !matches!(call.request, Request::Read(_))
+        let is_direct = !needs_page_permit(&call.request)
             && match call.route {
                 Route::OwnShard => true,
                 Route::Leader { node_id, .. } => node_id == self.caller.get_backend().metadata.get_node_id(),

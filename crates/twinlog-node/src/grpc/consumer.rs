@@ -56,9 +56,10 @@ async fn serve_consumer(stream: CallStream, client: Client) -> Result<(), Stream
         ] {
             let _filter_for_appends = authorize_request(&caller, &metadata, &mut call)?;
         }
-        let consumer = client.consume(request)?;
-        caller.check_budget(Priority::NewSubscription, consumer.estimate_memory_bytes())?;
-        Ok((permit, caller.get_budget().force_charge(consumer.estimate_memory_bytes()), consumer))
+        let budget = caller.get_budget();
+        let max_bytes = budget.get_limit_bytes(Priority::NewSubscription).saturating_sub(budget.get_used_bytes());
+        let consumer = client.consume_in_node(request, max_bytes)?;
+        Ok((permit, budget.reserve_bytes(Priority::NewSubscription, consumer.estimate_memory_bytes())?, consumer))
     };
     let admission = admission.await.map_err(|error| refuse_request(&mut response, error));
     let Ok((_permit, _charge, consumer)) = admission else { return Ok(()) };

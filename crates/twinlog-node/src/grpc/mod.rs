@@ -80,7 +80,7 @@ pub(crate) async fn serve_clients(
         .add_service(alpha_reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .prepare();
     tokio::join!(
-        serve_connections(&backend, OtherServices::new(routes, status_routes), listener),
+        serve_connections(&backend, OtherServices::new(routes, status_routes, backend.get_budgets()), listener),
         backend.shard.get_stopping_token().run_until_cancelled(backend.forwarder.close_idle_links_periodically()),
         report_health(&health_reporter, &status, &backend),
         backend.shard.get_stopping_token().run_until_cancelled(resolve_node_addresses(&backend))

@@ -1,6 +1,6 @@
 //! Passes a request to the services that tonic implements: `Admin`, health and reflection.
 
-use std::{future::poll_fn, sync::Arc};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
@@ -10,6 +10,7 @@ use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, StreamBody};
 use tonic::{Status, codegen::Service, service::Routes};
 use twinlog_net::Permission;
+use twinlog_proto::limits::MAX_REPLY_BYTES;
 
 use super::{
     caller::{ClientConnection, StreamReservation},
@@ -17,18 +18,27 @@ use super::{
     origin::check_admin_release,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{access::get_admin_permission, budget::Budget};
+use crate::{
+    access::get_admin_permission,
+    budget::{Budget, ClientBudgets, Priority},
+};
+
+const READ_REPLICA_PATH: &str = "/twinlog.v1.Admin/ReadReplica";
+/// The records of the largest page, and their encoding.
+const REPLICA_PAGE_BYTES: usize = 2 * MAX_REPLY_BYTES;
+const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub(super) struct OtherServices {
     routes: Routes,
     /// The `Admin` service for the roles that may only see the status.
     status_routes: Routes,
+    budgets: Arc<ClientBudgets>,
 }
 
 impl OtherServices {
-    pub fn new(routes: Routes, status_routes: Routes) -> Self {
-        Self { routes, status_routes }
+    pub fn new(routes: Routes, status_routes: Routes, budgets: Arc<ClientBudgets>) -> Self {
+        Self { routes, status_routes, budgets }
     }
 
     /// The checks precede decoding, so a client cannot make the node buffer an operator's large message.
@@ -64,10 +74,32 @@ pub(super) fn serve_other_request(
 ) {
     request.extensions_mut().insert(connection.get_info().clone());
     match services.admit_request(connection, &request) {
+        Ok((routes, _)) if request.uri().path() == READ_REPLICA_PATH => {
+            let budget = services.budgets.get_address_budget(connection.get_info().remote_address.ip());
+            drop(tokio::spawn(read_replica(routes.clone(), budget, request, response)))
+        }
         Ok((routes, reservation)) => {
             drop(tokio::spawn(call_service(routes.clone(), reservation.map(Arc::new), request, response)))
         }
         Err(error) => refuse_request(&mut response, error),
+    }
+}
+
+/// Waits until `budget` admits the page.
+async fn read_replica(
+    services: Routes,
+    budget: Arc<Budget>,
+    request: Request<RecvStream>,
+    mut response: SendResponse<Bytes>,
+) -> Result<(), StreamClosed> {
+    loop {
+        if let Ok(_charge) = budget.reserve_bytes(Priority::NewSubscription, REPLICA_PAGE_BYTES) {
+            return call_service(services, Some(StreamReservation::Charge { _charge }.into()), request, response).await;
+        }
+        tokio::select! {
+            () = tokio::time::sleep(RESERVATION_RETRY_DELAY) => {}
+            _ = poll_fn(|context| response.poll_reset(context)) => return Err(StreamClosed),
+        }
     }
 }
 

@@ -364,8 +364,14 @@ impl RoutedCall<'_> {
     }
 
     fn get_link(&self, node_id: u32) -> Option<Arc<Link>> {
-        let is_page =
-            matches!(self.request, Request::Read(_) | Request::Scan(_) | Request::History(_) | Request::ReadEntries(_));
+        let is_page = matches!(
+            self.request,
+            Request::Read(_)
+                | Request::Scan(_)
+                | Request::History(_)
+                | Request::ListCredits(_)
+                | Request::ReadEntries(_)
+        );
         let kind = if is_page { LinkKind::Pages } else { LinkKind::Calls };
         self.caller.get_backend().forwarder.get_link(&self.metadata, node_id, kind)
     }

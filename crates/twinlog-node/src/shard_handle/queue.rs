@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::future::Either;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -42,11 +43,12 @@ pub(crate) type AdmissionPermit = OwnedSemaphorePermit;
 /// A key has a version, so a late reply reaches no later user of its slot.
 #[derive(Default)]
 struct Receivers {
-    streams: SlotMap<DefaultKey, mpsc::UnboundedSender<Vec<CallReply>>>,
+    streams: SlotMap<DefaultKey, mpsc::UnboundedSender<Replies>>,
     /// By call ID.
-    single_calls: SlotMap<DefaultKey, oneshot::Sender<call_reply::Result>>,
+    single_calls: SlotMap<DefaultKey, oneshot::Sender<Either<call_reply::Result, Box<UnbuiltReadReply>>>>,
 }
 
+/// Its receiver builds a reply with records, so that it charges each before it builds the next.
 enum Replies {
     Built(Vec<CallReply>),
     Read { call_id: u64, reply: Box<UnbuiltReadReply> },
@@ -107,7 +109,13 @@ impl ShardQueue {
         let (sender, result) = oneshot::channel();
         call.id = lock_receivers(&self.receivers).single_calls.insert(sender).data().as_ffi();
         self.events.send_event(Event::Calls { client_id: SINGLE_CALL_CLIENT_ID, calls: vec![call], _permit });
-        async { result.await.unwrap_or_else(|_| call_reply::Result::Error(create_stopped_error())) }
+        async {
+            match result.await {
+                Ok(Either::Left(result)) => result,
+                Ok(Either::Right(reply)) => reply.build_result(),
+                Err(_) => call_reply::Result::Error(create_stopped_error()),
+            }
+        }
     }
 
     /// Opens a stream for batches of calls. Replies that arrive after it is dropped are discarded.
@@ -123,7 +131,7 @@ impl ReplySender {
         let _stopped = self.0.send((client_id, Replies::Built(replies)));
     }
 
-    /// Like [`Self::send_replies`]. The clients' thread builds the records.
+    /// Like [`Self::send_replies`]. The caller's task builds the records.
     pub fn send_read_reply(&self, client_id: ClientId, call_id: u64, reply: Box<UnbuiltReadReply>) {
         let _stopped = self.0.send((client_id, Replies::Read { call_id, reply }));
     }
@@ -133,7 +141,7 @@ impl ReplySender {
 pub(crate) struct ShardStream<'a> {
     queue: &'a ShardQueue,
     key: DefaultKey,
-    replies: mpsc::UnboundedReceiver<Vec<CallReply>>,
+    replies: mpsc::UnboundedReceiver<Replies>,
 }
 
 impl ShardStream<'_> {
@@ -149,7 +157,10 @@ impl ShardStream<'_> {
 
     /// Fails if the event loop has ended.
     pub async fn receive_replies(&mut self) -> Result<Vec<CallReply>, Error> {
-        self.replies.recv().await.ok_or_else(create_stopped_error)
+        Ok(match self.replies.recv().await.ok_or_else(create_stopped_error)? {
+            Replies::Built(replies) => replies,
+            Replies::Read { call_id, reply } => vec![reply.build_call_reply(call_id)],
+        })
     }
 }
 
@@ -166,10 +177,6 @@ async fn deliver_replies(
 ) {
     let deliver_batches = async {
         while let Some((client_id, replies)) = batches.recv().await {
-            let replies = match replies {
-                Replies::Built(replies) => replies,
-                Replies::Read { call_id, reply } => vec![reply.build_call_reply(call_id)],
-            };
             lock_receivers(&receivers).deliver_batch(client_id, replies);
         }
     };
@@ -182,15 +189,22 @@ async fn deliver_replies(
 }
 
 impl Receivers {
-    fn deliver_batch(&mut self, client_id: ClientId, replies: Vec<CallReply>) {
-        if client_id == SINGLE_CALL_CLIENT_ID {
-            for CallReply { id, result } in replies {
-                if let (Some(sender), Some(result)) = (self.single_calls.remove(KeyData::from_ffi(id).into()), result) {
-                    let _cancelled = sender.send(result);
+    fn deliver_batch(&mut self, client_id: ClientId, replies: Replies) {
+        if client_id != SINGLE_CALL_CLIENT_ID {
+            let _ended = self.streams.get(KeyData::from_ffi(client_id.0).into()).map(|sender| sender.send(replies));
+            return;
+        }
+        let mut send_result = |call_id, result| {
+            let _cancelled =
+                self.single_calls.remove(KeyData::from_ffi(call_id).into()).map(|sender| sender.send(result));
+        };
+        match replies {
+            Replies::Built(replies) => {
+                for CallReply { id, result } in replies {
+                    result.into_iter().for_each(|result| send_result(id, Either::Left(result)));
                 }
             }
-        } else if let Some(sender) = self.streams.get(KeyData::from_ffi(client_id.0).into()) {
-            let _ended = sender.send(replies);
+            Replies::Read { call_id, reply } => send_result(call_id, Either::Right(reply)),
         }
     }
 }

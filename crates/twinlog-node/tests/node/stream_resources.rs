@@ -11,7 +11,10 @@ use tonic::Status;
 use twinlog_node::ClientLimits;
 use twinlog_proto::{
     limits::{MAX_BATCH_CALLS, MAX_MESSAGE_BYTES},
-    v1::{BatchRequest, Call, Error, ErrorCode, GetRequest, ReadRequest, call::Request},
+    v1::{
+        AppendRequest, BatchRequest, Call, ConsumeRequest, Error, ErrorCode, GetRequest, HistoryReply, HistoryRequest,
+        ListCreditsRequest, NewRecord, ReadRequest, admin_client::AdminClient, call::Request,
+    },
 };
 
 use crate::cluster::{TestCluster, create_append, wait_until};
@@ -168,4 +171,67 @@ async fn graceful_stop_answers_a_waiting_read_and_ends_its_stream_as_not_applied
     let read_to_end = async move { (replies.message().await.unwrap().unwrap(), replies.message().await.unwrap_err()) };
     let ((), (batch, status)) = tokio::join!(cluster.nodes.remove(0).stop_gracefully(), read_to_end);
     assert_eq!((batch.replies.len(), status.message()), (1, "not applied: the node is stopping (UNAVAILABLE)"));
+}
+
+/// Leaves less of the address's share for the results of reads than the smallest page, and enough for a call.
+async fn fill_share_of_readers(cluster: &TestCluster) -> Vec<(SendStream<Bytes>, RecvStream)> {
+    const TARGET_BYTES: usize = 60 * MEBIBYTE / 8 * 7 - (14 << 10);
+    let (sender, mut streams) = (connect_to_first_node(cluster).await, Vec::new());
+    for _ in 0..TARGET_BYTES.div_ceil(MAX_MESSAGE_BYTES) {
+        streams.push(open_stream(&sender, BATCH_PATH).await.unwrap());
+    }
+    let mut remaining_bytes = TARGET_BYTES - cluster.get_gauge("client_buffer_bytes").await as usize;
+    for (requests, _) in &mut streams {
+        let message_bytes = remaining_bytes.min(MAX_MESSAGE_BYTES);
+        requests.send_data(frame_bytes(message_bytes, &[]), false).unwrap();
+        remaining_bytes -= message_bytes;
+    }
+    wait_until_buffered(cluster, TARGET_BYTES..TARGET_BYTES + 1024).await;
+    streams
+}
+
+#[tokio::test]
+async fn history_and_list_of_credits_reserve_their_page_before_it_is_built() {
+    let cluster = TestCluster::start(2, false).await;
+    let (mut client, _streams) = (cluster.nodes[0].create_client(), fill_share_of_readers(&cluster).await);
+    let history = HistoryRequest { group: Some(0), ..HistoryRequest::new("key") };
+    for result in
+        [client.history(history).await.map(drop), client.list_credits(ListCreditsRequest::default()).await.map(drop)]
+    {
+        assert_eq!(result.map_err(|status| Error::from(status).code()), Err(ErrorCode::Overloaded));
+    }
+    client.get(create_get("key")).await.unwrap();
+}
+
+#[tokio::test]
+async fn read_of_a_replica_waits_for_buffer_space() {
+    let cluster = TestCluster::start(2, false).await;
+    let streams = fill_share_of_readers(&cluster).await;
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Default::default()));
+    let mut read = std::pin::pin!(admin.read_replica(ReadRequest::default()));
+    assert!(timeout(Duration::from_secs(1), &mut read).await.is_err(), "the read has not waited");
+    drop(streams);
+    timeout(RELEASE_TIMEOUT, read).await.expect("the read ends").unwrap();
+}
+
+#[tokio::test]
+async fn concurrent_histories_get_their_whole_page() {
+    let cluster = TestCluster::start(2, false).await;
+    let mut client = cluster.nodes[0].create_client();
+    let records = vec![NewRecord::add_to_balance("key", 1, None); 20];
+    client.append(AppendRequest { group: Some(0), ..AppendRequest::new(records) }).await.unwrap();
+    let history = HistoryRequest { group: Some(0), ..HistoryRequest::new("key") };
+    let batches = client.batch(stream::iter([create_batch(history, 10)])).await.unwrap().into_inner();
+    let replies = batches.flat_map(|batch| stream::iter(batch.unwrap().replies));
+    let lengths = replies.map(|reply| HistoryReply::try_from(reply.result.unwrap()).unwrap().changes.len());
+    assert_eq!(lengths.collect::<Vec<_>>().await, [20; 10]);
+}
+
+#[tokio::test]
+async fn consumer_of_all_groups_fits_into_the_smallest_memory_budget() {
+    let cluster = TestCluster::start_with_configs(2, |config| config.storage.memory_budget_mb = Some(128)).await;
+    let mut client = cluster.nodes[0].create_client();
+    client.append(create_append("value")).await.unwrap();
+    let mut replies = client.consume(ConsumeRequest::default()).await.unwrap().into_inner();
+    while replies.message().await.unwrap().unwrap().pages.iter().all(|page| page.records.is_empty()) {}
 }

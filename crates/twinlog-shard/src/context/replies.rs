@@ -6,13 +6,16 @@ use bytes::Bytes;
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::{IndexValue, RowKey};
+use twinlog_state_machine::RowKey;
 use twinlog_storage::{RecordPage, StorageError};
 
 use super::ShardContext;
 use crate::calls::{Call, Caller, KeyLookupResult, convert_storage_error};
 use crate::interface::{AdminReply, ClientId, Output};
-use crate::read_reply::{UnbuiltPage, UnbuiltReadReply};
+use crate::read_reply::{UnbuiltPage, UnbuiltReadReply, build_get_reply};
+
+/// The shard builds the reply to a get of up to this many keys, which then shares the message of other replies.
+const MAX_BUILT_GET_KEYS: usize = 4;
 
 impl ShardContext {
     /// Returns the refusal of a call for a group of which this node has no replica.
@@ -74,20 +77,19 @@ impl ShardContext {
         result: KeyLookupResult,
     ) {
         let log = self.storage.get_log(group_id).ok_or(StorageError::UnknownGroup(group_id));
-        let reply = log.and_then(|log| {
-            let system_keys = RowKey::list_for_get(&call.request);
-            let system_keys = system_keys.iter().map(|key| Bytes::copy_from_slice(key.get_record_key()));
-            let results =
-                call.request.keys.into_iter().chain(system_keys).zip(result?).map(|(key, value)| api::KeyResult {
-                    record: value.and_then(IndexValue::into_record).map(|latest| latest.into_api_record(key)),
-                });
-            let end_offset = log.get_state().get_next_offset();
-            Ok(Reply::Get(api::GetReply { header: Some(header), results: results.collect(), end_offset }))
-        });
-        self.send_reply(
-            call.caller,
-            reply.unwrap_or_else(|error| Reply::Error(convert_storage_error(error).with_header(header))),
-        );
+        let (end_offset, values) = match log.and_then(|log| Ok((log.get_state().get_next_offset(), result?))) {
+            Ok(result) => result,
+            Err(error) => return self.refuse_call(call.caller, convert_storage_error(error).with_header(header)),
+        };
+        let system_keys = RowKey::list_for_get(&call.request);
+        let system_keys = system_keys.iter().map(|key| Bytes::copy_from_slice(key.get_record_key()));
+        let reply = api::GetReply { header: Some(header), results: Vec::new(), end_offset };
+        let values = call.request.keys.into_iter().chain(system_keys).zip(values);
+        if values.size_hint().0 <= MAX_BUILT_GET_KEYS {
+            self.send_reply(call.caller, build_get_reply(reply, values));
+        } else {
+            self.send_unbuilt_reply(call.caller, UnbuiltReadReply::from_get(reply, values.collect()));
+        }
     }
 
     pub fn finish_read(
@@ -102,14 +104,13 @@ impl ShardContext {
                 return self.refuse_call(caller, api::Error { header: reply.header, ..convert_storage_error(error) });
             }
         };
-        let Some(client_id) = caller.client_id else {
-            return self.send_reply(caller, Reply::Read(reply.build_reply()));
-        };
+        self.send_unbuilt_reply(caller, UnbuiltReadReply::from_page(reply));
+    }
+
+    /// Leaves the records of a client's reply to another thread.
+    pub fn send_unbuilt_reply(&mut self, caller: Caller, reply: UnbuiltReadReply) {
+        let Some(client_id) = caller.client_id else { return self.send_reply(caller, reply.build_result()) };
         self.calls.release_memory(caller);
-        self.outputs.push(Output::ReadReply {
-            client_id,
-            call_id: caller.call_id,
-            reply: UnbuiltReadReply::from_page(reply).into(),
-        });
+        self.outputs.push(Output::ReadReply { client_id, call_id: caller.call_id, reply: reply.into() });
     }
 }

@@ -8,7 +8,7 @@ use twinlog_proto::v1::{
     self as api, AppendRequest, Credit, CreditState, ErrorCode, NewHold, NewRecord, Payer, call::Request,
     call_reply::Result as Reply, system_record::Row,
 };
-use twinlog_shard::{Input, ShardConfig};
+use twinlog_shard::{Input, Output, ShardConfig};
 use twinlog_storage::StorageConfig;
 
 use crate::pair::{START_UNIX_MS, ShardPair};
@@ -343,6 +343,9 @@ fn credit_waits_for_the_second_copy_of_its_debit_and_only_its_channel_fills() {
         panic!("the call has failed")
     };
     assert_eq!((reply.records.len(), pair.get_balance(1, "bob")), (9, None));
+    let page = pair.execute_call(LEADER, api::ListCreditsRequest { max_records: 2, ..Default::default() });
+    let page = api::ListCreditsReply::try_from(page).unwrap();
+    assert_eq!((&page.records[..], page.next_sequence), (&reply.records[..2], reply.records[2].offset));
 
     pair.is_link_cut = false;
     pair.replace_links();
@@ -539,4 +542,27 @@ fn refusal_with_a_balance_limit_does_not_depend_on_whether_a_debit_is_covered() 
         }
     }
     assert_eq!(pair.get_balance(0, "alice"), Some(50));
+}
+
+#[test]
+fn shard_leaves_lists_of_credits_and_large_gets_to_another_thread() {
+    let mut pair = ShardPair::start(2);
+    let create_get = |key_count| api::GetRequest { group: Some(0), ..api::GetRequest::new(vec!["key"; key_count]) };
+    let requests = [api::ListCreditsRequest::default().into(), create_get(128).into(), create_get(1).into()];
+    let calls = (0..).zip(requests).map(|(id, request)| api::Call { id, timeout_ms: 0, request: Some(request) });
+    pair.submit_calls(LEADER, calls.collect());
+    let mut unbuilt_ids = Vec::new();
+    for node_index in [LEADER, FOLLOWER].repeat(20) {
+        pair.advance_time(Duration::from_millis(1));
+        pair.run_iteration(node_index);
+        for output in &pair.nodes[node_index].outputs {
+            if let Output::ReadReply { call_id, .. } = output {
+                unbuilt_ids.push(*call_id);
+            }
+        }
+        pair.perform_outputs(node_index);
+    }
+    assert_eq!(unbuilt_ids, [0, 1]);
+    assert!(matches!(pair.find_reply(1), Some(Reply::Get(reply)) if reply.results.len() == 128));
+    assert!(matches!(pair.find_reply(2), Some(Reply::Get(_))));
 }

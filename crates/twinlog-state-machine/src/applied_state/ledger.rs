@@ -49,6 +49,11 @@ impl OutboxCredit {
         Record { offset: self.sequence, key: Bytes::new(), value: value.into(), is_tombstone: false, attributes }
     }
 
+    /// Returns the size of the amount, the key and the headers.
+    pub fn get_body_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + if self.body.spilled() { self.body.len() } else { 0 }
     }

@@ -57,8 +57,8 @@ impl Group {
                 Request::Scan(request) => self.serve_scan(context, Call { caller, request }),
                 Request::History(request) => self.serve_history(context, Call { caller, request }),
                 Request::ListCredits(request) => {
-                    let reply = self.list_credits(context, request.from_sequence);
-                    context.send_reply(caller, api::call_reply::Result::ListCredits(reply.into()));
+                    let reply = self.list_credits(context, request);
+                    context.send_unbuilt_reply(caller, reply);
                 }
                 Request::ListCursors(request) => self.serve_cursor_list(context, Call { caller, request }),
                 Request::GetLeader(_) => {

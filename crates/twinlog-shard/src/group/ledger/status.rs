@@ -6,12 +6,15 @@ use twinlog_consensus::ReadStatus;
 use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS};
 use twinlog_proto::v1 as api;
-use twinlog_state_machine::{OutboxCredit, ReplySize};
+use twinlog_state_machine::OutboxCredit;
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::read_reply::UnbuiltReadReply;
 
 const MAX_REPORTED_CHANNEL_COUNT: usize = 100;
+/// Bounds the time for a page of credits, most of which may have their outcome.
+const MAX_VISITS_PER_RECORD: usize = 64;
 
 impl Group {
     /// The destination of an outdated leader is ahead of its log, so only a confirmed leader reports a stop.
@@ -64,8 +67,12 @@ impl Group {
         context.channels.generation_sum
     }
 
-    /// Returns the page of committed, pending credits that starts at `from_sequence`.
-    pub(in crate::group) fn list_credits(&self, context: &ShardContext, from_sequence: u64) -> api::ListCreditsReply {
+    /// Returns the page of committed, pending credits that `request` selects.
+    pub(in crate::group) fn list_credits(
+        &self,
+        context: &ShardContext,
+        request: api::ListCreditsRequest,
+    ) -> UnbuiltReadReply {
         let state = context.get_log(self.id).get_state();
         // A snapshot at this time has the outcome of every credit that the page omits (X15).
         let logical_time = self.leader_state.as_ref().map_or(state, |leader| &leader.state).get_logical_time();
@@ -83,24 +90,25 @@ impl Group {
             trim_logical_time: state.get_ledger().get_trim_logical_time(),
             ..Default::default()
         };
-        let mut size = ReplySize::default();
-        let mut settlements = BTreeMap::new();
-        for credit in state.get_ledger().iterate_credits_from(from_sequence) {
-            if !self.is_credit_pending(credit) {
+        let max_records = if request.max_records == 0 { DEFAULT_READ_RECORDS } else { request.max_records as usize };
+        let (mut credits, mut byte_count, mut settlements) = (Vec::new(), 0, BTreeMap::new());
+        for (index, credit) in state.get_ledger().iterate_credits_from(request.from_sequence).enumerate() {
+            let is_pending = self.is_credit_pending(credit);
+            let is_full = credits.len() == max_records || byte_count > DEFAULT_READ_BYTES;
+            if (is_pending && is_full) || index == max_records * MAX_VISITS_PER_RECORD {
+                reply.next_sequence = credit.sequence;
+                break;
+            }
+            if !is_pending {
                 let new_settlement = api::Settlement { position: None, first_sequence: credit.sequence };
                 settlements.entry(credit.destination_group).or_insert(new_settlement).position =
                     Some(credit.get_position().to_api_position(credit.destination_group));
                 continue;
             }
-            if reply.records.len() == DEFAULT_READ_RECORDS || !size.is_within(DEFAULT_READ_BYTES) {
-                reply.next_sequence = credit.sequence;
-                break;
-            }
-            let record = credit.to_record();
-            size.add_record(&record);
-            reply.records.push(record.into());
+            byte_count += credit.get_body_bytes();
+            credits.push(credit.clone());
         }
         reply.settlements = settlements.into_values().collect();
-        reply
+        UnbuiltReadReply::from_credits(reply, credits)
     }
 }
