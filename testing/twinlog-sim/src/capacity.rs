@@ -224,11 +224,14 @@ impl Simulation {
         let history = self.checker.get_history(group as usize).1;
         let latest_records = history.list_keys().filter_map(|key| history.find_latest_record(key, u64::MAX));
         let record_bytes: u64 = latest_records.map(|record| record.value.len() as u64 + OVERHEAD_BYTES).sum();
-        // At most half of the appends have an idempotency key, which outlives the run unless the window is short.
+        // Every transfer and at most half of the other appends have an idempotency key, which outlives the run unless the
+        // window is short.
         let has_long_window = self.config.retention.get_idempotency_window() > Duration::from_secs(10);
-        let idempotency_key_count = if has_long_window { history.append_indexes.len() / 2 } else { 0 };
+        let key_share = if has_long_window { (1.0 + self.config.transfer_share) / 2.0 } else { 0.0 };
+        let idempotency_key_count = (history.append_indexes.len() as f64 * key_share) as usize;
         let hold_count = history.ledger.list_open_holds(&history.records, u64::MAX).len();
-        let item_count = history.count_expired_producers() + idempotency_key_count + hold_count;
+        // A hold has a record and a timer.
+        let item_count = history.count_expired_producers() + idempotency_key_count + 2 * hold_count;
         let live_bytes = record_bytes + item_count as u64 * OVERHEAD_BYTES;
         // Replaced records stay until they are half of the live ones, and retention keeps one segment too many.
         live_bytes * 3 / 2 + self.config.storage.segment_bytes + 2 * PAGE_BYTES as u64

@@ -9,6 +9,7 @@
 //! Trims, settlements, the expiries of producers and idempotency keys, the deletions of cursors and the marks of a repair
 //! are in the last row, and ask for no admission.
 
+use twinlog_consensus::CommitMode;
 use twinlog_proto::v1 as api;
 
 use super::Group;
@@ -60,9 +61,13 @@ impl Group {
         self.request_capacity(context, capacity)
     }
 
-    /// Returns whether this node has more than a quarter of `min_free_disk_mb`.
+    /// Returns whether each replica that a commit needs has more than a quarter of `min_free_disk_mb`.
     fn can_borrow_space(&self, context: &ShardContext) -> bool {
+        let peer = self.replica.get_peer().filter(|_| self.replica.get_commit_mode() != Some(CommitMode::Solo));
+        let report =
+            peer.and_then(|peer| context.peers.nodes.get(&peer.node_id)).map(|peer| peer.detector.get_report());
         !context.storage.is_free_space_nearly_used()
+            && report.is_none_or(|report| !report.extension.is_free_space_nearly_used)
     }
 
     fn take_space_for_seal(&mut self, context: &ShardContext) -> bool {

@@ -67,9 +67,12 @@ pub(crate) struct ReportExtension {
     /// The sender's WAL has a gap until its next checkpoint. Version 5.
     #[prost(bool, tag = "26")]
     pub is_wal_corrupt: bool,
-    /// The share of their memory that the outboxes of the sender's followers take. Version 5.
+    /// The share of their memory that the outboxes of the sender's followers take, or 100 if they lack disk space. Version 5.
     #[prost(uint32, tag = "31")]
     pub follower_outbox_percent: u32,
+    /// The sender's disk is so full that only the writes that free space may take any.
+    #[prost(bool, tag = "32")]
+    pub is_free_space_nearly_used: bool,
     /// The fields of a [`RackNotice`], unless the limit is 0. Version 5.
     #[prost(uint32, tag = "40")]
     pub notice_hop_limit: u32,

@@ -32,6 +32,8 @@ pub(crate) struct CursorVersions {
     min_version: u64,
     current_version: u64,
     names: BTreeMap<Box<str>, NameVersions>,
+    /// The next offset of the group, and the number of cursors that were created or rewound at it.
+    restarts: (u64, u32),
 }
 
 impl CursorVersions {
@@ -62,6 +64,14 @@ impl CursorVersions {
         if change == CursorChange::Reset {
             versions.last_reset = self.current_version;
         }
+    }
+
+    /// Counts the creation or the rewind of a cursor, and returns the number of those in this term since the last record.
+    pub(super) fn count_restart(&mut self, header: ReplyHeader, next_offset: u64) -> u32 {
+        self.enter_term(header);
+        let (offset, count) = self.restarts;
+        self.restarts = (next_offset, if offset == next_offset { count.saturating_add(1) } else { 1 });
+        self.restarts.1
     }
 
     fn enter_term(&mut self, header: ReplyHeader) {

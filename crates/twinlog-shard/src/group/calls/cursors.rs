@@ -11,6 +11,9 @@ use crate::context::ShardContext;
 use crate::group::Group;
 use crate::group::admission::WriteClass;
 
+/// The most creations and rewinds of plain cursors between two records of a group that has a holding cursor.
+const MAX_RESTARTS_PER_RECORD: u32 = 10_000;
+
 impl Group {
     pub(super) fn commit_cursor(&mut self, context: &mut ShardContext, call: Call<api::CommitCursorRequest>) {
         let Call { caller, request } = call;
@@ -42,11 +45,30 @@ impl Group {
             // The capacity for two copies never requests a fence.
             WriteClass::Append { min_copies: 2 }
         };
-        if let Err(error) = self.admit_write(context, class) {
+        let mut admission = self.admit_write(context, class);
+        if admission.is_ok() && matches!(class, WriteClass::Append { .. }) {
+            admission = self.check_restart_count(header);
+        }
+        if let Err(error) = admission {
             return context.refuse_call(caller, error);
         }
         self.cursor_versions.record_change(header, &request.name, change);
         self.log_cursor_change(context, caller, &request.name, Some(cursor), reply);
+    }
+
+    /// Bounds the entries after the last record. Beside a holding cursor, retention cannot free those.
+    fn check_restart_count(&mut self, header: api::ReplyHeader) -> Result<(), api::Error> {
+        let state = self.get_leader_state();
+        let (next_offset, is_held) =
+            (state.get_next_offset(), state.get_cursors().find_lowest_holding_cursor().is_some());
+        if is_held && self.cursor_versions.count_restart(header, next_offset) > MAX_RESTARTS_PER_RECORD {
+            let message = format!(
+                "group {} has a holding cursor, and has created or rewound {MAX_RESTARTS_PER_RECORD} cursors since its last record",
+                self.id
+            );
+            return Err(api::Error::not_applied(api::ErrorCode::Overloaded, message));
+        }
+        Ok(())
     }
 
     pub(super) fn delete_cursor(&mut self, context: &mut ShardContext, call: Call<api::DeleteCursorRequest>) {

@@ -193,9 +193,14 @@ impl Group {
             self.replicate_without_entries(context, follower, progress);
             return self.renew_fence_for_cursor(context, follower, progress.next_index);
         }
-        if phase == Phase::Behind && self.advance_step(context, follower, progress.next_index) == StepState::Waiting {
-            self.renew_fence_for_cursor(context, follower, progress.next_index);
-            return self.request_reconcile_at_tick(context);
+        if phase == Phase::Behind {
+            let state = self.advance_step(context, follower, progress.next_index);
+            if state != StepState::Sending {
+                self.renew_fence_for_cursor(context, follower, progress.next_index);
+            }
+            if state == StepState::Waiting {
+                return self.request_reconcile_at_tick(context);
+            }
         }
         let is_paired =
             || self.replica.get_commit_mode() == Some(CommitMode::Paired) && self.replica.get_peer() == Some(follower);

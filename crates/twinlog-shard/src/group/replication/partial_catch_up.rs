@@ -14,7 +14,7 @@ use crate::group::Group;
 /// The most bytes that the peer gets ahead of the cursor and of retention. It keeps them if the cursor's consumer has stopped.
 const MAX_STEP_BYTES: u64 = 64 << 20;
 /// Snapshots are offered again if the cursor and the trims have not followed a step within this time.
-const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One part of the log that is sent as entries.
 #[derive(Clone, Copy)]
@@ -23,7 +23,8 @@ pub(super) struct Step {
     base_index: LogIndex,
     /// What the peer lacked before the first step since the transfer.
     first_backlog_bytes: u64,
-    deadline: MonotonicTime,
+    /// Set once the step is sent.
+    deadline: Option<MonotonicTime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,7 +57,8 @@ impl Group {
         let Some(transfer) = self.streams.find_last_transfer(follower) else { return StepState::Inactive };
         let backlog_bytes = log.get_bytes_after(sent_index);
         let has_ended = transfer.step.is_some_and(|step| {
-            now >= step.deadline || (is_trimmed && backlog_bytes < step.first_backlog_bytes / 4 * 3)
+            step.deadline.is_some_and(|deadline| now >= deadline && !can_continue)
+                || (is_trimmed && backlog_bytes < step.first_backlog_bytes / 4 * 3)
         });
         if has_ended || next_index < log.get_first_sendable_index() {
             if transfer.step.is_some() {
@@ -67,12 +69,15 @@ impl Group {
         }
         if can_continue && transfer.step.is_none_or(|step| step.base_index < sent_index) {
             let first_backlog_bytes = transfer.step.map_or(backlog_bytes, |step| step.first_backlog_bytes);
-            transfer.step = Some(Step { base_index: sent_index, first_backlog_bytes, deadline: now + STEP_TIMEOUT });
+            transfer.step = Some(Step { base_index: sent_index, first_backlog_bytes, deadline: None });
         }
-        let Some(step) = transfer.step else { return StepState::Inactive };
+        let Some(step) = &mut transfer.step else { return StepState::Inactive };
         let sent_bytes = log.get_bytes_after(step.base_index).saturating_sub(backlog_bytes);
-        let max_bytes = MAX_STEP_BYTES.min(step.first_backlog_bytes / 4);
-        if sent_bytes <= max_bytes { StepState::Sending } else { StepState::Waiting }
+        if sent_bytes <= MAX_STEP_BYTES.min(step.first_backlog_bytes / 4) {
+            return StepState::Sending;
+        }
+        step.deadline.get_or_insert(now + STEP_TIMEOUT);
+        StepState::Waiting
     }
 
     /// Fences again once `follower` has stored all entries before `next_index`, if a holding cursor waits for those.

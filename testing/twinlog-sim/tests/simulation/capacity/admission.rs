@@ -101,6 +101,20 @@ fn outbox_does_not_make_the_smaller_disk_of_a_follower_full() -> TestResult {
 }
 
 #[test]
+#[ignore = "expected failure: without a holder, a follower needs space for the outboxes that grew while it was down"]
+fn credits_arrive_beside_a_follower_that_has_no_space_for_their_outbox() -> TestResult {
+    let mut simulation = start_cluster(create_config(2, &[None, Some(480 << 10)]))?;
+    let kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    wait_until_solo(&mut simulation, NODE_A)?;
+    for _ in 0..70 {
+        assert_eq!(try_transfer(&mut simulation)?, None);
+    }
+    simulation.trim_all_groups()?;
+    simulation.end_fault(kill);
+    wait_until_credits_arrive(&mut simulation)
+}
+
+#[test]
 fn credits_arrive_while_both_disks_of_their_destination_are_full() -> TestResult {
     let mut simulation = start_cluster(create_config(2, &[None; 4]))?;
     let node_ids = simulation.find_pair(1).unwrap();
@@ -221,15 +235,36 @@ fn rejected_snapshots_are_downloaded_together_once_space_returns() -> TestResult
     })
 }
 
+/// Returns whether a plain cursor has moved to `offset`.
+fn try_rewind(simulation: &mut Simulation, offset: u64) -> Result<bool, Violation> {
+    let request =
+        CommitCursorRequest { name: "x".repeat(64), offset, rewind: true, generation: 1, ..Default::default() };
+    Ok(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::CommitCursor(_))))
+}
+
+#[test]
+fn rewinds_beside_a_holding_cursor_are_bounded_until_the_next_record() -> TestResult {
+    let mut simulation = start_cluster(create_config(1, &[None; 2]))?;
+    append_bytes(&mut simulation, 0, 1)?;
+    commit_two_copy_cursor(&mut simulation)?;
+    let mut rewind_count = 0;
+    while rewind_count <= 10_000 && try_rewind(&mut simulation, rewind_count % 2)? {
+        rewind_count += 1;
+    }
+    // The simulated network repeats a few calls.
+    assert!((9900..=10_000).contains(&rewind_count), "{rewind_count}");
+    append_bytes(&mut simulation, 0, 1)?;
+    assert!(try_rewind(&mut simulation, 3)?);
+    Ok(())
+}
+
 #[test]
 fn retention_by_size_frees_the_commits_of_a_cursor() -> TestResult {
     let mut simulation = start_cluster(create_config(1, &[None; 2]))?;
     simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
     append_bytes(&mut simulation, 0, 1)?;
     for number in 0..3000 {
-        let (name, offset) = ("x".repeat(64), number % 2);
-        let request = CommitCursorRequest { name, offset, rewind: true, generation: 1, ..Default::default() };
-        assert!(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::CommitCursor(_))));
+        assert!(try_rewind(&mut simulation, number % 2)?);
     }
     simulation.run_for(SECOND * 20)?;
     let segment_bytes = simulation.list_metric_values("storage_segment_bytes")?;

@@ -415,8 +415,9 @@ impl RangeFetcher {
     /// Returns whether the group's last rejected snapshot would still not fit. That needs no further offer to end.
     pub fn lacks_space_for_snapshot(&self, context: &Context, group_id: GroupId) -> bool {
         let shortage_bytes = context.get_log(group_id).and_then(|log| context.trim_limits.get_shortage_bytes(log));
+        // That is a lower bound of the chunks, whose files take more.
         let has_shortage = shortage_bytes.is_some_and(|min_bytes| {
-            !context.space.has_space_for_snapshot(SpaceClass::Growth { freed_bytes: 0 }, min_bytes)
+            !context.space.has_space_for_snapshot(SpaceClass::Growth { freed_bytes: 0 }, 2 * min_bytes)
         });
         let download = self.get_download(group_id);
         has_shortage && !matches!(download, Some(Download { goal: Goal::Snapshot { .. }, .. }))
