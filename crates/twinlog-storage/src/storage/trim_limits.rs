@@ -6,14 +6,18 @@
 //! latest record of each of its keys, so it remains a complete copy of its part of the log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use twinlog_consensus::{Generation, GroupId, LogIndex};
+use twinlog_consensus::{Generation, GroupId, LogIndex, MonotonicTime};
 
 use crate::GroupLog;
 
 /// The ticks for which compaction waits after a peer last read from disk. Otherwise the entries
 /// after a snapshot could be compacted before they are sent, and transfers would never end.
 pub(super) const HOLD_TICK_COUNT: u32 = 60;
+
+/// A running leader repeats a rejected offer within this time.
+const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A snapshot that has not fit on the disk.
 #[derive(Clone, Copy)]
@@ -24,6 +28,7 @@ struct Shortage {
     prefix_id: u64,
     /// The space below which a download of a snapshot with `prefix_id` is not tried again.
     min_bytes: u64,
+    rejected_at: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -87,8 +92,8 @@ impl TrimLimits {
     }
 
     /// Records that a snapshot with `prefix_id` takes at least `min_bytes`, which the disk does not have.
-    pub fn record_shortage(&mut self, log: &GroupLog, prefix_id: u64, min_bytes: u64) {
-        let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id, min_bytes };
+    pub fn record_shortage(&mut self, log: &GroupLog, prefix_id: u64, min_bytes: u64, rejected_at: MonotonicTime) {
+        let shortage = Shortage { applied_index: log.get_applied_index(), prefix_id, min_bytes, rejected_at };
         self.shortages.insert(log.get_group_id(), shortage);
     }
 
@@ -104,6 +109,12 @@ impl TrimLimits {
     /// Returns the least space that the last rejected snapshot is known to take, if [`Self::has_shortage`] holds.
     pub fn get_shortage_bytes(&self, log: &GroupLog) -> Option<u64> {
         self.get_shortage(log).map(|shortage| shortage.min_bytes)
+    }
+
+    /// Returns whether a download has run out of space, and its leader still repeats the offer.
+    pub fn has_recent_failed_download(&self, log: &GroupLog, now: MonotonicTime) -> bool {
+        self.get_shortage(log)
+            .is_some_and(|shortage| shortage.min_bytes > 0 && now < shortage.rejected_at + MAX_OFFER_INTERVAL)
     }
 
     /// Returns what earlier attempts have shown about the size of a snapshot with `prefix_id`.

@@ -62,6 +62,22 @@ fn shortage_ends_without_a_further_offer_once_the_snapshot_would_fit() {
 }
 
 #[test]
+fn shortage_lasts_while_downloads_run_out_of_space() {
+    let mut pair = NodePair::new(2000, StorageConfig::new_for_simulation());
+    set_free_bytes(&pair.disks[1], 150 << 10);
+    for attempt in 0..3 {
+        pair.start_transfer();
+        pair.run_until(|pair| pair.outcomes.pop() == Some(TransferOutcome::Failed));
+        pair.run_rounds(350);
+        assert!(!pair.nodes[1].storage.get_pressure().is_disk_full);
+        assert!(pair.nodes[1].storage.lacks_space_for_snapshot(GROUP), "attempt {attempt}");
+    }
+    set_free_bytes(&pair.disks[1], 10 << 20);
+    pair.run_rounds(1000);
+    assert!(!pair.nodes[1].storage.lacks_space());
+}
+
+#[test]
 fn refused_offer_of_applied_entries_is_no_shortage() {
     let mut pair = create_pair();
     let entry = pair.log.push_records(&[(format_key(0), None)], None);

@@ -414,11 +414,11 @@ impl RangeFetcher {
 
     /// Returns whether the group's last rejected snapshot would still not fit. That needs no further offer to end.
     pub fn lacks_space_for_snapshot(&self, context: &Context, group_id: GroupId) -> bool {
-        let shortage_bytes = context.get_log(group_id).and_then(|log| context.trim_limits.get_shortage_bytes(log));
-        // That is a lower bound of the chunks, whose files take more.
-        let has_shortage = shortage_bytes.is_some_and(|min_bytes| {
-            !context.space.has_space_for_snapshot(SpaceClass::Growth { freed_bytes: 0 }, 2 * min_bytes)
-        });
+        let Some(log) = context.get_log(group_id) else { return false };
+        let fits = |min_bytes| context.space.has_space_for_snapshot(SpaceClass::Growth { freed_bytes: 0 }, min_bytes);
+        // The known size is only a lower bound, so a snapshot that seems to fit can fail again and again.
+        let has_shortage = context.trim_limits.get_shortage_bytes(log).is_some_and(|min_bytes| !fits(min_bytes))
+            || context.trim_limits.has_recent_failed_download(log, context.timers.get_time());
         let download = self.get_download(group_id);
         has_shortage && !matches!(download, Some(Download { goal: Goal::Snapshot { .. }, .. }))
     }

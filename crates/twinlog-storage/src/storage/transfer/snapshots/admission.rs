@@ -107,7 +107,7 @@ pub(super) fn reject_snapshot(
             "a replica cannot catch up, because the disk has no space for its snapshot"
         );
     }
-    context.trim_limits.record_shortage(log, offer.prefix.id, min_bytes);
+    context.trim_limits.record_shortage(log, offer.prefix.id, min_bytes, context.timers.get_time());
     context.events.push_back(Event::SnapshotRefused { group_id, peer, summary: offer.summary, context: offer.context });
     context.requests.add_rewrite_candidates([group_id]);
     // The space may be that of another group's trimmed entries.
