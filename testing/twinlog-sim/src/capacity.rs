@@ -80,6 +80,9 @@ impl Simulation {
         for node_id in 0..self.config.node_count {
             self.enlarge_undersized_disk(node_id);
         }
+        if self.enlarge_disks_for_tails()? {
+            return Ok(true);
+        }
         if !self.has_full_disk()? {
             return Ok(false);
         }
@@ -95,6 +98,21 @@ impl Simulation {
             self.set_retention(retention);
         }
         Ok(true)
+    }
+
+    /// Enlarges each disk whose node says that a tail does not fit, since a group without a leader cannot trim. Returns whether
+    /// there was one.
+    fn enlarge_disks_for_tails(&mut self) -> Result<bool, Violation> {
+        let mut reports = self.collect_reports()?;
+        reports.retain(|_, status| {
+            let replicas = status.iter().flat_map(|status| &status.replicas);
+            replicas.flat_map(|replica| &replica.tail_check).any(|check| check.description.contains("does not fit"))
+        });
+        for node_id in reports.keys() {
+            self.statistics.add_count("disks_enlarged_for_tails", 1);
+            self.set_disk_capacity(*node_id, None);
+        }
+        Ok(!reports.is_empty())
     }
 
     /// Gives up the records that leaders keep for a repair, as the runbook says for a full disk.
