@@ -62,9 +62,22 @@ macro_rules! define_reply_class {
 
             fn __repr__(&self, python: Python<'_>) -> PyResult<String> {
                 let fields = [$(format!("{}={}", stringify!($field), (&self.$field).into_bound_py_any(python)?.repr()?)),*];
-                self.record_read(None);
+                if !$crate::record_list::is_repr_abbreviated(python) {
+                    self.record_read(None);
+                }
                 Ok(format!("{}({})", stringify!($class), fields.join(", ")))
             }
+
+            $(
+                fn _is_unread(&self) -> bool {
+                    self.$list.is_unread()
+                }
+
+                /// Treats the reply as dropped.
+                fn _discard(&self, python: Python<'_>) {
+                    self.$list.restore_if_discarded(python);
+                }
+            )?
         }
     };
 }

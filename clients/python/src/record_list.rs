@@ -48,6 +48,19 @@ impl RecordList {
         }
     }
 
+    /// Returns whether a task has taken the reply, and the program has read no field.
+    pub fn is_unread(&self) -> bool {
+        let handler = self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner);
+        handler.as_ref().is_some_and(|handler| handler.task_reference.is_some())
+    }
+
+    /// Makes the iterator repeat the reply if the program has not received it.
+    pub fn restore_if_discarded(&self, python: Python<'_>) {
+        if let Some(handler) = self.take_discard_handler().filter(|handler| handler.is_discarded(python)) {
+            (handler.restore_reply)();
+        }
+    }
+
     fn take_discard_handler(&self) -> Option<DiscardHandler> {
         self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
@@ -55,12 +68,14 @@ impl RecordList {
 
 impl Drop for RecordList {
     fn drop(&mut self) {
-        if let Some(handler) = self.take_discard_handler()
-            && Python::try_attach(|python| handler.is_discarded(python)) == Some(true)
-        {
-            (handler.restore_reply)();
-        }
+        Python::try_attach(|python| self.restore_if_discarded(python));
     }
+}
+
+/// Returns whether `reprlib` takes the current `repr`. It shows no record, and asyncio uses it for the result of a task.
+pub fn is_repr_abbreviated(python: Python<'_>) -> bool {
+    let find_module = || python.import("sys")?.call_method0("_getframe")?.getattr("f_globals")?.get_item("__name__");
+    find_module().and_then(|name| name.eq("reprlib")).unwrap_or(false)
 }
 
 impl<'py> IntoPyObject<'py> for &RecordList {

@@ -180,6 +180,41 @@ class ClientTest(unittest.TestCase):
 
         asyncio.run(check_subscription())
 
+    def test_reply_that_ctrl_c_keeps_from_the_caller_of_run_is_repeated(self) -> None:
+        async def receive_reply(is_interrupted: bool) -> ReadReply:
+            reply = await anext(subscription)
+            if is_interrupted:
+                asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
+            return reply
+
+        self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
+        client = asyncio.run(AsyncClient.connect(ENDPOINTS, **OPTIONS))
+        self.addCleanup(client.close)
+        start_offset = self.client.append([NewRecord.put("", "")], group=11).first_offset
+        subscription = client.subscribe(11, start_offset)
+        errors, replies = [], []
+        for is_interrupted in (True, False, False):
+            try:
+                replies.append(asyncio.run(receive_reply(is_interrupted)))
+            except KeyboardInterrupt as error:
+                errors.append(error)  # Its traceback keeps the task.
+            self.client.append([NewRecord.put("", "")], group=11)
+        self.assertEqual((len(errors), [reply.records[0].offset - start_offset for reply in replies]), (1, [0, 1]))
+
+    def test_reply_that_a_timeout_of_another_iterator_discards_is_repeated(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
+                subscription = client.subscribe(11, start_offset)
+                with self.assertRaises(TimeoutError):
+                    await asyncio.wait_for(asyncio.gather(anext(subscription), asyncio.sleep(60)), 1)
+                await client.append([NewRecord.put("", "")], group=11)
+                self.assertEqual((await anext(subscription)).records[0].offset, start_offset)
+
+        self.addCleanup(gc.enable)
+        gc.disable()
+        asyncio.run(check_subscription())
+
     def test_stored_reply_of_a_task_is_not_repeated(self) -> None:
         self.assertEqual(self.store_unread_replies(), [0, 1])
 

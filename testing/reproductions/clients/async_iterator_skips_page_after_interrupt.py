@@ -1,4 +1,3 @@
-# Expected failure: a race, in which a traceback keeps the task and its page until after the iterator's next step.
 """Ctrl-C during the wait of an `AsyncClient` iterator can drop a page, and the iterator continues behind it.
 
 Steps, with default settings and no fault:
@@ -40,9 +39,11 @@ def find_gaps(get_next_page, sender):
     while next_offset < RECORD_COUNT - 4096 * 4 and time.monotonic() < end_time:
         pages = []
         with suppress(KeyboardInterrupt):
+            signal.alarm(5)  # An interrupt inside asyncio can make `run` hang in its cleanup, also without this client.
             sender.stdin.write(b"1")
             pages.append(get_next_page())
             time.sleep(2)  # Python ignores the exception if it is raised in a finalizer.
+        signal.alarm(0)
         for page in pages:
             if page.records and page.records[0].offset != next_offset:
                 gaps.append(range(next_offset, page.records[0].offset))
@@ -61,6 +62,7 @@ def consume_group(sender):
 
 
 signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits SIG_IGN.
+signal.signal(signal.SIGALRM, signal.default_int_handler)
 with LocalCluster(2, 1) as cluster, Client.connect(cluster.endpoints, timeout=20) as client:
     cluster.wait_until_paired()
     for _ in range(RECORD_COUNT // 1000):

@@ -1,4 +1,7 @@
 import asyncio
+import gc
+import signal
+import sys
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import Self, TypeVar, Unpack
@@ -174,12 +177,50 @@ async def _run_operation(operation: "Operation[Reply]") -> Reply:
     return await future
 
 
+def _is_runner_task(task: object) -> bool:
+    """Returns whether `asyncio.run` has created `task`, and handles Ctrl-C for it. The program does not store it."""
+    return getattr(signal.getsignal(signal.SIGINT), "keywords", {}).get("main_task") is task
+
+
+def _find_unclaimed_reply(task: "asyncio.Task[object] | None") -> ReadReply | ScanReply | HistoryReply | None:
+    """Returns the result of `task` if that is an unread reply to which nothing else refers."""
+    if task is None or not task.done() or task.cancelled() or getattr(task, "_exception", None) is not None:
+        return None
+    # The argument is the second reference.
+    if sys.getrefcount(task.result()) > 2:
+        return None
+    reply = task.result()
+    return reply if isinstance(reply, ReadReply | ScanReply | HistoryReply) and reply._is_unread() else None
+
+
 class _AsyncReplyIterator(AsyncIterator[Reply]):
     def __init__(self, stream: "ReplyStream[Reply]") -> None:
         self._stream = stream
+        self._task_reference: Callable[[], asyncio.Task[object] | None] = lambda: None
+        self._has_runner_task = False
+        self._stores_tasks = False
+
+    def _recover_unclaimed_reply(self) -> None:
+        """Repeats the last reply if Ctrl-C or a timeout has left it in a task that the program cannot reach."""
+        if (reply := _find_unclaimed_reply(self._task_reference())) is None:
+            self._stores_tasks = False
+            return
+        if self._has_runner_task:
+            return reply._discard()
+        del reply
+        # The traceback of the exception keeps the task in a reference cycle, which is usually young. A program that
+        # stores its tasks pays for one full collection.
+        for generation in (1,) if self._stores_tasks else (1, 2):
+            gc.collect(generation)
+            if self._task_reference() is None:
+                return
+        self._stores_tasks = True
 
     async def __anext__(self) -> Reply:
         task_reference = weakref.ref(asyncio.current_task())
+        if task_reference() is not self._task_reference():
+            self._recover_unclaimed_reply()
+            self._task_reference, self._has_runner_task = task_reference, _is_runner_task(task_reference())
         try:
             while (reply := self._stream.take_reply(task_reference)) is None:
                 await _run_operation(self._stream.fill_buffer())

@@ -165,6 +165,9 @@ class ReadReply:
     next_position: Final[Position]
     """Where the group continues. Without records, its offset needs format version 5."""
 
+    def _is_unread(self) -> bool: ...
+    def _discard(self) -> None: ...
+
 @final
 class Cursor:
     """The stored position of a named consumer in one group."""
@@ -209,6 +212,9 @@ class ScanReply:
     end_offset: Final[int]
     two_copy_offset: Final[int]
 
+    def _is_unread(self) -> bool: ...
+    def _discard(self) -> None: ...
+
 @final
 class Change:
     """A record of a key, with the transfer that has caused it."""
@@ -229,6 +235,9 @@ class HistoryReply:
     changes: Final[list[Change]]
     trimmed: Final[bool]
     """On the last page, true if earlier changes may be missing because the log is trimmed."""
+
+    def _is_unread(self) -> bool: ...
+    def _discard(self) -> None: ...
 
 @final
 class TrimReply:
