@@ -31,6 +31,9 @@ enum Movement {
     },
 }
 
+/// A leader logs no smaller step of its time.
+const MAX_IGNORED_STEP_MS: u64 = 50;
+
 type Movements = SmallVec<[Movement; 4]>;
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,11 @@ struct Replay<'a> {
     group: u32,
     accounts: HashMap<u32, AccountState>,
     open_holds: HashMap<RecordId, HoldSummary>,
+    /// The value of `downtime_ms` at the latest record of each open hold.
+    hold_downtimes_ms: HashMap<RecordId, u64>,
+    /// The sum of the gaps between the timestamps so far that are long enough for a step.
+    downtime_ms: u64,
+    last_timestamp_ms: u64,
     /// The records that only give an open hold a later deadline.
     extension_offsets: HashSet<u64>,
     violations: Vec<(ViolationKind, String)>,
@@ -61,6 +69,9 @@ pub(super) fn check_transfers<'a>(
         group,
         accounts: HashMap::default(),
         open_holds: HashMap::default(),
+        hold_downtimes_ms: HashMap::default(),
+        downtime_ms: 0,
+        last_timestamp_ms: 0,
         extension_offsets: HashSet::default(),
         violations: Vec::new(),
     };
@@ -95,6 +106,9 @@ impl Replay<'_> {
 
     fn apply_record(&mut self, record_index: usize, record: &LedgerRecord) {
         use ViolationKind::{WrongBalance, WrongCredit, WrongHold, WrongSnapshot};
+        let gap_ms =
+            record.timestamp_ms.saturating_sub(std::mem::replace(&mut self.last_timestamp_ms, record.timestamp_ms));
+        self.downtime_ms += if gap_ms > MAX_IGNORED_STEP_MS { gap_ms } else { 0 };
         match record.event {
             LedgerEvent::Receipt(_) => {}
             LedgerEvent::Change { account, delta, balance, source } => {
@@ -120,18 +134,28 @@ impl Replay<'_> {
             }
             // The clocks are right, so only time that no replica has measured can move a deadline.
             LedgerEvent::Opened(hold) if let Some(previous) = self.open_holds.get_mut(&hold.id) => {
-                let is_extended = previous.deadline_ms < hold.deadline_ms
+                let downtime_ms =
+                    self.downtime_ms - self.hold_downtimes_ms.insert(hold.id, self.downtime_ms).unwrap_or(0);
+                let is_extended = (previous.deadline_ms + 1..=previous.deadline_ms + downtime_ms)
+                    .contains(&hold.deadline_ms)
                     && hold == HoldSummary { deadline_ms: hold.deadline_ms, ..*previous };
                 *previous = hold;
                 self.extension_offsets.insert(record.offset);
-                self.require(is_extended, WrongHold, record, "replaces an open hold, and does not only extend it");
+                self.require(
+                    is_extended,
+                    WrongHold,
+                    record,
+                    "replaces an open hold, and does not only extend it by downtime",
+                );
             }
             LedgerEvent::Opened(hold) => {
                 self.open_holds.insert(hold.id, hold);
+                self.hold_downtimes_ms.insert(hold.id, self.downtime_ms);
                 let has_timeout = hold.deadline_ms == record.timestamp_ms + HOLD_TIMEOUT.as_millis() as u64;
                 self.require(has_timeout, WrongHold, record, "has a wrong deadline");
             }
             LedgerEvent::Closed(hold) | LedgerEvent::Expired(hold) => {
+                self.hold_downtimes_ms.remove(&hold.id);
                 let was_open = self.open_holds.remove(&hold.id) == Some(hold);
                 self.require(was_open, WrongHold, record, "resolves a hold that is not open");
                 let is_timely =

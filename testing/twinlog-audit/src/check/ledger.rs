@@ -72,7 +72,11 @@ impl<'a> LogIndex<'a> {
 /// Checks that each append conserves money, and that each hold resolves once and in time.
 fn check_log(group: u32, records: &[LedgerRecord], report: &mut Report) {
     let (mut balances, mut open_holds, mut append_total) = (BTreeMap::new(), BTreeMap::new(), 0);
+    // A step of the group's time exceeds 50 ms, and lies between two timestamps.
+    let (mut downtime_ms, mut last_timestamp, mut hold_downtimes_ms) = (0, 0, BTreeMap::new());
     for record in records {
+        let gap_ms = record.timestamp.saturating_sub(std::mem::replace(&mut last_timestamp, record.timestamp));
+        downtime_ms += if gap_ms > 50 { gap_ms } else { 0 };
         let mut require = |is_satisfied: bool, check: Check, reason: &str| {
             if !is_satisfied {
                 report.add_violation(check, format!("{reason}: {record:?}"));
@@ -90,16 +94,23 @@ fn check_log(group: u32, records: &[LedgerRecord], report: &mut Report) {
                 *delta
             }
             Change::Outbox(credit) => credit.amount,
-            Change::OpenedHold(hold) => match open_holds.insert(&hold.id, hold) {
-                None => hold.amount,
-                // The clocks are right, so only time that no replica has measured can move a deadline.
-                Some(previous) => {
-                    let is_extended = (1..hold.deadline_ms).contains(&previous.deadline_ms)
-                        && (&previous.key, previous.amount) == (&hold.key, hold.amount);
-                    require(is_extended, Check::Holds, "a hold replaces an open one, and does not only extend it");
-                    0
+            Change::OpenedHold(hold) => {
+                match open_holds.insert(&hold.id, hold).zip(hold_downtimes_ms.insert(&hold.id, downtime_ms)) {
+                    None => hold.amount,
+                    // The clocks are right, so only time that no replica has measured can move a deadline.
+                    Some((previous, previous_downtime_ms)) => {
+                        let is_extended = (1..hold.deadline_ms).contains(&previous.deadline_ms)
+                            && hold.deadline_ms - previous.deadline_ms <= downtime_ms - previous_downtime_ms
+                            && (&previous.key, previous.amount) == (&hold.key, hold.amount);
+                        require(
+                            is_extended,
+                            Check::Holds,
+                            "a hold replaces an open one, and does not only extend it by downtime",
+                        );
+                        0
+                    }
                 }
-            },
+            }
             Change::ClosedHold { hold, has_expired } => {
                 require(open_holds.remove(&hold.id) == Some(hold), Check::Holds, "a hold ends that is not open");
                 let is_due = (1..=record.timestamp).contains(&hold.deadline_ms);

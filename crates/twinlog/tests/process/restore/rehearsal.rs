@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use twinlog_client::{
-    AppendReply, AppendRequest, Client, CommitCursorRequest, Credit, ErrorCode, ListCursorsRequest, NewHold, Payer,
-    ReadRequest, Snapshot, TrimRequest,
+    AppendReply, AppendRequest, Client, CommitCursorRequest, Credit, ErrorCode, ListCursorsRequest, NewHold, NewRecord,
+    Payer, ReadRequest, Snapshot, TrimRequest,
 };
 use twinlog_tools::wait::wait_until;
 
@@ -67,6 +67,15 @@ async fn wait_until_settled(client: &Client) -> Snapshot {
     last_snapshot.unwrap()
 }
 
+/// A restored group declines an overdraft only after it has logged the new deadlines of its holds.
+async fn wait_for_new_deadlines(client: &Client) {
+    for group in 0..GROUP_COUNT {
+        let overdraft = AppendRequest::new([NewRecord::add_to_balance("absent", -1, Some(0))]);
+        let error = client.append(AppendRequest { group: Some(group), ..overdraft }).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::Overdraft);
+    }
+}
+
 /// Requires that each request is answered with its original result.
 async fn assert_repeats(client: &Client, outcomes: &[Outcome]) {
     let describe_reply =
@@ -110,7 +119,6 @@ async fn lost_ledger_is_restored_from_minio() {
 }
 
 async fn rehearse_restore([backup, second_backup]: [TestBackup; 2]) {
-    let start_time = Instant::now();
     let cluster = TestCluster::start(4, GROUP_COUNT).await;
     let (client, outcomes) = (cluster.connect_client().await, RefCell::new(Vec::new()));
     let wait_for_transfers = async |count| {
@@ -142,6 +150,7 @@ async fn rehearse_restore([backup, second_backup]: [TestBackup; 2]) {
     drop((client, cluster));
 
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
+    let first_restore_time = Instant::now();
     let (report, client) = (wait_for_report(backup.start_restore(&cluster, &[])).await, cluster.connect_client().await);
     let logical_time = report["logical_time"].as_u64().unwrap();
     for (group, expected_records) in (0..).zip(&mut logs) {
@@ -171,24 +180,30 @@ async fn rehearse_restore([backup, second_backup]: [TestBackup; 2]) {
         assert!(!result.as_ref().map_or_else(|error| error.deduplicated, |reply| reply.deduplicated));
         outcomes.push((request, result.map_err(|error| error.code())));
     }
+    wait_for_new_deadlines(&client).await;
     let expected_snapshot = wait_until_settled(&client).await;
     second_backup.copy_once(&cluster).await;
     drop((client, cluster));
+    let loss_time = Instant::now();
 
     let cluster = TestCluster::start(2, GROUP_COUNT).await;
     let until = logical_time.to_string();
     super::fixture::assert_failure(second_backup.start_restore(&cluster, &["--until", &until]), "has no snapshot")
         .await;
+    let min_extension_ms = loss_time.elapsed().as_millis() as u64;
     let second_report = wait_for_report(second_backup.start_restore(&cluster, &[])).await;
+    // The outage counts from the group's last timer or time mark, of which the first restore has logged one.
+    let max_extension_ms = first_restore_time.elapsed().as_millis() as u64;
     assert!(second_report["generation"].as_u64() > report["generation"].as_u64());
     let client = cluster.connect_client().await;
     assert_repeats(&client, &outcomes).await;
+    wait_for_new_deadlines(&client).await;
     for (group, expected) in wait_until_settled(&client).await.groups.iter().zip(&expected_snapshot.groups) {
         assert_eq!((&group.records, group.holds.len()), (&expected.records, expected.holds.len()));
-        // Each of the two outages extends the holds.
-        let max_extension_ms = 2 * start_time.elapsed().as_millis() as u64;
         for (hold, expected) in group.holds.iter().zip(&expected.holds) {
-            let deadline_ms = hold.deadline_ms.clamp(expected.deadline_ms, expected.deadline_ms + max_extension_ms);
+            let deadline_ms = hold
+                .deadline_ms
+                .clamp(expected.deadline_ms + min_extension_ms, expected.deadline_ms + max_extension_ms);
             assert_eq!(*hold, twinlog_proto::v1::Hold { deadline_ms, ..expected.clone() });
         }
     }

@@ -84,6 +84,19 @@ fn correct_history_passes_also_after_the_loss_of_a_debit_with_one_copy() {
 }
 
 #[test]
+fn hold_may_be_extended_only_by_the_time_without_records() {
+    for (deadline_ms, expected_checks) in [(120, &[][..]), (121, &[Check::Holds])] {
+        let (mut fixture, hold) =
+            (Fixture::new(), Hold { id: "h".into(), key: "external".into(), amount: 2, deadline_ms });
+        fixture.source_log.truncate(4);
+        fixture.source_log.extend(create_append(110, vec![Change::OpenedHold(hold.clone())]));
+        let expiry = vec![Change::ClosedHold { hold, has_expired: true }, create_balance("external", 2, -5)];
+        fixture.source_log.extend(create_append(130, expiry));
+        assert_eq!(fixture.list_failed_checks(), expected_checks);
+    }
+}
+
+#[test]
 fn each_change_of_the_ledger_fails_its_check() {
     type Edit = fn(&mut Fixture);
     let cases: [(Check, Edit); 16] = [
