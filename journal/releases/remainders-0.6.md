@@ -8,7 +8,6 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
   reversed credits. The delay of the compaction ends 2 s after a holder fails, and is only in memory. It should last while a solo leader with transfers has the entries after its peer's index.
 - `repair_cursor_blocks_catch_up` and `trim_of_pending_debit_fills_outbox` are outages that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
   [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. It would be sound if a holder in the other rack kept its tail until the pairing.
-- `restore_until_omits_payments_after_unnoticed_correction`: the logged steps must sum to within 1 s of zero, which downtime or small steps prevent.
 - No shard calls `Replica::prepare_campaign` since [the claim](../protocol/takeover-claim.md). It remains to be removed from the consensus core and the model.
 
 ## Open bugs without a test
@@ -20,11 +19,10 @@ All but the last are from reading the code.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
 - `tail --cursor` can skip what the reader of its pipe has buffered. `last_records` counts from up to 250 ms after the call.
 - A client without a call or a consumer finds no node after all nodes are replaced. A fix broke `only_a_lasting_stall_requests_metadata`.
-- A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during an uncorrected jump,
+- A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during a jump that the copier's clock shares,
   and during one of up to 2.5 s.
 - A successor that restarts, and then leads without a clock reading of the former leader, counts the difference of their times as age. Saving the lowest estimate of a peer would fix that.
   One that receives the last time mark late extends holds by that delay.
-- `verify` offers snapshots that need `--allow-lost-keys` without saying so.
 - A restarted leader may forget a silent former holder whose epochs it has compacted. Entries after a corrupt block of a tail go only to the archive.
 - `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
@@ -35,13 +33,8 @@ All but the last are from reading the code.
 
 | Test | To restore |
 |---|---|
-| `restore::rehearsal` | It accepts any extension of a hold up to twice its own duration. Bound that by the measured outages. |
-| The checkers of `twinlog-tools` and `twinlog-audit` | They accept any extension of a hold. Bound it by the injected downtime. |
-| The simulator's hold check | It takes the steps from the product's marks, and has no upper bound by the true time. |
-| `records_stamped_91_days_in_the_past_stay_for_90_days` | Only unit tests have the boundary at 90 days. |
 | The simulator's `delete_repair_cursors` | It hides `repair_cursor_blocks_catch_up_after_cut`. Delete the cursor only while a fault is active. |
 | The simulator's check of the IDs of rejected credits | It accepts any suffix after a recovery. Compare the exact ID. |
-| The simulator's replay of a backup | It compares no key of a group with `has_lost_keys`. Exempt only the lost ones. |
 | `repair_cursors_outlast_a_failover_*` | It no longer asserts `Applied`. |
 | `recover_skips_credit_repair` | As before, it accepts any failure. Assert that the group was recovered. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
@@ -61,8 +54,6 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 
 ## Seeds and leads
 
-- `segment_spans_weeks` failed in its one run at ef04844a, in which no record was trimmed, and is marked as an expected failure. Its advances of the clocks probably count as steps, and so not
-  as age. Whether real pauses do that too is not known. It also took 12 minutes, probably because a node refuses keyed appends for 2 s after each advance.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - `--safe-to-stop` checks the space only of holders in the leader's rack, and a tail may move to a holder whose budget is full.
@@ -73,5 +64,5 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 - A restore can fail with "Cancel is not allowed in the phase Open" instead of "the cluster has data".
 - A rewind beside other committers retries without a back-off, and `cursor set` times out at a round trip of 1.6 s.
 - A rerun of a finished `replace-rack` that has renamed the rack would remove a node that is draining for maintenance.
-- A base with over 48 MiB of state may pass `verify` and fail its restore. A base may restart without end behind a slow link.
+- A base may restart without end behind a slow link.
 - One of about 9,000 forked Python children had not finished after 7 s, at a load of 114.

@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Error, Result, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
+use twinlog_state_machine::Command;
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Catalog, PartitionState, format_logical_time, format_time_ranges};
 use crate::chain::{Chain, MAX_SKIPPED_FILE_COUNT};
-use crate::item::{GroupItems, Item};
+use crate::item::{GroupItems, Item, Payload};
 use crate::manifest::{Base, ChainKind, FileId, Manifest, Series};
 
 /// What a restore reads.
@@ -204,6 +205,9 @@ impl Backup {
                 return source.base.is_some_and(|base| (base.first_file..=base.last_file).contains(&file_id.number));
             }
             items.retain(|item: &Item| item.index > source.get_base_index() && item.logical_time <= plan.logical_time);
+            // A mark has the logical time of the previous entry, and would age the holds up to its own time.
+            let is_later_mark = |item: &Item| matches!(&item.payload, Payload::Command(bytes) if matches!(Command::parse(bytes), Ok(Command::TimeMark(mark)) if mark.timestamp_ms > plan.logical_time));
+            items.retain(|item| !is_later_mark(item));
             manifest.get_row_labels().0 == source.series.number && !items.is_empty()
         });
         Ok(items)

@@ -97,6 +97,23 @@ mod tests {
     }
 
     #[test]
+    fn retention_that_no_round_has_seen_is_required_until_that_round() {
+        use twinlog_proto::v1::{EditHistory, FormerRetention};
+        let create_policy = |max_age_ms| Some(RetentionPolicy { max_age_ms, ..Default::default() });
+        let (mut manifest, mut history) = (create_manifest(), EditHistory::default());
+        for (version, former_ages_ms, logical_time) in [(1, &[][..], 100), (3, &[1, 9], 200), (3, &[], 300)] {
+            let create_entry =
+                |(end_version, age_ms): (u64, &u64)| FormerRetention { end_version, policy: create_policy(*age_ms) };
+            history.former_retentions.extend((2..).zip(former_ages_ms).map(create_entry));
+            let (retention, edit_history) = (create_policy(1), Some(history.clone()));
+            let metadata = ClusterMetadata { version, retention, edit_history, ..Default::default() };
+            manifest.update_settings(&metadata, logical_time).unwrap();
+        }
+        let get_age_ms = |time| manifest.get_required_settings(time).unwrap().get_retention().max_age_ms;
+        assert_eq!([199, 200].map(get_age_ms), [9, 1]);
+    }
+
+    #[test]
     fn access_list_that_no_round_has_seen_is_required_until_its_removal() {
         let mut manifest = create_manifest();
         manifest.update_settings(&ClusterMetadata { version: 1, ..Default::default() }, 100).unwrap();

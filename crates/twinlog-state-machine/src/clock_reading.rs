@@ -21,6 +21,8 @@ pub struct ClockReading {
     pub has_confirmed_origin: bool,
     /// Whether the step is the outage before a restore.
     pub follows_restore: bool,
+    /// Whether the time up to the next mark is a step too, because the restore has yet to open other groups.
+    pub stops_time: bool,
 }
 
 impl ClockReading {
@@ -28,7 +30,9 @@ impl ClockReading {
         put_varint(output, self.time_ms);
         put_signed_varint(output, self.step_ms);
         put_varint(output, self.age_error_ms);
-        output.push(u8::from(self.has_confirmed_origin) | u8::from(self.follows_restore) << 1);
+        output.push(
+            u8::from(self.has_confirmed_origin) | u8::from(self.follows_restore) << 1 | u8::from(self.stops_time) << 2,
+        );
     }
 
     pub(crate) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
@@ -40,6 +44,7 @@ impl ClockReading {
             age_error_ms,
             has_confirmed_origin: flags & 1 != 0,
             follows_restore: flags & 2 != 0,
+            stops_time: flags & 4 != 0,
         })
     }
 }

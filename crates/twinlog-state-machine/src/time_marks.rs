@@ -291,7 +291,7 @@ mod tests {
     fn add_reading(marks: &mut TimeMarks, time_ms: u64, step_ms: i64, age_error_ms: u64) {
         let last = marks.get_last().unwrap_or_default();
         let clock_reading =
-            Some(ClockReading { time_ms, step_ms, age_error_ms, has_confirmed_origin: true, follows_restore: false });
+            Some(ClockReading { time_ms, step_ms, age_error_ms, has_confirmed_origin: true, ..Default::default() });
         let (timestamp_ms, confirmed_unix_ms) = (time_ms.max(last.timestamp_ms + 1), Some(time_ms));
         let command = TimeMarkCommand { timestamp_ms, elapsed_ms: 0, confirmed_unix_ms, clock_reading };
         marks.apply_command(LogIndex(last.index.0 + 10), command);

@@ -1,4 +1,3 @@
-# Expected failure: since the changes to the ages in 0.6.0, nothing is trimmed. The cause is not diagnosed.
 # Covered by: neither_a_merge_nor_a_transfer_delays_retention_by_more_than_a_day
 """A move or a merge puts records that are weeks apart into one segment, so retention by age keeps them twice as long.
 

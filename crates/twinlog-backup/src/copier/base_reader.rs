@@ -4,7 +4,7 @@
 //! the log up to the end of the copy. A dropped tombstone is not, so that changes `compaction_id`, and the copy restarts.
 
 use anyhow::{Result, ensure};
-use twinlog_proto::v1::ReadEntriesReply;
+use twinlog_proto::v1::{Error, ErrorCode, ReadEntriesReply};
 use twinlog_state_machine::Command;
 
 use super::cluster::{GroupClient, get_generation};
@@ -60,7 +60,7 @@ impl BasePart {
         while self.base.state_index == 0 && !budget.is_exhausted() {
             let needs_entries = self.base.last_index < self.base.target_index;
             let page = match needs_entries {
-                true => client.read_page(self.base.last_index, self.allows_lost_keys).await?,
+                true => self.read_entries(client).await?,
                 false => client.read_state_page(0).await?,
             };
             if !self.is_same_log(&page) {
@@ -73,6 +73,16 @@ impl BasePart {
             self.items.extend(items);
         }
         Ok(true)
+    }
+
+    /// Release 0.5.0 rejects the permission for lost keys, so only a read that has failed without it has that.
+    async fn read_entries(&self, client: &GroupClient) -> Result<ReadEntriesReply, Error> {
+        match client.read_page(self.base.last_index, false).await {
+            Err(error) if self.allows_lost_keys && error.code() == ErrorCode::DataDamaged => {
+                client.read_page(self.base.last_index, true).await
+            }
+            result => result,
+        }
     }
 
     fn accept_entries(&mut self, page: ReadEntriesReply) -> Result<Vec<Item>> {
@@ -107,5 +117,42 @@ impl BasePart {
         check_base_state(&state)?;
         self.base = Base { state_index: checkpoint_index, commit_index, logical_time, start_offset, ..self.base };
         Ok(Item { index: checkpoint_index, logical_time: 0, payload: Payload::State(state.into()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use futures::{FutureExt, future::BoxFuture};
+    use twinlog_proto::v1::{ClusterMetadata, call::Request, call_reply::Result as CallResult};
+
+    use super::*;
+
+    /// Rejects the field that release 0.5.0 does not know.
+    struct OldLeader;
+
+    impl crate::Cluster for OldLeader {
+        fn execute_call(&self, request: Request, _: Duration) -> BoxFuture<'_, CallResult> {
+            Box::pin(std::future::ready(match request {
+                Request::ReadEntries(read) if !read.allow_lost_keys => CallResult::ReadEntries(Default::default()),
+                _ => CallResult::Error(Error::invalid_argument("the request has an unknown field")),
+            }))
+        }
+
+        fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>> {
+            Box::pin(std::future::ready(Ok(Arc::default())))
+        }
+
+        fn read_unix_ms(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn required_base_of_an_intact_group_uses_no_field_of_version_6() {
+        let part = BasePart { base: Base::default(), items: Vec::new(), allows_lost_keys: true, has_lost_keys: false };
+        let client = GroupClient { cluster: Arc::new(OldLeader), group: 0, page_bytes: 1 };
+        part.read_entries(&client).now_or_never().unwrap().unwrap();
     }
 }

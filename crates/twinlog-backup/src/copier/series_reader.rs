@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use twinlog_proto::v1::{CommitCursorReply, CommitCursorRequest, EntryEpoch, ReadEntriesReply, SealReply, SealRequest};
 use twinlog_state_machine::{ClockReading, Command};
 
@@ -61,7 +62,9 @@ impl SeriesPart {
         let [previous_generation, generation] =
             [page.previous_epoch.map(convert_epoch).or(series.last_epoch), page.last_epoch.map(convert_epoch)]
                 .map(|epoch| epoch.map_or(1, |[generation, ..]| generation));
-        series.is_at_recovery |= generation > previous_generation;
+        // A page of release 0.5.0 can span the recovery, so only a mark tells where that is.
+        let is_new_mark = |bytes: &Bytes| matches!(Command::parse(bytes), Ok(Command::RecoveryMark(mark)) if !mark.checked && mark.generation > previous_generation);
+        series.is_at_recovery |= generation > previous_generation && !page.commands.iter().any(is_new_mark);
         // A restore can end after the start of the series. Its entries would appear in each group at another earlier time.
         series.min_snapshot_time = series.min_snapshot_time.max(page.min_snapshot_time);
         let (mut items, mut clock_steps, mut skipped_times) =
@@ -244,6 +247,22 @@ mod tests {
     use twinlog_state_machine::CommandEncoder;
 
     use super::*;
+
+    #[test]
+    fn page_that_spans_a_recovery_loses_only_the_times_at_its_mark() {
+        let mut part = SeriesPart::new(
+            Series { last_index: 5, logical_time: 100, ..Series::default() },
+            ReadEntriesReply::default(),
+        );
+        let [previous_epoch, last_epoch] =
+            [1, 7].map(|generation| Some(EntryEpoch { generation, ..Default::default() }));
+        let (encoder, mark) = (&mut CommandEncoder::default(), twinlog_state_machine::create_recovery_mark(None, 7, 0));
+        let commands = vec![encoder.encode_seal(150), encoder.encode_recovery_mark(&mark), encoder.encode_seal(200)];
+        let page =
+            ReadEntriesReply { indexes: vec![6, 8, 9], commands, previous_epoch, last_epoch, ..Default::default() };
+        part.add_page(page).unwrap();
+        assert_eq!((part.lost_times, part.generation_times), (vec![Range { start: 150, end: 200 }], vec![(7, 200)]));
+    }
 
     #[test]
     fn new_generation_without_a_mark_has_lost_times() {

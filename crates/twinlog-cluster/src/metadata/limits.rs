@@ -141,3 +141,24 @@ pub(crate) fn select_higher_limits(policy: RetentionPolicy, other: RetentionPoli
         ..if has_longer_window { other } else { policy }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_former_retention_keeps_the_longest_limits() {
+        let mut metadata =
+            ClusterMetadata { format_version: 6, edit_history: Some(EditHistory::default()), ..Default::default() };
+        metadata.retention = Some(RetentionPolicy { max_age_ms: 90, ..Default::default() });
+        for version in 1..=20 {
+            let (predecessor, retention) =
+                (metadata.clone(), Some(RetentionPolicy { max_age_ms: version, ..Default::default() }));
+            metadata = ClusterMetadata { version, retention, ..metadata };
+            record_limit_edits(&mut metadata, &predecessor);
+        }
+        let entries = metadata.edit_history.unwrap().former_retentions.into_iter();
+        let entries = Vec::from_iter(entries.map(|former| (former.end_version, former.policy.unwrap().max_age_ms)));
+        assert_eq!((entries.len(), &entries[..2], entries[15]), (16, &[(5, 90), (6, 5)][..], (20, 19)));
+    }
+}

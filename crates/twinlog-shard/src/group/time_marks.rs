@@ -94,6 +94,7 @@ impl Group {
         }
         if is_last_committed
             && !context.clock.awaits_confirmation()
+            && !self.is_time_stopped(context)
             && self.get_time_since_mark_ms(context) >= interval_ms
         {
             let previous_index = self.replica.get_log().get_last_index();
@@ -148,6 +149,7 @@ impl Group {
             age_error_ms: context.clock.get_age_error_ms(),
             has_confirmed_origin: context.clock.has_confirmed_origin(),
             follows_restore: self.is_locked_for_restore(),
+            stops_time: self.is_time_stopped(context),
         });
         let timestamp_ms = select_timestamp_ms(context, time).max(previous_timestamp_ms + 1);
         let confirmed_unix_ms = context.clock.get_confirmed_unix_ms(context.now);
@@ -161,8 +163,18 @@ impl Group {
     }
 
     fn get_time_since_mark_ms(&self, context: &ShardContext) -> u64 {
-        let (term, uptime_ms) = (self.replica.get_epoch().term, context.clock.get_uptime_ms(context.now));
-        self.clock.get_elapsed_ms(self.get_last_time_mark(context), term, uptime_ms)
+        let marks = self.get_newest_state(context).get_time_marks();
+        let start_ms = self.clock.find_mark_uptime_ms(marks.get_last(), self.replica.get_epoch().term);
+        let start_ms = start_ms.filter(|_| marks.get_clock_reading().is_none_or(|reading| !reading.stops_time));
+        start_ms.map_or(0, |start_ms| context.clock.measure_time_since_ms(context.now, start_ms))
+    }
+
+    /// Returns whether a restore has opened this group, but not yet all others. No hold and no entry ages until then.
+    #[inline]
+    pub(crate) fn is_time_stopped(&self, context: &ShardContext) -> bool {
+        let get_reading = || self.get_newest_state(context).get_time_marks().get_clock_reading();
+        context.metadata.created_for_restore
+            && (self.is_locked_for_restore() || get_reading().is_some_and(|reading| reading.stops_time))
     }
 
     fn get_last_time_mark(&self, context: &ShardContext) -> Option<TimeMark> {

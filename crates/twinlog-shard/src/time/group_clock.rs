@@ -23,16 +23,13 @@ pub(crate) struct GroupClock {
 }
 
 impl GroupClock {
-    /// Returns the time that has certainly passed since `mark`, the last one in the log of the leader of `term`.
-    pub fn get_elapsed_ms(&self, mark: Option<TimeMark>, term: Term, uptime_ms: u64) -> u64 {
-        let observed_ms = match self.observation {
-            Some(seen) if Some(seen.mark) == mark && seen.own_term.is_none_or(|own_term| own_term == term) => {
-                uptime_ms - seen.uptime_ms
-            }
-            _ => 0,
-        };
+    /// Returns the earliest uptime at which `mark`, the last one in the log of the leader of `term`, is known to have existed.
+    pub fn find_mark_uptime_ms(&self, mark: Option<TimeMark>, term: Term) -> Option<u64> {
+        let observation = self
+            .observation
+            .filter(|seen| Some(seen.mark) == mark && seen.own_term.is_none_or(|own_term| own_term == term));
         let appended_mark = self.appended_mark.filter(|(index, _)| mark.is_some_and(|mark| mark.index == *index));
-        observed_ms.max(appended_mark.map_or(0, |(_, appended_at_ms)| uptime_ms - appended_at_ms))
+        observation.map(|seen| seen.uptime_ms).into_iter().chain(appended_mark.map(|(_, uptime_ms)| uptime_ms)).min()
     }
 
     /// Starts to measure the age of the last mark in `entries`, which replace the log from their first index on.

@@ -35,7 +35,7 @@ impl GroupTime {
         // clock of the mark, the two can differ by their tolerated offsets.
         let is_compared = clock.has_been_confirmed() && marks.get_last().is_some_and(|mark| mark.is_confirmed());
         let error_ms = if is_compared { 0 } else { marks.get_age_error_ms().max(clock.get_age_error_ms()) };
-        let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin);
+        let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin && !reading.stops_time);
         let min_unix_ms = min_unix_ms.unwrap_or(0).saturating_sub(error_ms);
         let min_time_ms = state.get_min_group_time_ms();
         let expected_ms = reading.time_ms.saturating_add(elapsed_ms).max(min_unix_ms).max(min_time_ms);
@@ -81,7 +81,7 @@ mod tests {
             step_ms: 0,
             age_error_ms: 1500,
             has_confirmed_origin: true,
-            follows_restore: false,
+            ..Default::default()
         });
         let mark =
             TimeMarkCommand { timestamp_ms: time_ms, elapsed_ms: 0, confirmed_unix_ms: Some(time_ms), clock_reading };

@@ -3,7 +3,7 @@
 //! The nodes of a rack share a time source, so their wall clocks count as one. Only the other rack can confirm the time.
 //! Without confirmation the node continues the last confirmed time with its monotonic clock, which no step affects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use crate::peers::report::LinkReport;
 const READING_LIFETIME_MS: i64 = 5000;
 /// A longer step of the monotonic clock may be a fault of that clock, so it adds to no age.
 const MAX_COUNTED_PAUSE: Duration = Duration::from_secs(10);
+/// Earlier ones add to no age, unless a time mark has followed them.
+const MAX_KEPT_PAUSE_COUNT: usize = 16;
 /// After such a pause, the groups wait this long for the other rack to confirm it. An earlier entry would log it as a step.
 const MAX_CONFIRMATION_WAIT_MS: u64 = 2000;
 /// After a reboot, an unconfirmed clock may move the timestamps forward by this much: the age of the last time mark of
@@ -64,6 +66,10 @@ pub(crate) struct NodeClock {
     has_been_confirmed: bool,
     /// By how much pauses have advanced the estimate since the time was last confirmed.
     unconfirmed_pause_ms: i64,
+    /// The uptime at each of the last long pauses, and by how much it has advanced the estimate.
+    pauses_ms: VecDeque<(u64, u64)>,
+    /// The pauses up to this uptime are confirmed.
+    confirmed_uptime_ms: u64,
     /// The uptime up to which the groups wait for the confirmation of a pause.
     confirmation_deadline_ms: Option<u64>,
     /// Whether any wall clock has been within `plausible_origins_ms`.
@@ -92,6 +98,8 @@ impl NodeClock {
             min_peer_estimate_origin_ms: None,
             has_been_confirmed: false,
             unconfirmed_pause_ms: 0,
+            pauses_ms: VecDeque::new(),
+            confirmed_uptime_ms: 0,
             confirmation_deadline_ms: None,
             has_plausible_clock: false,
             is_store_time_missing: false,
@@ -140,6 +148,14 @@ impl NodeClock {
     /// Returns a time that never runs faster than real time, whatever any wall clock does. It is at least 1.
     pub fn get_uptime_ms(&self, now: Now) -> u64 {
         (now.monotonic.0 / 1_000_000).saturating_sub(self.skipped_ms as u64) + 1
+    }
+
+    /// Returns the time that has certainly passed since the uptime `start_ms`, with the confirmed pauses.
+    #[inline]
+    pub fn measure_time_since_ms(&self, now: Now, start_ms: u64) -> u64 {
+        let pauses = self.pauses_ms.iter().rev().take_while(|(uptime_ms, _)| *uptime_ms > start_ms);
+        let confirmed_pauses = pauses.filter(|(uptime_ms, _)| *uptime_ms <= self.confirmed_uptime_ms);
+        self.get_uptime_ms(now) - start_ms + confirmed_pauses.map(|(_, pause_ms)| pause_ms).sum::<u64>()
     }
 
     /// Returns the best estimate of the Unix time in ms.
@@ -242,13 +258,11 @@ impl NodeClock {
         self.is_store_time_missing = true;
     }
 
-    /// Returns whether nothing tells a long pause or downtime from a wrong clock yet. After a downtime, that needs a clock
-    /// that is far ahead of the node's logs.
+    /// Returns whether this node's clock is far ahead of its logs, and nothing tells a long downtime from a wrong clock.
     pub fn is_time_unknown(&self) -> bool {
-        self.awaits_confirmation()
-            || (self.is_store_time_missing
-                && !self.has_plausible_clock
-                && self.plausible_origins_ms.as_ref().is_some_and(|origins_ms| self.own_origin_ms > *origins_ms.end()))
+        self.is_store_time_missing
+            && !self.has_plausible_clock
+            && self.plausible_origins_ms.as_ref().is_some_and(|origins_ms| self.own_origin_ms > *origins_ms.end())
     }
 
     /// Returns whether the other rack may be about to confirm a pause, which then counts as age.
@@ -273,6 +287,8 @@ impl NodeClock {
         self.own_origin_ms += advance_ms;
         self.estimated_origin_ms += advance_ms;
         self.unconfirmed_pause_ms += advance_ms;
+        self.pauses_ms.push_back((self.get_uptime_ms(now), advance_ms as u64));
+        self.pauses_ms.drain(..self.pauses_ms.len().saturating_sub(MAX_KEPT_PAUSE_COUNT));
         if let Some(origin_ms) = &mut self.min_peer_estimate_origin_ms {
             *origin_ms += advance_ms;
         }
@@ -309,7 +325,7 @@ impl NodeClock {
         let had_disagreement = self.has_disagreement();
         if self.is_confirmed {
             self.estimated_origin_ms = own_origin_ms;
-            self.has_been_confirmed = true;
+            (self.has_been_confirmed, self.confirmed_uptime_ms) = (true, self.get_uptime_ms(now));
             self.update_min_confirmed_origin();
             self.plausible_origins_ms = None;
             self.own_offset_ms = 0;

@@ -2,10 +2,12 @@
 
 mod copies;
 mod deduplication;
+mod hold_expiry;
 mod key_expiry;
 mod metadata_polls;
 mod overload;
 mod pair;
+mod paused_time;
 mod producers;
 mod reads;
 mod reconciliation;

@@ -1,6 +1,7 @@
 //! The time between a backup and its restore ages no hold and no idempotency key.
 
 use twinlog_proto::v1::{AppendRequest, Credit, NewHold, NewRecord, Payer, RestoreRequest, RestoreStep};
+use twinlog_shard::Input;
 use twinlog_state_machine::{CommandEncoder, RestoreStream};
 use twinlog_storage::StorageConfig;
 
@@ -10,9 +11,14 @@ const WINDOW: Duration = Duration::from_secs(40);
 const OUTAGE_MS: u64 = 30 * 86_400_000;
 
 fn start_pair(clock_error_ms: u64) -> ShardPair {
+    start_pair_with_flag(clock_error_ms, false)
+}
+
+fn start_pair_with_flag(clock_error_ms: u64, created_for_restore: bool) -> ShardPair {
     let config = StorageConfig { checkpoint_bytes: 8 << 10, ..StorageConfig::default() };
     let mut pair = ShardPair::new(1, Duration::ZERO, &config, |metadata| {
         metadata.retention.get_or_insert_default().idempotency_window_ms = WINDOW.as_millis() as u64;
+        metadata.created_for_restore = created_for_restore;
     });
     pair.clock_error_ms = clock_error_ms;
     pair.run_for(Duration::from_secs(2));
@@ -21,6 +27,10 @@ fn start_pair(clock_error_ms: u64) -> ShardPair {
 
 /// Returns a pair that has restored the log of `source` after [`OUTAGE_MS`].
 fn restore_after_outage(source: &mut ShardPair) -> ShardPair {
+    restore_into(source, start_pair(OUTAGE_MS))
+}
+
+fn restore_into(source: &mut ShardPair, mut target: ShardPair) -> ShardPair {
     let call_id = source.start_call(LEADER, api::ReadEntriesRequest { max_bytes: 1 << 20, ..Default::default() });
     let Some(Reply::ReadEntries(page)) = source.find_reply(call_id) else { panic!("the read of entries has failed") };
     let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
@@ -31,7 +41,6 @@ fn restore_after_outage(source: &mut ShardPair) -> ShardPair {
     let [begin, open] =
         [RestoreStep::Begin, RestoreStep::Open].map(|step| RestoreRequest { step: step.into(), ..Default::default() });
     let source = Some(api::RestoreSource { logical_time: page.logical_time, generation: 2, ..Default::default() });
-    let mut target = start_pair(OUTAGE_MS);
     for request in [begin].into_iter().chain(std::iter::from_fn(|| stream.pop_request())).chain([open]) {
         let call_id = target.start_call(LEADER, Request::Restore(RestoreRequest { source, ..request }));
         let reply = target.find_reply(call_id);
@@ -42,12 +51,28 @@ fn restore_after_outage(source: &mut ShardPair) -> ShardPair {
 
 #[test]
 fn restored_hold_keeps_its_remaining_time() {
+    check_remaining_time(restore_after_outage);
+}
+
+#[test]
+fn restored_hold_keeps_its_remaining_time_until_all_groups_are_open() {
+    check_remaining_time(|source| {
+        let mut target = restore_into(source, start_pair_with_flag(OUTAGE_MS, true));
+        target.run_for(Duration::from_secs(15));
+        let metadata = target.runtime.block_on(target.witness.get_metadata()).unwrap().unwrap().metadata;
+        let metadata = api::ClusterMetadata { version: 2, created_for_restore: false, ..metadata };
+        target.nodes.iter_mut().for_each(|node| node.inputs.push(Input::Metadata(metadata.clone().into())));
+        target
+    });
+}
+
+fn check_remaining_time(restore_group: impl FnOnce(&mut ShardPair) -> ShardPair) {
     let mut source = start_pair(0);
     for id in ["first", "second", "expired"] {
         let request = AppendRequest::new_transfer(Payer::new_external("alice"), []).with_idempotency_key(id);
         source.start_call(LEADER, request.with_hold(NewHold::new(id, 60, Duration::from_secs(10))));
     }
-    let mut target = restore_after_outage(&mut source);
+    let mut target = restore_group(&mut source);
     for (id, delay_s, is_open) in [("first", 0, true), ("second", 9, true), ("expired", 1, false)] {
         target.run_for(Duration::from_secs(delay_s));
         let capture = AppendRequest::new_capture(0, id, [Credit::new("shop", 60)]);

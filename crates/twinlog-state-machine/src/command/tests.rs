@@ -112,13 +112,8 @@ fn version_2_has_its_golden_bytes() {
 #[test]
 fn time_marks_with_clock_readings_have_their_golden_bytes() {
     let encode_mark = |(time_ms, step_ms, confirmed_unix_ms)| {
-        let clock_reading = Some(ClockReading {
-            time_ms,
-            step_ms,
-            age_error_ms: 6,
-            has_confirmed_origin: true,
-            follows_restore: false,
-        });
+        let clock_reading =
+            Some(ClockReading { time_ms, step_ms, age_error_ms: 6, has_confirmed_origin: true, ..Default::default() });
         let mark = TimeMarkCommand { timestamp_ms: time_ms, elapsed_ms: 1, confirmed_unix_ms, clock_reading };
         CommandEncoder::default().encode_time_mark(mark)
     };

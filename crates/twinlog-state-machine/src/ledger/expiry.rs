@@ -9,8 +9,9 @@ use super::transaction::Transaction;
 use crate::applied_state::TimerQueue;
 use crate::{HoldLocation, HoldRef, LedgerState, RowKey, SystemRecord, TimerRef};
 
-/// A timer takes up to three records: its tombstone, that of its hold, and the balance.
-const MAX_BATCH_TIMER_COUNT: u64 = MAX_APPEND_RECORDS as u64 / 4;
+/// A timer takes up to four records: its tombstone, that of its hold, and the balance, or else the tombstone of a closed
+/// account and a rejected credit.
+const MAX_BATCH_TIMER_COUNT: u64 = MAX_APPEND_RECORDS as u64 / 5;
 /// Each takes up to four records, which the timers leave free.
 const MAX_BATCH_RESTORED_HOLD_COUNT: usize = MAX_APPEND_RECORDS / 32;
 /// The delay of the next attempt to read a hold that corruption has destroyed.

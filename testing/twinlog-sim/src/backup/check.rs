@@ -88,7 +88,11 @@ impl BackupCheck<'_> {
                 }
             }
             for (group, group_plan) in &partition.groups {
-                let backup = GroupBackup { plan: *group_plan, items: items.remove(group).unwrap_or_default() };
+                let lost_ranges =
+                    self.checker.lost_ranges.iter().filter(|range| range.0 == *group && group_plan.has_lost_keys);
+                let lost_offsets = lost_ranges.map(|(_, start, end)| *start..*end).collect();
+                let backup =
+                    GroupBackup { plan: *group_plan, items: items.remove(group).unwrap_or_default(), lost_offsets };
                 let restored = ReplayedGroup::from_backup(&backup)?;
                 ensure!(
                     self.allows_lost_records || !group_plan.has_lost_keys,
@@ -100,7 +104,7 @@ impl BackupCheck<'_> {
                     let expected = ReplayedGroup::from_log(log, logical_time);
                     let difference = expected
                         .as_ref()
-                        .map_or(Some("seal"), |group| restored.find_difference(group, group_plan.has_lost_keys));
+                        .map_or(Some("seal"), |group| restored.find_difference(group, &backup.lost_offsets));
                     differences.extend(difference);
                     expected.filter(|_| difference.is_none())
                 });

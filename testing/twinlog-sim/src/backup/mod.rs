@@ -217,6 +217,9 @@ impl Simulation {
     fn send_backup_calls(&mut self, state: &mut SimulatedBackup) {
         for QueuedCall { group, attempt_count, request, sender } in state.queued_calls.try_iter() {
             let node_ids = Vec::from_iter(self.get_metadata().groups[group as usize].list_node_ids());
+            for offsets in Vec::from_iter(node_ids.iter().flat_map(|node_id| self.list_lost_offsets(*node_id, group))) {
+                self.checker.lost_ranges.insert((group, offsets.start, offsets.end));
+            }
             let (operation_id, node_id) =
                 (self.checker.add_operation(group as usize, request), node_ids[attempt_count % node_ids.len()]);
             self.send_message(Target::Clients, Target::Node(node_id), Event::DeliverCall { operation_id, node_id });

@@ -1,6 +1,7 @@
 //! Compares what a restore builds from a backup with what the committed log gives.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
@@ -18,6 +19,8 @@ const BATCH_BYTES: usize = 2000;
 pub(crate) struct GroupBackup {
     pub plan: GroupPlan,
     pub items: Vec<Item>,
+    /// Set only if the plan has lost keys.
+    pub lost_offsets: Vec<Range<u64>>,
 }
 
 impl GroupBackup {
@@ -37,6 +40,8 @@ pub(crate) struct ReplayedGroup {
     state: AppliedState,
     records: BTreeMap<u64, Record>,
     bindings: BTreeMap<Vec<u8>, KeyBinding>,
+    /// The next offset before the entry of each binding.
+    binding_offsets: BTreeMap<Vec<u8>, u64>,
 }
 
 impl ReplayedGroup {
@@ -49,7 +54,9 @@ impl ReplayedGroup {
                 .and_then(Command::get_header)
                 .is_some_and(|header| header.get_logical_time() > logical_time),
         };
-        Some(Self::from_entries(&entries[..entries.iter().position(is_later)?]))
+        let is_later_mark = |entry: &&Entry| matches!(get_command(entry), Some(Command::TimeMark(mark)) if mark.timestamp_ms > logical_time);
+        let entries = entries[..entries.iter().position(is_later)?].iter().copied();
+        Some(Self::from_entries(&Vec::from_iter(entries.filter(|entry| !is_later_mark(entry)))))
     }
 
     pub fn from_entries(entries: &[&Entry]) -> Self {
@@ -85,6 +92,7 @@ impl ReplayedGroup {
     }
 
     fn apply_entry(&mut self, entry: &Entry) {
+        let first_offset = self.state.get_next_offset();
         self.last_index = entry.index;
         self.state.apply_entry(entry);
         self.records.extend(iterate_records(entry, 0).map(|record| (record.offset, record)));
@@ -93,6 +101,7 @@ impl ReplayedGroup {
         {
             self.bindings
                 .extend(KeyBinding::from_command(entry.index, &command).map(|binding| (key.to_vec(), binding)));
+            self.binding_offsets.insert(key.to_vec(), first_offset);
         }
     }
 
@@ -104,9 +113,12 @@ impl ReplayedGroup {
         self.records.range(self.state.get_start_offset()..).map(|(_, record)| record)
     }
 
-    /// Returns each key that a client has written, and its record unless it is deleted.
-    pub fn list_client_keys(&self) -> BTreeMap<&Bytes, Option<&Record>> {
-        let records = self.records.values().filter(|record| !record.key.is_empty() && !record.attributes.is_system);
+    /// Returns each key that a client has written last outside `lost_offsets`, and its record unless it is deleted.
+    pub fn list_client_keys(&self, lost_offsets: &[Range<u64>]) -> BTreeMap<&Bytes, Option<&Record>> {
+        let records = self
+            .list_latest_records()
+            .into_values()
+            .filter(|record| !record.attributes.is_system && !is_lost(record, lost_offsets));
         let start_offset = self.state.get_start_offset();
         records.map(|record| (&record.key, (!record.deletes_key(start_offset)).then_some(record))).collect()
     }
@@ -129,26 +141,41 @@ impl ReplayedGroup {
         self.state.get_cursors().iterate_cursors().filter(|(name, _)| !is_backup_cursor(name)).collect()
     }
 
-    fn list_live_keys(&self) -> BTreeMap<(bool, &Bytes), &Record> {
+    fn list_latest_records(&self) -> BTreeMap<(bool, &Bytes), &Record> {
         let records = self.records.values().filter(|record| !record.key.is_empty());
-        let mut keys = BTreeMap::from_iter(records.map(|record| ((record.attributes.is_system, &record.key), record)));
-        keys.retain(|_, record| !record.deletes_key(self.state.get_start_offset()));
-        keys
+        BTreeMap::from_iter(records.map(|record| ((record.attributes.is_system, &record.key), record)))
+    }
+
+    /// Returns whether `other` has the same live keys, apart from those whose latest record here is in `lost_offsets`.
+    fn has_live_keys_of(&self, other: &Self, lost_offsets: &[Range<u64>]) -> bool {
+        let latest_records = self.list_latest_records();
+        let [own_keys, other_keys] = [self, other].map(|group| {
+            let mut keys = group.list_latest_records();
+            keys.retain(|key, record| {
+                !record.deletes_key(group.state.get_start_offset())
+                    && !latest_records.get(key).is_some_and(|record| is_lost(record, lost_offsets))
+            });
+            keys
+        });
+        own_keys == other_keys
     }
 
     /// Returns whether `other` binds each of the unexpired idempotency keys to the same outcome at the same time.
-    fn has_bindings_in(&self, other: &Self) -> bool {
+    fn has_bindings_in(&self, other: &Self, lost_offsets: &[Range<u64>]) -> bool {
         let describe_binding = |KeyBinding { timestamp_ms, result, .. }: &KeyBinding| {
             (*timestamp_ms, result.first_offset, result.fingerprint, result.outcome.clone())
         };
         let start_index = self.state.get_trim_point().idempotency_start_index;
-        let mut bindings = self.bindings.iter().filter(|(_, binding)| binding.index >= start_index);
+        // An entry without records can be lost at either end of a range.
+        let is_lost =
+            |key| lost_offsets.iter().any(|offsets| (offsets.start..=offsets.end).contains(&self.binding_offsets[key]));
+        let mut bindings = self.bindings.iter().filter(|(key, binding)| binding.index >= start_index && !is_lost(*key));
         bindings.all(|(key, binding)| other.bindings.get(key).map(describe_binding) == Some(describe_binding(binding)))
     }
 
     /// Names the first difference of this restored group from `expected`.
-    /// With `has_lost_keys`, the operator has accepted that trimmed keys are missing.
-    pub fn find_difference(&self, expected: &Self, has_lost_keys: bool) -> Option<&'static str> {
+    /// The operator has accepted that the keys in `lost_offsets` are missing.
+    pub fn find_difference(&self, expected: &Self, lost_offsets: &[Range<u64>]) -> Option<&'static str> {
         let (state, expected_state) = (self.normalize_state(), expected.normalize_state());
         let start_offset = self.state.get_start_offset();
         let start_index = expected.state.get_trim_point().idempotency_start_index;
@@ -162,11 +189,15 @@ impl ReplayedGroup {
             ("forgotten producers", state.get_forgotten_attempt_ms() == expected_state.get_forgotten_attempt_ms()),
             ("expired producers", state.get_expired_producer_count() == expected_state.get_expired_producer_count()),
             ("records", self.records.range(start_offset..).eq(expected.records.range(start_offset..))),
-            ("live keys", has_lost_keys || self.list_live_keys() == expected.list_live_keys()),
-            ("missing idempotency keys", has_lost_keys || expected.has_bindings_in(self)),
+            ("live keys", expected.has_live_keys_of(self, lost_offsets)),
+            ("missing idempotency keys", expected.has_bindings_in(self, lost_offsets)),
             ("later idempotency keys", self.bindings.keys().all(|key| expected.bindings.contains_key(key))),
-            ("expired idempotency keys", has_lost_keys || !self.bindings.keys().any(has_expired)),
+            ("expired idempotency keys", !self.bindings.keys().any(has_expired)),
         ];
         checks.into_iter().find(|(_, is_equal)| !is_equal).map(|(name, _)| name)
     }
+}
+
+fn is_lost(record: &Record, lost_offsets: &[Range<u64>]) -> bool {
+    lost_offsets.iter().any(|offsets| offsets.contains(&record.offset))
 }

@@ -1,6 +1,7 @@
 //! Restores a snapshot into a new simulated cluster whose nodes fail, with two concurrent processes that restart at random.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -74,11 +75,9 @@ impl Restore {
         original.statistics.add_count("restore_restarts", restart_count);
         original.statistics.add_count("restore_faults", target.fault_count);
         for (group, (backup, expected)) in (0..).zip(&self.groups) {
-            target.check_restored_log(group, expected, backup.plan.has_lost_keys)?;
+            target.check_restored_log(group, expected, &backup.lost_offsets)?;
             target.check_restored_records(group, expected)?;
-            if !backup.plan.has_lost_keys {
-                target.check_restored_keys(group, expected)?;
-            }
+            target.check_restored_keys(group, expected, &backup.lost_offsets)?;
             original.statistics.add_count("restored_groups", 1);
         }
         Ok(())
@@ -200,13 +199,18 @@ impl Simulation {
     }
 
     /// Requires that the committed log up to the end of the load gives `expected`.
-    fn check_restored_log(&self, group: u32, expected: &ReplayedGroup, has_lost_keys: bool) -> Result<(), Violation> {
+    fn check_restored_log(
+        &self,
+        group: u32,
+        expected: &ReplayedGroup,
+        lost_offsets: &[Range<u64>],
+    ) -> Result<(), Violation> {
         let mut log = self.checker.list_committed_logs(group as usize).pop().expect("a group has a history");
         let end_index = log.iter().position(|entry| {
             matches!(get_command(entry), Some(Command::RestorePhase(state)) if state.phase() == RestorePhase::Loaded)
         });
         log.truncate(end_index.ok_or_else(|| violation!(Backup, "group {group} is open, but was never loaded"))?);
-        let difference = ReplayedGroup::from_entries(&log).find_difference(expected, has_lost_keys);
+        let difference = ReplayedGroup::from_entries(&log).find_difference(expected, lost_offsets);
         require!(difference.is_none(), Backup, "the restored group {group} differs in its {difference:?}");
         Ok(())
     }
@@ -228,9 +232,14 @@ impl Simulation {
     }
 
     /// Requires that the open group returns the keys of `expected`, unless a credit has changed them since.
-    fn check_restored_keys(&mut self, group: u32, expected: &ReplayedGroup) -> Result<(), Violation> {
+    fn check_restored_keys(
+        &mut self,
+        group: u32,
+        expected: &ReplayedGroup,
+        lost_offsets: &[Range<u64>],
+    ) -> Result<(), Violation> {
         let end_offset = expected.get_state().get_next_offset();
-        for (key, expected_record) in expected.list_client_keys() {
+        for (key, expected_record) in expected.list_client_keys(lost_offsets) {
             let request = GetRequest { group: Some(group), no_forward: true, ..GetRequest::new([key.clone()]) };
             let result = self.execute_restored_read(group, request.into())?;
             let describe_record = |record: &Record| (record.offset, record.value.clone());

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use twinlog_consensus::LogIndex;
+use twinlog_consensus::{LogIndex, Term};
 use twinlog_proto::v1::call::Request;
-use twinlog_state_machine::{AppliedState, Command, CommandHeader, ProducerId, Records, SystemRecord, get_command};
+use twinlog_state_machine::{
+    AppliedState, ClockReading, Command, CommandHeader, ProducerId, Records, SystemRecord, get_command,
+};
 
 use super::{Checker, Proposal, history::History};
 use crate::{SimulationConfig, Statistics, Violation, violation::require};
@@ -14,6 +16,9 @@ const MIN_PRODUCER_LIMIT_BYTES: usize = 16 << 10;
 
 /// The largest step of the group time that a leader ignores.
 const MAX_IGNORED_STEP: Duration = Duration::from_millis(50);
+
+/// A node counts a longer pause only once the other rack has confirmed it.
+const MAX_COUNTED_PAUSE: Duration = Duration::from_secs(10);
 
 /// Replays one history.
 struct AgeChecker<'a> {
@@ -29,6 +34,10 @@ struct AgeChecker<'a> {
     idempotency_keys: BTreeMap<LogIndex, Duration>,
     /// The time of opening and the timeout of each open hold of format version 6, by ID.
     holds: BTreeMap<Vec<u8>, (Duration, Duration)>,
+    /// The true time, the group time and the term of the last time mark of format version 6.
+    last_reading: Option<(Duration, u64, Term)>,
+    /// The true time of the last entry that shows the group time.
+    last_stamp_time: Duration,
 }
 
 impl Checker {
@@ -56,6 +65,8 @@ impl Checker {
                     producers,
                     idempotency_keys,
                     holds,
+                    last_reading: None,
+                    last_stamp_time: Duration::ZERO,
                 };
                 for entry_id in &history.entry_ids {
                     checker.check_entry(&group.proposals[entry_id], statistics).map_err(|violation| Violation {
@@ -100,9 +111,32 @@ impl AgeChecker<'_> {
                 let times = self.idempotency_keys.range(..before_index).map(|(_, time)| time);
                 require_age("an idempotency key", times, append_time, self.config.retention.get_idempotency_window())?;
             }
+            Command::TimeMark(mark) if let Some(reading) = mark.clock_reading => self.check_step(proposal, reading)?,
             _ => {}
         }
+        let min_time_ms = self.state.get_min_group_time_ms();
         self.state.apply(index, &command);
+        if self.state.get_min_group_time_ms() != min_time_ms {
+            self.last_stamp_time = append_time;
+        }
+        Ok(())
+    }
+
+    /// Bounds the true time that a step withholds from holds and ages. Only a new leader or a long pause may lose any, and
+    /// at most that since the last entry.
+    fn check_step(&mut self, proposal: &Proposal, reading: ClockReading) -> Result<(), Violation> {
+        let (time, term) = (proposal.append_time, proposal.entry.epoch.term);
+        let previous = self.last_reading.replace((time, reading.time_ms, term));
+        let Some((previous_time, previous_ms, previous_term)) = previous else { return Ok(()) };
+        let counted_ms = reading.time_ms.saturating_sub_signed(reading.step_ms).saturating_sub(previous_ms);
+        let omitted_time = time.saturating_sub(previous_time + Duration::from_millis(counted_ms));
+        let idle_time = time.saturating_sub(self.last_stamp_time);
+        let max_time = if term != previous_term || idle_time > MAX_COUNTED_PAUSE { idle_time } else { Duration::ZERO };
+        require!(
+            omitted_time <= max_time + MAX_IGNORED_STEP * 2,
+            Retention,
+            "{reading:?} omits {omitted_time:?}, expected at most {max_time:?}"
+        );
         Ok(())
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct Checker {
     /// For each library client, group and generation, the first offset of each successful append.
     acknowledged_offsets: BTreeMap<(usize, usize, u64), BTreeMap<OperationId, u64>>,
     ledger: ledger::LedgerChecks,
+    /// The group, the start and the end of each range of offsets that a replica has lacked at a call of the backup.
+    pub lost_ranges: std::collections::BTreeSet<(u32, u64, u64)>,
 }
 
 struct GroupModel {
@@ -122,6 +124,7 @@ impl Checker {
             operations: Vec::new(),
             acknowledged_offsets: BTreeMap::new(),
             ledger: Default::default(),
+            lost_ranges: Default::default(),
         }
     }
 

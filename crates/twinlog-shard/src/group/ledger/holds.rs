@@ -15,7 +15,10 @@ impl Group {
         if !self.ledger.as_ref().is_some_and(|ledger| ledger.is_expiry_due) {
             return;
         }
-        let can_log = self.can_serve_calls(context) && !context.clock.is_time_unknown();
+        let can_log = self.can_serve_calls(context)
+            && !context.clock.is_time_unknown()
+            && !context.clock.awaits_confirmation()
+            && !self.is_time_stopped(context);
         // Open holds get their new deadlines without waiting for the next maintenance.
         let has_holds =
             self.leader_state.as_ref().is_some_and(|leader| leader.state.get_ledger().get_open_hold_count() > 0);

@@ -109,6 +109,20 @@ fn snapshot_excludes_a_later_command_of_a_group_without_a_cursor() -> TestResult
 }
 
 #[test]
+fn snapshot_excludes_a_later_time_mark() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.run_backup_once()?;
+    let time = take_quiet_time(&mut simulation)?;
+    // The next leader logs a mark before its first record.
+    simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
+    simulation.run_for(SECOND * 10)?;
+    append_record(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert!(simulation.restore_states(Some(time))?[0].get_last_clock_time_ms() <= time);
+    Ok(())
+}
+
+#[test]
 fn trim_after_a_forced_recovery_offers_no_lost_time() -> TestResult {
     let mut simulation = start_idle_cluster()?;
     simulation.run_backup_once()?;
@@ -229,6 +243,44 @@ fn times_between_a_clock_jump_and_its_correction_cannot_be_selected() -> TestRes
         simulation.run_for(SECOND * 10)?;
         let times = [earlier_time, jump_times[0], jump_times[1], take_quiet_time(&mut simulation)?];
         assert_eq!(list_selectable(&mut simulation, times)?, [true, false, false, true], "error_ms is {error_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn times_before_a_correction_in_steps_or_during_downtime_cannot_be_selected() -> TestResult {
+    // Only the copier's clock shows a correction that is shorter than the downtime.
+    for (errors_ms, downtime_s, runs_during_jump) in
+        [(&[4000, 2000, 0][..], 0, false), (&[0], 2, false), (&[0], 20, true)]
+    {
+        let set_clocks = |simulation: &mut Simulation, error_ms| {
+            for node_id in [NODE_A, NODE_B] {
+                simulation.start_fault(Fault::WrongClock { node_id, error_ms });
+            }
+        };
+        let mut simulation = start_idle_cluster()?;
+        simulation.run_backup_once()?;
+        let earlier_time = take_quiet_time(&mut simulation)?;
+        set_clocks(&mut simulation, if downtime_s == 2 { 20_000 } else { 6000 });
+        simulation.run_for(SECOND * 8)?;
+        append_record(&mut simulation)?;
+        let jump_time = take_quiet_time(&mut simulation)?;
+        simulation.run_for(SECOND * 10)?;
+        if runs_during_jump {
+            simulation.run_backup_once()?;
+        }
+        append_record(&mut simulation)?;
+        for node_id in [NODE_A, NODE_B].into_iter().filter(|_| downtime_s > 0) {
+            simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND * downtime_s);
+        }
+        for error_ms in errors_ms {
+            set_clocks(&mut simulation, *error_ms);
+            simulation.run_for(SECOND * (downtime_s + 25))?;
+            append_record(&mut simulation)?;
+        }
+        simulation.run_backup_once()?;
+        let times = [earlier_time, jump_time, take_quiet_time(&mut simulation)?];
+        assert_eq!(list_selectable(&mut simulation, times)?, [true, false, true], "downtime_s is {downtime_s}");
     }
     Ok(())
 }
