@@ -12,6 +12,7 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 
 ## Open bugs without a test
 
+- Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 All but the last are from reading the code.
 
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.

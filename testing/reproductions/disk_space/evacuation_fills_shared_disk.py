@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: colocation_leaves_a_quarter_of_a_shared_disk_free
 """`evacuate-rack` fills a disk that several nodes share, instead of keeping a quarter of it free.
 
 The three nodes of rack-a have their data directories on one tmpfs of 1,500 MiB, as the nodes of one machine have

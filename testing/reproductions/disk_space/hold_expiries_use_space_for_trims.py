@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: expiries_of_holds_leave_the_space_for_a_trim
 """On a full disk, the expiries of holds use up min_free_disk_mb, and a trim then frees nothing on one replica.
 
 Steps (needs root, for a tmpfs):

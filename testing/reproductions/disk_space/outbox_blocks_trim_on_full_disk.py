@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: trim_frees_a_disk_that_another_program_has_filled_beside_a_large_outbox
 """The reserve file does not grow with the outboxes, so a trim on a full disk needs a manifest that does not fit.
 
 The script runs in its own mount namespace, so it needs root or user namespaces.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: outbox_does_not_make_the_smaller_disk_of_a_follower_full
 """The outboxes take eight times their size of the free space. Once that makes the disks full, no credit is delivered again.
 
 The script runs in its own mount namespace, so it needs root or user namespaces.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: retention_by_size_frees_the_commits_of_a_cursor
 """A read-only certificate grows a group without a bound, and retention by size frees none of it.
 
 1. Start two nodes with a retention size of 1 MB, and make one payment.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: shortage_ends_without_a_further_offer_once_the_snapshot_would_fit
 """A node that has refused a snapshot counts as short of space until the next offer, so its budget for tails stays 0.
 
 The script runs in its own mount namespace, so it needs root or user namespaces.

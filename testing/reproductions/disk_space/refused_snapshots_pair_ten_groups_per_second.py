@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: rejected_snapshots_are_downloaded_together_once_space_returns
 """After a disk was full, the snapshots that it has refused run one at a time and 100 ms apart, whatever the free space.
 
 The script runs in its own mount namespace, so it needs root or user namespaces.

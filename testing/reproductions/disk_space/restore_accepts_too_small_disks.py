@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: estimate_covers_the_key_index_and_the_wal_of_small_records
 """The disk check of a restore accepts disks that cannot hold the records, so the restore stops with DISK_FULL.
 
 1. Open 4,000,000 accounts with one balance change each, and back up.

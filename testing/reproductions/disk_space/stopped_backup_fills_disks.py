@@ -1,3 +1,4 @@
+# Covered by: stopped_consumer_costs_the_follower_one_step_and_its_cursor_is_named_on_a_full_disk
 """The holding cursor of a stopped backup fills both disks. Every message must name it, and its deletion must end the outage.
 
 Steps, on 2 nodes with 1 group, a retention size of 8 MB and a tmpfs of 160 MiB each:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: takeover_from_a_tail_waits_for_space_and_keeps_the_wal_writable
 """A takeover appends the tail without a check of free space, which stops the WAL of the whole node for good.
 
 The script runs in its own mount namespace, so it needs root or user namespaces. Node 1 has a tmpfs of 200 MiB, so the

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: follower_catches_up_in_steps_beside_a_holding_cursor_that_needs_two_copies
 """A follower with a smaller disk and a running two-copy consumer with a holding cursor wait for each other permanently.
 
 Steps, on 2 nodes with 1 group and a retention size of 8 MB. The disks are tmpfs of 400 and 120 MiB:
