@@ -27,6 +27,7 @@ A witness that answers after 150 ms was enough, so no tuning could help.
 | The same takeover at each flap of 1 s, with replies 300 ms late | 621 register calls for 64 groups, against a limit of 400. Now the losers transfer their leaderships between the cuts, and fenced followers do not read: 87 to 352 in 36 runs. |
 | One failed peer counts as a lost rack for the tails too | A credit relied on a tail in its own rack, and the loss of that rack reversed it. That rule still needs two peers. |
 | A margin of 1 s alone for the expiry | After a kill and a pause within that time, the survivor yielded for 480 ms and failed calls. A later frame of the claim's writer now ends it. |
+| Renew only after a register write has succeeded | With register replies 1 s late and a fast key, the claim expired before the first reply, and 4,000 groups were split. Calls in flight now count too, until the store is silent for 10 s. |
 
 ## Cost
 
@@ -39,6 +40,7 @@ In the simulator, which is deterministic, so each figure is one run:
 
 The stalls of a cut (under 100 ms), of a forgotten leader and of a paused rack (under 200 ms) keep their limits on a fast witness. Busy nodes without transfers
 now have the stall of [a takeover](takeover-preparation.md), about 220 ms instead of 100. That was not measured again, for lack of a quiet machine.
+The faults of the CAS service do not delay this key, so the workloads with a slow witness lack two of those round trips.
 A rack with only readers fails over 150 ms later. A node whose whole rack and peers are dead waits 1.2 s.
 
 ## Limits

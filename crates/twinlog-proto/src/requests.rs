@@ -187,7 +187,7 @@ impl Request {
     /// Creates the request that asks a replica whether it leads `group`, in the format version of `metadata`.
     pub fn create_leader_query(group: u32, metadata: &ClusterMetadata) -> Self {
         if metadata.allows_format_version(ClusterVersion::V5) {
-            GetLeaderRequest { group, no_forward: true, from_node: false }.into()
+            GetLeaderRequest { group, no_forward: true, ..Default::default() }.into()
         } else {
             ReadRequest { group, from_offset: V4_LEADER_QUERY_OFFSET, no_forward: true, ..ReadRequest::default() }
                 .into()

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: waits_for_an_unavailable_group_leave_capacity_for_other_calls
 """Committed transfers that wait for the credits of one unavailable group make the payments of healthy groups fail.
 
 Steps, with 4 nodes, 8 groups and default settings:

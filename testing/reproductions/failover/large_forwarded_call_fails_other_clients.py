@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: request_that_would_not_fit_into_a_forwarded_batch_is_refused
 """A request within the message limit breaks the link on which a node forwards the calls of all its clients.
 
 1. Start four nodes. One client sends payments to a node that has no replica of their group.

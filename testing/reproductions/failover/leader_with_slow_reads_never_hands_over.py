@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: leader_whose_reads_fail_calls_hands_over
 """A leader whose data files take 8 s per read fails every payment that needs one, and keeps the leadership.
 
 Steps, on 6 nodes with 6 groups. checkpoint_mb = 1 stands for a large group, and dead_node_timeout is 10 s:

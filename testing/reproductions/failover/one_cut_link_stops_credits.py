@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credits_pass_through_another_node_if_the_link_between_their_leaders_is_cut
 """Up to 64 nodes, credits take only the direct link between two leaders, so one failed link stops them.
 
 Steps, on 8 nodes with 16 groups and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credits_leave_a_relay_that_answers_but_has_no_route
 """Above 64 nodes, a relay that answers its senders but cannot connect to any node drops their credits, and is never replaced.
 
 Steps, on 66 nodes with 66 groups and default settings:

@@ -106,6 +106,10 @@ impl PendingCall {
         }
     }
 
+    pub fn is_append(&self) -> bool {
+        matches!(self.message.request, Some(Request::Append(_)))
+    }
+
     pub fn get_request_mut(&mut self) -> &mut Request {
         self.message.request.as_mut().expect("the constructor sets the request")
     }

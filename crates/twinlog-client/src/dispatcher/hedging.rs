@@ -177,6 +177,9 @@ impl Dispatcher {
         let timeout_ms = (3 * (self.now_ms - hedge.start_time_ms)).clamp(PROBE_TIMEOUT_MS, MAX_PROBE_TIMEOUT_MS);
         let mut query = Request::create_leader_query(group, &self.metadata);
         if let Request::GetLeader(request) = &mut query {
+            let Group { attempted_calls, waiting_calls, .. } = &self.groups[group as usize];
+            let mut call_ids = attempted_calls.iterate_from(CallId(0)).chain(waiting_calls.iterate_from(CallId(0)));
+            request.for_reads = !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
             request.from_node = self.is_in_node;
         }
         let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);

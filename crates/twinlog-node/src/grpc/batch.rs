@@ -257,7 +257,7 @@ impl BatchSession<'_> {
         if let Request::Deliver(delivery) = &call.request
             && delivery.node_id != self.caller.get_backend().metadata.get_node_id()
         {
-            self.caller.get_backend().channel_transport.route_request(delivery.clone());
+            self.caller.get_backend().channel_transport.route_request(delivery.clone())?;
             self.queue_reply(id, CallResult::Deliver(Default::default()));
             return Ok(None);
         }

@@ -16,6 +16,7 @@ use twinlog_proto::{
 use super::{
     Caller,
     backend::{CallTimes, LogBackend},
+    forwarding::MAX_FORWARDED_REQUEST_BYTES,
     origin::Origin,
     reads::execute_locally,
     routing::route_call,
@@ -61,7 +62,19 @@ pub(super) fn submit_call(
         origin.check_request(&request, metadata)?;
         caller.get_backend().pause_monitor.check_request(&request, deadline - arrival_time, metadata, Instant::now)?;
         set_writer(caller, origin, &mut request);
-        Ok((select_route(caller.get_backend(), origin, metadata, &mut request)?, reply_filter))
+        let route = select_route(caller.get_backend(), origin, metadata, &mut request)?;
+        if route != Route::OwnShard {
+            check_forwarded_size(&request)?;
+        }
+        // A transfer that waits for an unavailable group must leave capacity for other calls.
+        if let Request::Append(append) = &mut request
+            && append.credit_wait_ms > 0
+            && append.transfer.is_some()
+            && caller.check_budget(Priority::NewSubscription, memory_bytes).is_err()
+        {
+            append.credit_wait_ms = 0;
+        }
+        Ok((route, reply_filter))
     };
     let (route, reply_filter) =
         admit_request().inspect_err(|error| caller.get_backend().metrics.record_error(kind, error))?;
@@ -84,6 +97,16 @@ pub(super) fn authorize_request(
     let (connection, lists) = (caller.get_connection_info(), caller.get_backend().metadata.get_access_lists());
     lists.require_confirmation(connection)?;
     authorize_call(connection, lists.find_newer(metadata).as_deref().unwrap_or(metadata), request)
+}
+
+/// A larger request would make the leader end the stream that carries the calls of all clients.
+fn check_forwarded_size(request: &Request) -> Result<(), Error> {
+    match request.encoded_len() {
+        byte_count if byte_count > MAX_FORWARDED_REQUEST_BYTES => Err(Error::invalid_argument(format!(
+            "the request has {byte_count} bytes, and the limit without no_forward is {MAX_FORWARDED_REQUEST_BYTES}"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn is_forwarded(caller: &Caller, origin: Origin) -> bool {

@@ -95,6 +95,8 @@ pub(crate) struct PeerTable {
     pub storm_end_time: MonotonicTime,
     /// The duration of the last `Input::DiskStall`.
     pub disk_stall: Duration,
+    /// Set while this node prefers not to lead, because calls have failed on its slow reads.
+    pub slow_reads_until: Option<MonotonicTime>,
     /// The nodes, this one included, whose disks were full at the last reconciliation of their groups.
     pub full_node_ids: BTreeSet<NodeId>,
     /// Since when this node has withheld the replication window of its peers.

@@ -1,7 +1,7 @@
 //! One node's calls on the key `takeover` during one cut.
 //!
 //! The node reads the key, and writes its rack's name unless the other rack has done so in this cut. The winners renew the claim
-//! while their register calls succeed. When that ends, the losers take the groups that are left.
+//! while they make register calls. When that ends, the losers take the groups that are left.
 
 use std::time::Duration;
 
@@ -46,7 +46,7 @@ pub(crate) struct RackClaim {
     active_at: MonotonicTime,
     /// The key's version in the latest reading, if there is one.
     version: Option<Option<RegisterVersion>>,
-    /// Set if a register was written since the last renewal.
+    /// Set if the takeover has gone on since the last renewal.
     has_progress: bool,
     next_call_at: MonotonicTime,
     /// When the last answered call was sent. It starts with the cut, so that no reply from an earlier one counts.
@@ -91,7 +91,7 @@ impl RackClaim {
             || now >= self.active_at + config.campaign_timeout + get_claim_timeout(config, self.round_trip) * 2
     }
 
-    /// Reports that the node has written a register.
+    /// Reports that the node has written a register, or waits for a register call.
     pub fn record_progress(&mut self, now: MonotonicTime) {
         if self.state == ClaimState::Won {
             (self.has_progress, self.active_at) = (true, now);

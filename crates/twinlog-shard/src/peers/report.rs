@@ -60,7 +60,7 @@ pub(crate) struct ReportExtension {
     pub max_group_producer_bytes: Option<u32>,
     #[prost(uint32, optional, tag = "11")]
     pub max_producer_bytes: Option<u32>,
-    /// The sender's lookups are slow until it has merged its key runs, so it prefers not to lead. Version 3.
+    /// The sender's lookups are slow until it has merged its key runs or its disk recovers, so it prefers not to lead. Version 3.
     #[prost(bool, tag = "20")]
     pub has_fragmented_key_index: bool,
     // Release 0.5 uses tag 25.

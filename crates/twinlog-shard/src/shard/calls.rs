@@ -17,10 +17,9 @@ use crate::policy::rack::ClientContact;
 /// forwarded calls.
 fn get_client_contact(request: &Request) -> ClientContact {
     match request {
-        Request::Append(_) | Request::GetLeader(api::GetLeaderRequest { from_node: false, .. }) => {
-            ClientContact::Writer
-        }
-        Request::Get(_) => ClientContact::Reader,
+        Request::GetLeader(query) if query.from_node => ClientContact::None,
+        Request::GetLeader(api::GetLeaderRequest { for_reads: true, .. }) | Request::Get(_) => ClientContact::Reader,
+        Request::GetLeader(_) | Request::Append(_) => ClientContact::Writer,
         _ => ClientContact::None,
     }
 }

@@ -1,5 +1,7 @@
 //! Resumes or refuses the calls that wait for a disk read.
 
+use std::time::Duration;
+
 use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
@@ -11,6 +13,9 @@ use crate::calls::{Call, Caller, DiskRead, KeyLookupResult, WaitingAppend, conve
 use crate::context::ShardContext;
 use crate::group::{Group, table::GroupTable};
 
+/// A node whose reads have failed calls leads again this long after its last slow file operation.
+const SLOW_READ_RETENTION: Duration = Duration::from_secs(60);
+
 impl Shard {
     /// Refuses the calls whose read has not started within half of their timeout, and those that have expired. So an
     /// overloaded disk works only for calls that can still succeed.
@@ -18,10 +23,28 @@ impl Shard {
         let now = self.context.now.monotonic;
         let is_late = |caller: Caller| now.duration_since(caller.arrived_at) >= caller.deadline.duration_since(now);
         let is_cancelled = |read_id| self.context.calls.find_disk_read_caller(read_id).is_some_and(is_late);
-        for read_id in self.context.storage.cancel_waiting_reads(is_cancelled) {
-            self.refuse_disk_read(read_id, ErrorCode::Overloaded);
+        let cancelled_ids = Vec::from_iter(self.context.storage.cancel_waiting_reads(is_cancelled));
+        let is_expired = |_, deadline| deadline <= now;
+        let has_failed_call = !cancelled_ids.is_empty() || !self.context.calls.select_disk_reads(is_expired).is_empty();
+        self.update_slow_reads(has_failed_call);
+        cancelled_ids.into_iter().for_each(|read_id| self.refuse_disk_read(read_id, ErrorCode::Overloaded));
+        self.refuse_disk_reads(is_expired);
+    }
+
+    /// Makes the node hand over its leaderships if a call fails during a slow file operation. A long queue of fast reads
+    /// is an overload, which the peer would have too.
+    fn update_slow_reads(&mut self, has_failed_call: bool) {
+        let (now, context) = (self.context.now.monotonic, &mut self.context);
+        let had_slow_reads = context.peers.slow_reads_until.is_some();
+        if (has_failed_call || had_slow_reads) && context.peers.disk_stall >= context.config.disk_stall_timeout * 2 {
+            context.peers.slow_reads_until = Some(now + SLOW_READ_RETENTION);
         }
-        self.refuse_disk_reads(|_, deadline| deadline <= now);
+        context.peers.slow_reads_until.take_if(|time| now >= *time);
+        if !had_slow_reads && context.peers.slow_reads_until.is_some() {
+            tracing::warn!(stall = ?context.peers.disk_stall, "calls fail on slow reads of the disk, so the peers should lead");
+            self.groups.for_each_group(|group| group.request_reconcile(context));
+            self.report_to_peers();
+        }
     }
 
     /// Refuses the calls that wait for a disk read and meet `is_selected`. The late results are ignored.

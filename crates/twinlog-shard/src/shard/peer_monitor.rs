@@ -293,7 +293,8 @@ impl Shard {
             report.extension.has_solo_leader = self.generation_check.has_solo_leader;
         }
         report.extension.is_free_space_nearly_used = context.storage.is_free_space_nearly_used();
-        report.extension.has_fragmented_key_index = context.storage.has_fragmented_key_index();
+        report.extension.has_fragmented_key_index =
+            context.storage.has_fragmented_key_index() || context.peers.slow_reads_until.is_some();
         let (now, tick_interval) = (context.now.monotonic, context.config.heartbeat_interval);
         let idle_interval = get_idle_heartbeat_interval(&context.config, format_version, context.metadata.nodes.len());
         context.peers.for_each_active_peer(|node_id, peer| {

@@ -1,5 +1,7 @@
 //! Makes the calls that decide which rack takes over in a cut, and applies the decision to all groups.
 
+use std::time::Duration;
+
 use twinlog_consensus::MonotonicTime;
 use twinlog_core::ClusterVersion;
 use twinlog_witness_scheduler::{TakeoverClaim, TakeoverReading};
@@ -8,6 +10,9 @@ use super::Shard;
 use crate::context::ShardContext;
 use crate::interface::Output;
 use crate::peers::{ClaimState, Claimant};
+
+/// Register calls that have had no reply for this long no longer keep a claim alive.
+const MAX_REGISTER_SILENCE: Duration = Duration::from_secs(10);
 
 impl ShardContext {
     /// `reading` is `None` if the call has failed.
@@ -81,6 +86,11 @@ impl ShardContext {
         });
         let Some(cut) = &mut self.peers.rack_cut.cut else { return };
         cut.claim.set_state(now, state);
+        // A batch of register calls can take far longer than a call on the key, by which the losers time the claim.
+        let registers = self.witness.get_registers();
+        if !registers.get_busy_duration(now).is_zero() && registers.is_store_answering(now, MAX_REGISTER_SILENCE) {
+            cut.claim.record_progress(now);
+        }
         self.peers.rack_cut.lost_at.take_if(|_| state == ClaimState::Won);
         if let Some(own_claim) = own_claim {
             self.outputs.push(Output::TakeoverCall { sent_at: now, request: cut.claim.start_call(now, own_claim) });

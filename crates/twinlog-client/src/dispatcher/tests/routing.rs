@@ -70,6 +70,21 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
 }
 
 #[test]
+fn probe_says_whether_only_reads_wait() {
+    for has_append in [false, true] {
+        let mut client = TestClient::new();
+        let metadata = ClusterMetadata { format_version: 5, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
+        client.dispatcher.update_metadata(metadata.into());
+        client.submit(crate::GetRequest { group: Some(0), ..crate::GetRequest::new(["key"]) });
+        client.submit_appends(has_append.into());
+        client.receive_calls(NODE_A);
+        client.advance_time(80);
+        let probe = client.receive_one_call(NODE_B).request;
+        assert!(matches!(&probe, Some(Request::GetLeader(query)) if query.for_reads != has_append), "{probe:?}");
+    }
+}
+
+#[test]
 fn probe_is_a_get_leader_call_from_format_version_5() {
     let mut client = TestClient::new();
     let metadata = ClusterMetadata { format_version: 5, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
@@ -78,7 +93,7 @@ fn probe_is_a_get_leader_call_from_format_version_5() {
     client.receive_calls(NODE_A);
     client.advance_time(80);
     let probe = client.receive_one_call(NODE_B);
-    assert_eq!(probe.request, Some(GetLeaderRequest { group: 0, no_forward: true, from_node: false }.into()));
+    assert_eq!(probe.request, Some(GetLeaderRequest { group: 0, no_forward: true, ..Default::default() }.into()));
     client.send_reply(NODE_B, &probe, CallResult::GetLeader(GetLeaderReply { header: Some(create_header(NODE_B, 2)) }));
     assert_eq!(client.receive_calls(NODE_B).len(), 3);
 }

@@ -3,6 +3,8 @@
 //! The nodes of a rack form rows. A message goes to the node of its sender's row whose column serves the destination,
 //! and that node sends it on. The relay is in the sender's rack, so a rack cut stops no message within a rack.
 
+use std::collections::BTreeMap;
+
 use twinlog_proto::v1::ClusterMetadata;
 
 #[derive(Default)]
@@ -10,12 +12,18 @@ pub(super) struct RelayGrid {
     own_node_id: u32,
     /// The nodes of this node's rack. Each column starts in this node's row. Empty in a mesh.
     columns: Vec<Vec<u32>>,
+    /// In a mesh, the node IDs of each rack.
+    mesh_racks: Vec<Vec<u32>>,
 }
 
 impl RelayGrid {
     pub fn new(metadata: &ClusterMetadata, own_node_id: u32, max_mesh_node_count: usize) -> Self {
         let own_node = metadata.find_node(own_node_id).filter(|_| metadata.nodes.len() > max_mesh_node_count);
-        let Some(own_node) = own_node else { return Self::default() };
+        let Some(own_node) = own_node else {
+            let mut racks = BTreeMap::<_, Vec<_>>::new();
+            metadata.nodes.iter().for_each(|node| racks.entry(&node.rack).or_default().push(node.node_id));
+            return Self { own_node_id, columns: Vec::new(), mesh_racks: racks.into_values().collect() };
+        };
         let rack_nodes = metadata.nodes.iter().filter(|node| node.rack == own_node.rack);
         let mut rack_node_ids: Vec<_> = rack_nodes.map(|node| node.node_id).collect();
         rack_node_ids.sort_unstable();
@@ -27,7 +35,7 @@ impl RelayGrid {
             column.rotate_left(own_row);
             column
         };
-        Self { own_node_id, columns: (0..column_count).map(create_column).collect() }
+        Self { own_node_id, columns: (0..column_count).map(create_column).collect(), mesh_racks: Vec::new() }
     }
 
     /// Returns, best first, the nodes that may get a message for `destination` that has made `hop_count` hops.
@@ -36,12 +44,26 @@ impl RelayGrid {
         let relay = relays.next().filter(|node_id| *node_id != self.own_node_id);
         // It replaces a dead relay, or one that does not reach the destination.
         let other_relay = relays.find(|node_id| ![self.own_node_id, destination].contains(node_id));
+        let find_neighbor = |node_id| self.find_mesh_neighbor(node_id, destination);
         let node_ids = match (hop_count, relay) {
+            // Either end may have lost its link to the other's whole rack.
+            (0, _) if self.columns.is_empty() => {
+                [Some(destination), find_neighbor(self.own_node_id), find_neighbor(destination)]
+            }
+            (1, _) if self.columns.is_empty() => [Some(destination), find_neighbor(destination), None],
             (0, Some(_)) => [relay, other_relay, Some(destination)],
             (0 | 1, _) => [Some(destination), other_relay, None],
             _ => [Some(destination), None, None],
         };
         node_ids.into_iter().flatten()
+    }
+
+    /// Returns the next node in the rack of `node_id`, other than this node and `destination`. Without one, any other node.
+    fn find_mesh_neighbor(&self, node_id: u32, destination: u32) -> Option<u32> {
+        let rack = self.mesh_racks.iter().find(|rack| rack.contains(&node_id))?;
+        let later_node_ids = rack.iter().skip_while(|id| **id != node_id);
+        let mut node_ids = later_node_ids.chain(rack).chain(self.mesh_racks.iter().flatten()).copied();
+        node_ids.find(|id| ![self.own_node_id, destination].contains(id))
     }
 
     /// Returns the nodes of the column of `destination`, starting in this node's row.
@@ -100,6 +122,21 @@ mod tests {
             let mut outgoing_counts = vec![0; node_count as usize];
             links.iter().for_each(|[from, _]| outgoing_counts[*from as usize] += 1);
             assert!(outgoing_counts.iter().all(|count| *count <= max_outgoing_count), "{outgoing_counts:?}");
+        }
+    }
+
+    #[test]
+    fn route_in_a_mesh_survives_a_failed_link_and_a_failed_uplink() {
+        for node_count in [3, 4, 8, 64] {
+            let grids = create_grids(node_count);
+            for (source, destination) in list_pairs(node_count).filter(|(source, destination)| source != destination) {
+                find_path(&grids, source, destination, |link| link != [source, destination]);
+                for node_id in [source, destination].into_iter().filter(|_| node_count > 3) {
+                    find_path(&grids, source, destination, |link| {
+                        !link.contains(&node_id) || link[0] % 2 == link[1] % 2
+                    });
+                }
+            }
         }
     }
 

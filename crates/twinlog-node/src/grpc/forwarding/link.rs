@@ -87,12 +87,12 @@ impl Link {
         Attempt { is_claimed, result }
     }
 
-    /// Queues `request`, and ignores its result. Drops it if [`MAX_ONE_WAY_BYTES`] are waiting.
-    pub fn send_one_way(&self, request: &Request) {
-        if let Ok(permit) = self.one_way_capacity.clone().try_acquire_many_owned(request.encoded_len() as u32) {
-            let (attempt, _result) = QueuedAttempt::new(request, Instant::now() + ONE_WAY_TIMEOUT);
-            let _stopped = self.attempts.send(QueuedAttempt { _permit: Some(permit), ..attempt });
-        }
+    /// Queues `request`, whose result the caller may ignore. Drops it if [`MAX_ONE_WAY_BYTES`] are waiting.
+    pub fn send_one_way(&self, request: &Request) -> Option<oneshot::Receiver<CallResult>> {
+        let permit = self.one_way_capacity.clone().try_acquire_many_owned(request.encoded_len() as u32).ok()?;
+        let (attempt, result) = QueuedAttempt::new(request, Instant::now() + ONE_WAY_TIMEOUT);
+        let _stopped = self.attempts.send(QueuedAttempt { _permit: Some(permit), ..attempt });
+        Some(result)
     }
 }
 

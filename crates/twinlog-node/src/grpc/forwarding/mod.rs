@@ -24,7 +24,7 @@ use twinlog_proto::v1::{ClusterMetadata, Error};
 use self::grid::RelayGrid;
 pub(super) use self::{
     link::{Attempt, Link, LinkKind},
-    stream::LinkState,
+    stream::{LinkState, MAX_FORWARDED_REQUEST_BYTES},
 };
 use crate::{NodeConfig, client_threads::ClientSpawner};
 

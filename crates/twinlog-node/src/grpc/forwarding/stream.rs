@@ -65,6 +65,8 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const MIN_STABLE_DURATION: Duration = Duration::from_secs(1);
 /// A batch ends with the call that takes it to this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
+/// A request up to this size fits into a message behind the other calls of its batch.
+pub(crate) const MAX_FORWARDED_REQUEST_BYTES: usize = twinlog_proto::limits::MAX_MESSAGE_BYTES - 2 * TARGET_BATCH_BYTES;
 /// All other sockets are served before each reply of this size is decoded.
 const LARGE_REPLY_BYTES: usize = 16 << 10;
 

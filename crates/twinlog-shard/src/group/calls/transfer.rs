@@ -68,7 +68,9 @@ impl Group {
         let max_duration = caller.deadline.duration_since(caller.arrived_at) * 7 / 8;
         let end_time = caller.arrived_at + Duration::from_millis(caller.credit_wait_ms.into()).min(max_duration);
         let wait = CreditWait { group_id: self.id, caller, reply };
-        if end_time > context.now.monotonic && wait.iterate_pending_sequences().next().is_some() {
+        // The waits for an unavailable group must leave capacity for other calls.
+        let has_capacity = context.calls.get_pending_bytes() < context.config.max_pending_call_bytes / 2;
+        if end_time > context.now.monotonic && has_capacity && wait.iterate_pending_sequences().next().is_some() {
             context.calls.credit_waits.add_wait(end_time, wait);
         } else {
             context.send_reply(caller, Reply::Append(wait.reply));

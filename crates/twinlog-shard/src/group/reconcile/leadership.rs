@@ -13,6 +13,7 @@ use crate::context::ShardContext;
 use crate::damage::Evidence;
 use crate::group::Group;
 use crate::lifecycle::Lifecycle;
+use crate::peers::Peer;
 use crate::policy::leadership::{
     LeaderChoice, LeaderRank, PlacementRole, Successor, TransferReason, choose_leader, is_transfer_due,
 };
@@ -135,10 +136,13 @@ impl Group {
         peer: ReplicaId,
         expects_append: bool,
     ) -> LeaderChoice {
+        let has_fast_lookups = |node: &Peer| !node.detector.get_report().extension.has_fragmented_key_index;
+        let has_slower_reads = context.peers.slow_reads_until.is_some()
+            && context.peers.find_healthy_peer(peer).is_some_and(has_fast_lookups);
         let local_rank = LeaderRank {
             is_running: context.lifecycle == Lifecycle::Running,
             has_free_space: !context.storage.get_pressure().is_disk_full,
-            is_intact: !context.damage.has_lasting_corruption(context.now.monotonic, self.id),
+            is_intact: !has_slower_reads && !context.damage.has_lasting_corruption(context.now.monotonic, self.id),
             may_win_cut: !context.peers.has_lost_flapping_cut(context.now.monotonic, &context.config, peer),
             role: PlacementRole::new(placement, context.get_node_id()),
         };

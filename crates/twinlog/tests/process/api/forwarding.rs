@@ -58,6 +58,41 @@ async fn in_a_rack_cut_the_wrong_side_names_a_node_that_serves_the_call() {
     assert_eq!(list_values(&read_log(&client, 0).await), ["1", "2", "3", "4"]);
 }
 
+#[tokio::test]
+async fn leader_whose_reads_fail_calls_hands_over() {
+    let setup = ClusterSetup { node_settings: vec!["storage.checkpoint_mb=1".into()], ..ClusterSetup::default() };
+    let cluster = TestCluster::start_with(ClusterShape { nodes: 2, groups: 1, witness_delay_ms: 0.0 }, setup).await;
+    let client = cluster.connect_client().await;
+    for index in 0..40 {
+        client.append(create_put(&format!("key-{index}"), "v".repeat(200_000))).await.unwrap();
+    }
+    let leader_node_id = find_leader(&client).await;
+    // The peer takes only an operation of 10 s for a failure.
+    cluster.inject(&format!("slow_disk --target node:{leader_node_id} --data-files --delay-ms 6000")).await;
+    let mut stub = connect_stub(&cluster, leader_node_id ^ 1);
+    let mut offset = 0;
+    let has_new_leader = async || {
+        let mut request = tonic::Request::new(ReadRequest { max_records: 1, ..create_read(offset % 20) });
+        request.set_timeout(Duration::from_secs(3));
+        offset += 1;
+        stub.read(request).await.is_ok_and(|reply| reply.get_ref().header.unwrap().leader_node_id != leader_node_id)
+    };
+    wait_until("the other replica to serve a read", CONDITION_TIMEOUT / 2, has_new_leader).await.unwrap();
+}
+
+/// The CAS service delays only the replies to register calls, so the winner's first success follows many polls of the losers.
+#[tokio::test]
+async fn one_rack_takes_over_although_register_calls_are_far_slower_than_its_claim() {
+    // The claim then expires after 2 s without a renewal, which a busy machine alone must not cause.
+    let setup = ClusterSetup { node_settings: vec!["shard.campaign_timeout=2s".into()], ..ClusterSetup::default() };
+    let cluster = TestCluster::start_with(ClusterShape { nodes: 4, groups: 8, witness_delay_ms: 0.0 }, setup).await;
+    cluster.inject("witness_delay --delay-ms 3000").await;
+    cluster.inject("cut --from rack-a --to rack-b").await;
+    let status = cluster.wait_for_status("every group to be solo", |status| status.groups.solo == 8).await;
+    let racks = Vec::from_iter(status.single_copy_groups.iter().map(|group| group.leader_node_id % 2));
+    assert!(racks == [0; 8] || racks == [1; 8], "{racks:?}");
+}
+
 /// The writer's only call arrives before the detection of the cut, and it sends nothing while that call waits.
 #[tokio::test]
 async fn rack_that_a_waiting_writer_reaches_takes_over() {

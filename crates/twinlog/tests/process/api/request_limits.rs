@@ -44,6 +44,17 @@ async fn largest_requests_round_trip_through_a_forwarding_node() {
 }
 
 #[tokio::test]
+async fn request_that_would_not_fit_into_a_forwarded_batch_is_refused() {
+    let cluster = start_without_failover(2, 2, &[]).await;
+    let mut stub = connect_stub(&cluster, 1 - find_leader(&cluster.connect_client().await).await);
+    let request = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("shop", 1).with_group(0)]);
+    let mut request = AppendRequest { group: Some(0), ..request.with_idempotency_key("key") };
+    request.transfer.as_mut().unwrap().hold_key_prefixes = vec![vec![0; MAX_MESSAGE_BYTES - 1024].into()];
+    let error = assert_refused(stub.append(request).await, ErrorCode::InvalidArgument);
+    assert!(error.message.contains("3932160"), "{error}");
+}
+
+#[tokio::test]
 async fn node_refuses_requests_beyond_a_limit_and_keeps_serving() {
     let cluster = start_without_failover(2, 2, &[]).await;
     let mut stub = connect_stub(&cluster, 0);

@@ -93,6 +93,71 @@ async fn unavailable_group_delays_only_its_own_credits() {
     assert_eq!(get_balance(&client, stopped_group, "shop").await, Some(5));
 }
 
+/// Returns the first group that `node_id` leads, and that has no replica on `excluded_node_id`.
+fn find_led_group(metadata: &ClusterMetadata, node_id: u32, excluded_node_id: u32) -> u32 {
+    let mut placements = metadata.list_placements().filter(|(_, placement)| placement.primary_node_id == node_id);
+    placements.find(|(_, placement)| placement.secondary_node_id != excluded_node_id).unwrap().0
+}
+
+/// Starts 8 nodes, injects `faults`, and requires that a credit from a group of node 4 reaches one of `destination_node_id`.
+async fn assert_credit_arrives(settings: &[&str], faults: &[&str], destination_node_id: u32) {
+    let cluster = start_without_controller(settings).await;
+    let client = cluster.connect_client().await;
+    let metadata = client.get_metadata();
+    let source = find_led_group(&metadata, 4, destination_node_id);
+    let credit = Credit::new("shop", 5).with_group(find_led_group(&metadata, destination_node_id, 4));
+    for fault in faults {
+        cluster.inject(fault).await;
+    }
+    let reply = client.append(AppendRequest { group: Some(source), ..create_deposit("one", [credit]) }).await.unwrap();
+    assert_eq!(Vec::from_iter(reply.credit_states()), [CreditState::Applied]);
+}
+
+/// The controller would move the leaders away from a failed link.
+async fn start_without_controller(settings: &[&str]) -> TestCluster {
+    let node_settings = settings.iter().chain(&["controller.enabled=false"]).map(ToString::to_string).collect();
+    TestCluster::start_with_options(&create_options(8, 32, ClusterSetup { node_settings, ..Default::default() })).await
+}
+
+#[tokio::test]
+async fn credits_pass_through_another_node_if_the_link_between_their_leaders_is_cut() {
+    assert_credit_arrives(&[], &["cut --from node:4 --to node:6"], 6).await;
+}
+
+/// The relays of node 4 for node 1 are node 6 and then node 2. Node 6 reaches neither node 1 nor node 2.
+#[tokio::test]
+async fn credits_leave_a_relay_that_answers_but_has_no_route() {
+    let faults = ["cut --from node:6 --to node:1", "cut --from node:6 --to node:2"];
+    assert_credit_arrives(&["limits.max_mesh_nodes=4"], &faults, 1).await;
+}
+
+#[tokio::test]
+async fn waits_for_an_unavailable_group_leave_capacity_for_other_calls() {
+    for setting in ["limits.max_buffer_per_address_mb=24", "shard.max_pending_call_bytes=8000000"] {
+        let setup = ClusterSetup { node_settings: vec![setting.into()], ..Default::default() };
+        let cluster = TestCluster::start_with_options(&create_options(4, 8, setup)).await;
+        let client = cluster.connect_client().await;
+        let metadata = client.get_metadata();
+        let stopped_group = find_group_with_shared_nodes(&metadata, 0);
+        for node_id in metadata.groups[stopped_group as usize].list_node_ids() {
+            cluster.inject(&format!("kill --target node:{node_id}")).await;
+        }
+        // Each transfer commits before the next is sent, so only the waits accumulate: 12 MB without a limit.
+        let mut waits = Vec::new();
+        for index in 0..48 {
+            let mut request = create_deposit(index, [Credit::new("shop", 1).with_group(stopped_group)]);
+            request.records = vec![NewRecord::put("", vec![0; 250_000])];
+            let sender = client.clone();
+            waits.push(tokio::spawn(async move { sender.append(request).await }));
+            let is_debited = async || get_balance(&client, 0, "bank").await == Some(-index - 1);
+            wait_until("the debit", Duration::from_millis(WAIT_MS.into()) / 2, is_debited).await.unwrap();
+        }
+        let reply = waits.pop().unwrap().await.unwrap().unwrap();
+        assert_eq!(Vec::from_iter(reply.credit_states()), [CreditState::Pending]);
+        assert!(!waits[0].is_finished(), "with {setting}, the first transfer does not wait");
+    }
+}
+
 #[tokio::test]
 async fn hold_expires_once_after_its_leader_has_crashed() {
     let cluster = TestCluster::start(2, 1).await;
