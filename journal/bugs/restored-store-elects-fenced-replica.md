@@ -1,25 +1,28 @@
-# A store that is restored from a backup without the fence elects the fenced replica
+# A node trusted a restored store that still had its last record
 
-- **Found by:** a model-run test of 0.3.0.
-- **Symptom:** A store that is restored from a backup without a fence elects the fenced replica, and two writes get one offset.
-- **Cause:** In 0.3.0: the restored register admits node 1 (twinlog-consensus/src/replica/election.rs:280-285), and its own record
-  matches the backup (node_record/verdict.rs:135).
-- **Fix:** Open. None is possible without giving up failovers.
-- **Test:** The reproduction of this name, which is expected to fail.
+- **Found by:** a model-run test of 0.3.0 (`restored_store_elects_fenced_replica`), and a model tester of 0.4.0 (`store_and_survivor_restored_together`).
+- **Symptom:** A fenced replica was elected by a backup without its fence. A survivor that was restored with the store led without writes that had two copies. Offsets were used twice.
+- **Cause:** The node's record matched the backup, and the only node that could show the rollback was down.
+- **Fix:** Every restore restarts the store, and etcd shows that by its Raft term. Each node keeps in the store the last term in which it was admitted to the registers, and the last in which it
+  has confirmed its record. A node that starts in another term calls no register until another node has confirmed its own record in that term. A node that finds a rollback never does, and revokes the store.
+  The rule only delays calls, which the model check already allows at any step.
+- **Cost:** One more read per node and period, and a write per node after each election in etcd. If etcd has restarted or elected while a node was down, and no other node runs, that node waits
+  for one or for `witness.trust_restarted_store`. The status then shows only that it waits for the witness, and its log has the cause. A power loss of the whole site needs no operator.
+- **Tests:** `nodes_that_start_on_a_restarted_store_wait_for_each_other` and the other tests of `store_check.rs`, both reproductions, and `restarted_etcd_waits_for_second_node`.
 
-## No process can tell
+| Option | Verdict |
+|---|---|
+| Wait for another node after each start | A survivor could never restart while its peer is dead. |
+| Also stop a running node in a new term | Each election in etcd would stop the survivor of a cluster of two nodes, and delay a failover that coincides with one. |
+| An empty disk never attests | Tried. Two scripts that recover a cluster of two nodes after a power loss and a lost disk then needed the setting. Nothing can be learned by waiting there, so it attests if there is no third node. |
 
-| | Execution A | Execution B |
-|---|---|---|
-| 1 | Both nodes crash, and the store stops. | Node 1 crashes, and the store is backed up. |
-| 2 | | Node 0 fences, acknowledges and crashes. The store stops. |
-| 3 | The store and node 1 start. | The store starts on the backup, and node 1 starts. |
+## What remains
 
-Node 1 has the same disk, marker and store in both, and node 0 is silent. In A it holds every write and must take over. The same pair of
-executions exists if node 1 is paused or isolated instead. Refusing the witness's vote after each such gap would also stop every failover
-that follows a witness outage, so that was not built.
+- A node that runs through the restore, paused or cut off, is admitted already.
+- The attesting node may have been down since the backup too.
+- `etcdutl snapshot restore` starts at the first term again. With the same cluster ID, that hides the restore of an etcd that had never had a second election.
+- S3 has no term. The CAS service has one, but its replies do not carry it, and that was not built. It refuses one restored directory by itself, but
+  [not two](cas-service-serves-after-rollback.md).
 
-The window needs a backup from between the last record of node 1 and the fence, and no other running node. A running survivor now
-[writes its record for each batch](../protocol/record-per-batch.md), so it acknowledges nothing on the restored store and revokes it at its next write.
-Since pass 3 an idle survivor reads its record four times per period instead of once, which costs those reads
-(`idle_survivor_detects_a_restored_store_within_half_a_period`).
+A running survivor [writes its record for each batch](../protocol/record-per-batch.md), so it acknowledges nothing on a restored store and revokes it at its next write.
+An idle one reads its record four times per period (`idle_survivor_detects_a_restored_store_within_half_a_period`).

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{SetOnce, mpsc, watch},
     task::JoinSet,
 };
 use twinlog_consensus::{ProcessId, ReplicaId};
@@ -25,7 +25,7 @@ use crate::{
     metrics::NodeMetrics,
     peer::{PeerEvent, PeerIdentity, PeerTransport},
     shard_handle::{Event, EventSender, ShardChannels},
-    startup::{MountCheck, check_own_address},
+    startup::{MountCheck, StoreCheck, check_own_address},
     status::StatusReporter,
 };
 
@@ -96,6 +96,22 @@ impl ShardLauncher {
 
         let mut checks = JoinSet::new();
         checks.spawn(controller);
+        let (admission, guard) = (
+            Arc::new(SetOnce::new_with(config.witness.trust_restarted_store.then_some(()))),
+            shard.get_rollback_guard(),
+        );
+        let store_check = StoreCheck::new(
+            self.witness.clone(),
+            process_id,
+            admission.clone(),
+            guard.get_key().store_id,
+            guard.get_confirmed_counter(),
+        );
+        let run_store_check = store_check.run_check(shard_metadata.clone(), config.witness.get_record_schedule());
+        checks.spawn(async move {
+            run_store_check.await;
+            Ok(())
+        });
         let allow_links = move || send_peer_event(PeerEvent::OwnAddressChecked);
         checks.spawn(check_own_address(
             sync.clone(),
@@ -112,7 +128,7 @@ impl ShardLauncher {
             channels.events.clone(),
             clock,
         ));
-        let witness = mount_check.create_checked_witness();
+        let witness = mount_check.create_checked_witness(admission);
         let io =
             ShardIo { clock, time_file, channels, channel_transport, metadata: sync.clone(), metrics, peers, witness };
         let (writer, report_mount) = (shard.get_rollback_guard().clone(), move |mount| sync.set_checked_mount(mount));

@@ -53,6 +53,11 @@ pub struct WitnessConfig {
     /// (journal/protocol/false-verdicts.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keep_etcd_history: bool,
+    /// Lets a node that starts after a restart of etcd call registers although no other node has attested that etcd. It ends
+    /// the wait of the only remaining node, and is off because it also admits an etcd that was restored from a backup
+    /// (journal/bugs/restored-store-elects-fenced-replica.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub trust_restarted_store: bool,
     /// The URLs of etcd's HTTP or metrics ports, from which a node reads etcd's time. Needed only if neither the endpoints nor
     /// the peer ports answer its HTTP requests.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -106,6 +111,7 @@ impl Default for WitnessConfig {
             record_budget: None,
             contact_grace: Duration::ZERO,
             keep_etcd_history: false,
+            trust_restarted_store: false,
             etcd_http_urls: Vec::new(),
             bucket: None,
             region: None,

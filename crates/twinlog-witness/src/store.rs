@@ -186,6 +186,12 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
+    /// Returns a positive number that changes when the whole store restarts, and may change at other times. It is `None`
+    /// for a store that cannot tell.
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+        Ok(None)
+    }
+
     /// Fails if the store shows that it confirms writes without a flush.
     async fn check_durability(&self) -> Result<(), StoreError> {
         Ok(())

@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: nodes_that_start_on_a_restarted_store_wait_for_each_other
 """A store that is restored from a backup without a fence elects the fenced replica, and two writes get one offset.
 
 Steps:

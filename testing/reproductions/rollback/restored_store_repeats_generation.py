@@ -20,7 +20,7 @@ from support import report_result
 
 KEEPS_DISK = "--keep-disk" in sys.argv
 
-with FaultCluster() as cluster:
+with FaultCluster(node_flags=["--set", "witness.trust_restarted_store=true"] * KEEPS_DISK) as cluster:
 
     def recover_on_node(keep_node_id, source_name, target_name):
         """Copies the store while no node runs, and returns the generation after a recovery."""

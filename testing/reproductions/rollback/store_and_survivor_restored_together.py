@@ -1,4 +1,4 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: nodes_that_start_on_a_restarted_store_wait_for_each_other
 """A survivor and the store that are restored from one snapshot lose writes that had two copies, without an error.
 
 No row of docs/reference/guarantees.md#limits covers this: both nodes confirm records for many periods after the snapshot, and the

@@ -45,6 +45,15 @@ pub struct RecordState {
     pub proposed_stamps: Vec<RecordStamp>,
 }
 
+/// The latest terms of the store itself in which a node has reached each step. A restart of the store starts a term, and 0 is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Attestation {
+    /// The node was allowed to call registers.
+    pub admitted_term: u64,
+    /// The store still had the last record that the node had confirmed.
+    pub attested_term: u64,
+}
+
 /// Names a record. A rebuilt store and an emptied disk each start a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RecordKey {

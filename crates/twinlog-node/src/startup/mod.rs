@@ -8,8 +8,9 @@ mod mount_table;
 mod move_record;
 mod old_disk_flag;
 mod storage;
+mod store_check;
 
 pub(crate) use self::{
     address_check::check_own_address, mount_check::MountCheck, mount_table::find_path_in_file_system,
-    storage::open_storage,
+    storage::open_storage, store_check::StoreCheck,
 };

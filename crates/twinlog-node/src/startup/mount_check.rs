@@ -65,8 +65,9 @@ impl MountCheck {
 
     /// Returns the shard's client of the store, which waits for this check. A replica on a new directory takes no
     /// write before it has read its register, while a pair that restarts needs neither the store nor the check.
-    pub fn create_checked_witness(&self) -> Witness {
-        self.witness.delay_requests_until(self.passed.clone())
+    /// Its register calls also wait for `admission`.
+    pub fn create_checked_witness(&self, admission: Arc<SetOnce<()>>) -> Witness {
+        self.witness.delay_requests_until(self.passed.clone(), admission)
     }
 
     /// Fails if the directory is refused. Otherwise records it, and again in each rebuilt store until `metadata` ends.

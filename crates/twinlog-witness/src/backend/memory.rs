@@ -17,9 +17,15 @@ pub struct MemoryStore {
 #[derive(Default)]
 struct State {
     values: BTreeMap<Key, Bytes>,
+    term: Option<u64>,
 }
 
 impl MemoryStore {
+    /// Sets the result of [`Store::read_term`].
+    pub async fn set_term(&self, term: u64) {
+        self.state.lock().await.term = Some(term);
+    }
+
     /// Deletes every key, like the loss of a store (R13).
     pub async fn clear(&self) {
         self.state.lock().await.values.clear();
@@ -50,6 +56,10 @@ impl Store for MemoryStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
         let mut state = self.state.lock().await;
         Ok(operations.into_iter().map(|(key, operation)| state.apply_operation(key, operation)).collect())
+    }
+
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+        Ok(self.state.lock().await.term)
     }
 
     async fn probe(&self) -> Result<(), StoreError> {

@@ -53,9 +53,11 @@ impl Witness {
         self.execute_with_retries(vec![(get_directory_key(node_id), Operation::Delete)]).await.map(drop)
     }
 
-    /// Returns a client of the same store whose requests wait until `permission` is set.
-    pub fn delay_requests_until(&self, permission: Arc<SetOnce<()>>) -> Self {
-        Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission })).with_relays(self.get_relays())
+    /// Returns a client of the same store whose requests wait until `permission` is set. Those with a register also wait for
+    /// `register_permission`.
+    pub fn delay_requests_until(&self, permission: Arc<SetOnce<()>>, register_permission: Arc<SetOnce<()>>) -> Self {
+        Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission, register_permission }))
+            .with_relays(self.get_relays())
     }
 }
 
@@ -66,18 +68,28 @@ fn get_directory_key(node_id: u32) -> Key {
 struct DelayedStore {
     store: Arc<dyn Store>,
     permission: Arc<SetOnce<()>>,
+    register_permission: Arc<SetOnce<()>>,
+}
+
+impl DelayedStore {
+    async fn wait_for_permission(&self, operations: &[(Key, Operation)]) {
+        self.permission.wait().await;
+        if operations.iter().any(|(key, _)| matches!(key, Key::Register(_))) {
+            self.register_permission.wait().await;
+        }
+    }
 }
 
 #[deny(clippy::missing_trait_methods, reason = "a default method would hide that of the wrapped store")]
 #[async_trait]
 impl Store for DelayedStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.permission.wait().await;
+        self.wait_for_permission(&operations).await;
         self.store.execute(operations).await
     }
 
     async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.permission.wait().await;
+        self.wait_for_permission(&operations).await;
         self.store.execute_deferrable(operations).await
     }
 
@@ -114,6 +126,10 @@ impl Store for DelayedStore {
     async fn check_durability(&self) -> Result<(), StoreError> {
         self.permission.wait().await;
         self.store.check_durability().await
+    }
+
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+        self.store.read_term().await
     }
 
     async fn check_release(&self) -> Result<(), StoreError> {

@@ -1,5 +1,6 @@
 //! Registers on top of a [`Store`].
 
+mod attestation;
 mod directory_record;
 mod identity_anchor;
 mod metadata;

@@ -111,6 +111,10 @@ impl Store for ObservedStore {
         self.store.check_durability().await
     }
 
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+        self.store.read_term().await
+    }
+
     async fn check_release(&self) -> Result<(), StoreError> {
         self.store.check_release().await
     }

@@ -259,6 +259,13 @@ impl Store for EtcdStore {
         check_flushes(&self.network, urls.collect(), || async { self.send_transaction(&write).await.map(drop) }).await
     }
 
+    /// A restart of a majority ends the Raft term. A restored snapshot starts again at the first term, often with a new cluster ID.
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+        let response = self.send_read(&format!("{}/probe", self.prefix)).await?;
+        let header = response.range.and_then(|range| range.header).ok_or_else(StoreError::new_mismatch)?;
+        Ok(Some(header.cluster_id.wrapping_add(header.raft_term).max(1)))
+    }
+
     fn find_capacity_problem(&self) -> Option<String> {
         if self.is_quota_exceeded.load(Ordering::Relaxed) {
             return Some("etcd is above its quota; run `etcdctl compact`, `defrag` and `alarm disarm`".into());

@@ -1,0 +1,270 @@
+//! Keeps a starting node from the registers of a store that has restarted, until another node has attested that store.
+//!
+//! A store that was restored from a backup can still have this node's last record (R17), if the node was down since that
+//! backup or was restored with it. It then lacks what the other nodes have written, which only they can tell.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::seq::IteratorRandom;
+use tokio::{
+    sync::{SetOnce, watch},
+    time::{Instant, sleep, timeout},
+};
+use twinlog_consensus::{Attestation, ProcessId, RecordKey, RecordRequest, StoreId};
+use twinlog_core::Backoff;
+use twinlog_proto::v1::ClusterMetadata;
+use twinlog_witness::{RecordSchedule, StoreError, Witness};
+
+/// The time between two steps of a node that has not been admitted, or has not recorded that.
+const STEP_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+const WARNING_DELAY: Duration = Duration::from_secs(15);
+/// The number of random other nodes whose attestations one step reads.
+const SAMPLE_NODE_COUNT: usize = 4;
+
+pub(crate) struct StoreCheck {
+    witness: Witness,
+    process_id: ProcessId,
+    /// Set once the node may call registers.
+    admission: Arc<SetOnce<()>>,
+    /// The store identity to which the remaining fields refer.
+    store_id: StoreId,
+    /// The node's value in the store, once it has been read.
+    stored: Option<Attestation>,
+    /// The latest term of the store, and a counter of the node's record from no earlier than that term's start.
+    baseline: Option<(u64, u64)>,
+    /// The counter that the disk had confirmed at the start, until the first step uses it.
+    initial_counter: Option<u64>,
+}
+
+impl StoreCheck {
+    /// `confirmed_counter` is that of the disk's record under `store_id`.
+    pub fn new(
+        witness: Witness,
+        process_id: ProcessId,
+        admission: Arc<SetOnce<()>>,
+        store_id: StoreId,
+        confirmed_counter: u64,
+    ) -> Self {
+        Self {
+            witness,
+            process_id,
+            admission,
+            store_id,
+            stored: None,
+            baseline: None,
+            initial_counter: Some(confirmed_counter),
+        }
+    }
+
+    /// Admits the node, and then attests each later term of the store. Ends if the store has no terms.
+    pub async fn run_check(mut self, metadata: watch::Receiver<Arc<ClusterMetadata>>, schedule: RecordSchedule) {
+        let (start_time, mut warning_time) = (Instant::now(), Instant::now() + WARNING_DELAY);
+        let mut backoff = STEP_BACKOFF;
+        loop {
+            let current = metadata.borrow().clone();
+            let is_settled = match timeout(STEP_TIMEOUT, self.run_step(&current)).await {
+                Ok(Ok(None)) => return,
+                Ok(Ok(Some(is_settled))) => is_settled,
+                Ok(Err(_)) | Err(_) => false,
+            };
+            let is_admitted = self.admission.initialized();
+            if !is_admitted && self.stored.is_some() && Instant::now() >= warning_time {
+                warning_time = Instant::now() + WARNING_DELAY;
+                tracing::error!(
+                    "the witness store has restarted while this node was down, and may have been restored from a backup; \
+                     start another node, or unless it was restored, start this one once with \
+                     --set witness.trust_restarted_store=true"
+                );
+            }
+            let is_urgent = !is_admitted || (!is_settled && start_time.elapsed() < WARNING_DELAY);
+            backoff.record_failure();
+            sleep(if is_urgent { backoff.get_delay() } else { schedule.get_period(current.nodes.len()) }).await;
+        }
+    }
+
+    /// Returns whether the stored attestation is current, or `None` if the store has no terms.
+    async fn run_step(&mut self, metadata: &ClusterMetadata) -> Result<Option<bool>, StoreError> {
+        let Some(term) = self.witness.get_store().read_term().await? else {
+            self.admit_node();
+            return Ok(None);
+        };
+        if metadata.store_id != self.store_id.0 {
+            (self.store_id, self.stored, self.baseline, self.initial_counter) =
+                (StoreId(metadata.store_id), None, None, Some(0));
+        }
+        let node_id = self.process_id.replica_id.node_id.0;
+        let stored = match self.stored {
+            Some(stored) => stored,
+            None => *self
+                .stored
+                .insert(self.witness.read_attestations(self.store_id, &[node_id]).await?.remove(0).unwrap_or_default()),
+        };
+        if !self.admission.initialized()
+            && ([0, term].contains(&stored.admitted_term) || self.is_attested(metadata, term).await?)
+        {
+            self.admit_node();
+        }
+        let is_admitted = self.admission.initialized();
+        // An empty disk knows nothing about the store. But if it is the only other node's, no evidence can follow.
+        let is_only_peer = metadata.nodes.len() <= 2;
+        let can_attest = stored.attested_term != term && (is_only_peer || self.baseline != Some((term, 0)));
+        let has_news = can_attest || (stored.admitted_term != term && is_admitted);
+        // A confirmed record also shows that this is the node's own store, and that no other process runs as the node.
+        if has_news && let Some(has_earlier_record) = self.find_new_record(term).await {
+            let attestation = Attestation {
+                admitted_term: if is_admitted { term } else { stored.admitted_term },
+                attested_term: if has_earlier_record || is_only_peer { term } else { stored.attested_term },
+            };
+            if attestation != stored {
+                self.witness.write_attestation(self.store_id, node_id, attestation).await?;
+                self.stored = Some(attestation);
+            }
+            return Ok(Some(true));
+        }
+        Ok(Some(!has_news))
+    }
+
+    fn admit_node(&self) {
+        let _was_admitted = self.admission.set(());
+    }
+
+    async fn is_attested(&self, metadata: &ClusterMetadata, term: u64) -> Result<bool, StoreError> {
+        let node_ids =
+            metadata.nodes.iter().map(|node| node.node_id).filter(|id| *id != self.process_id.replica_id.node_id.0);
+        let node_ids = node_ids.choose_multiple(&mut rand::rng(), SAMPLE_NODE_COUNT);
+        let attestations = self.witness.read_attestations(self.store_id, &node_ids).await?;
+        Ok(attestations.iter().flatten().any(|attestation| attestation.attested_term == term))
+    }
+
+    /// Succeeds once this process has written its record in `term`, which it does only on a store that has its previous one.
+    /// Returns whether it had a previous one.
+    async fn find_new_record(&mut self, term: u64) -> Option<bool> {
+        let key = RecordKey { store_id: self.store_id, replica_id: self.process_id.replica_id };
+        let reading = self.witness.execute_record_call(key, RecordRequest::Read).await?;
+        let record = reading.stored.filter(|_| reading.identity_version.is_some())?.record;
+        let counter = record.stamp.counter;
+        let baseline = self.baseline.filter(|(baseline_term, _)| *baseline_term == term);
+        let (_, baseline_counter) =
+            *self.baseline.insert(baseline.unwrap_or_else(|| (term, self.initial_counter.take().unwrap_or(counter))));
+        let is_rollback_mark = record.previous_counter > counter;
+        (record.boot_id == self.process_id.boot_id && counter > baseline_counter && !is_rollback_mark)
+            .then_some(baseline_counter > 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_consensus::{BootId, NodeId, NodeRecord, RecordStamp, ReplicaId, StorageId};
+    use twinlog_proto::v1::NodeDescriptor;
+    use twinlog_witness::MemoryStore;
+
+    use super::*;
+
+    const STORE_ID: StoreId = StoreId(3);
+
+    struct TestCluster {
+        store: MemoryStore,
+        witness: Witness,
+        metadata: ClusterMetadata,
+    }
+
+    impl TestCluster {
+        /// Returns a cluster whose two nodes have run in term 1 of the store, which is now in term 2.
+        async fn create_after_store_restart() -> Self {
+            let nodes = (0..2).map(|node_id| NodeDescriptor { node_id, ..Default::default() }).collect();
+            let metadata = ClusterMetadata {
+                store_id: STORE_ID.0,
+                version: 1,
+                format_version: 4,
+                nodes,
+                groups: vec![Default::default()],
+                ..Default::default()
+            };
+            let store = MemoryStore::default();
+            let cluster = Self { witness: Witness::new(Arc::new(store.clone())), store, metadata };
+            cluster.witness.create_metadata(cluster.metadata.clone()).await.unwrap();
+            cluster.store.set_term(1).await;
+            for node_id in 0..2 {
+                let mut check = cluster.start_node(node_id, 1);
+                cluster.write_record(&check, 2, 1).await;
+                assert!(cluster.is_admitted(&mut check).await);
+            }
+            cluster.store.set_term(2).await;
+            cluster
+        }
+
+        fn start_node(&self, node_id: u32, confirmed_counter: u64) -> StoreCheck {
+            let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) };
+            let process_id = ProcessId { replica_id, boot_id: BootId(rand::random()) };
+            StoreCheck::new(self.witness.clone(), process_id, Arc::default(), STORE_ID, confirmed_counter)
+        }
+
+        async fn write_record(&self, check: &StoreCheck, counter: u64, previous_counter: u64) {
+            let ProcessId { replica_id, boot_id } = check.process_id;
+            let key = RecordKey { store_id: STORE_ID, replica_id };
+            let stored = self.witness.execute_record_call(key, RecordRequest::Read).await.unwrap().stored;
+            let record = NodeRecord {
+                stamp: RecordStamp { counter, nonce: 0 },
+                previous_counter,
+                boot_id,
+                ..Default::default()
+            };
+            let request = RecordRequest::Write { expected_version: stored.map(|stored| stored.version), record };
+            self.witness.execute_record_call(key, request).await.unwrap();
+        }
+
+        async fn is_admitted(&self, check: &mut StoreCheck) -> bool {
+            check.run_step(&self.metadata).await.unwrap();
+            check.admission.initialized()
+        }
+    }
+
+    #[tokio::test]
+    async fn nodes_that_start_on_a_restarted_store_wait_for_each_other() {
+        let cluster = TestCluster::create_after_store_restart().await;
+        let mut first = cluster.start_node(0, 2);
+        cluster.write_record(&first, 3, 2).await;
+        assert!(!cluster.is_admitted(&mut first).await);
+        let mut first = cluster.start_node(0, 3);
+        cluster.write_record(&first, 4, 3).await;
+        assert!(!cluster.is_admitted(&mut first).await, "the node's own attestation has admitted it");
+
+        let mut second = cluster.start_node(1, 2);
+        assert!(cluster.is_admitted(&mut second).await);
+        assert!(!cluster.is_admitted(&mut first).await, "node 1 has not checked its record yet");
+        cluster.write_record(&second, 3, 2).await;
+        assert!(cluster.is_admitted(&mut second).await && cluster.is_admitted(&mut first).await);
+    }
+
+    #[tokio::test]
+    async fn node_that_finds_a_rollback_attests_nothing_and_an_empty_disk_only_without_a_third_node() {
+        for (node_count, confirmed_counter, counter, previous_counter, is_expected) in
+            [(3, 0, 1, 0, false), (2, 0, 1, 0, true), (2, 9, 2, 9, false)]
+        {
+            let mut cluster = TestCluster::create_after_store_restart().await;
+            cluster.metadata.nodes.resize(node_count, NodeDescriptor { node_id: 2, ..Default::default() });
+            let mut second = cluster.start_node(1, confirmed_counter);
+            cluster.write_record(&second, counter, previous_counter).await;
+            cluster.is_admitted(&mut second).await;
+            assert_eq!(
+                cluster.is_admitted(&mut cluster.start_node(0, 2)).await,
+                is_expected,
+                "{node_count}, {counter}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn node_that_has_run_through_a_restart_of_the_store_restarts_alone() {
+        let cluster = TestCluster::create_after_store_restart().await;
+        cluster.store.set_term(1).await;
+        let mut check = cluster.start_node(0, 2);
+        for (term, counter) in [(1, 3), (2, 4), (2, 5)] {
+            cluster.store.set_term(term).await;
+            cluster.write_record(&check, counter, counter - 1).await;
+            assert!(cluster.is_admitted(&mut check).await);
+        }
+        assert!(cluster.is_admitted(&mut cluster.start_node(0, 5)).await);
+    }
+}
