@@ -28,6 +28,8 @@ pub const MAX_HOLD_ID_BYTES: usize = 128;
 pub const MAX_HOLD_TIMEOUT_MS: u64 = 400 * 24 * 60 * 60 * 1000;
 /// The start of the ID of the hold that a rejected credit becomes.
 pub const REJECTED_CREDIT_PREFIX: &str = "rejected/";
+/// The plain cursor that an incomplete repair creates in its destination. That counts as unchecked until its deletion.
+pub const REMAINDER_CURSOR_NAME: &str = "credits-remainder";
 /// The most records in an append with a transfer, which logs records of its own.
 pub const MAX_TRANSFER_RECORDS: usize = MAX_APPEND_RECORDS - 32;
 /// The most keys, holds and source groups in one get.

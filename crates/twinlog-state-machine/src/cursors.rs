@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use twinlog_core::{DecodeError, Decoder, put_prefixed_bytes, put_varint};
-use twinlog_proto::limits::{MAX_HOLDING_CURSORS, MAX_PLAIN_CURSORS};
+use twinlog_proto::limits::{MAX_HOLDING_CURSORS, MAX_PLAIN_CURSORS, REMAINDER_CURSOR_NAME};
 use twinlog_proto::v1::{CommitCursorRequest, Error, ErrorCode};
 
 /// The state of one named cursor.
@@ -62,6 +62,11 @@ impl Cursors {
     /// Returns the offset of the holding cursor [`Cursor::REPAIR_NAME`].
     pub fn find_repair_offset(&self) -> Option<u64> {
         self.0.get(Cursor::REPAIR_NAME).filter(|cursor| cursor.is_holding).map(|cursor| cursor.offset)
+    }
+
+    /// Returns whether an incomplete repair has left the cursor [`REMAINDER_CURSOR_NAME`].
+    pub fn has_remainder(&self) -> bool {
+        self.0.contains_key(REMAINDER_CURSOR_NAME)
     }
 
     /// Returns the cursor `name`, if it exists. Fails if it is a holding one, unless `allows_holding`.

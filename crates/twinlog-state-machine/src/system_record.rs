@@ -17,6 +17,7 @@ const KIND_RECEIVED: u8 = 2;
 const KIND_HOLD: u8 = 3;
 const KIND_TIMER: u8 = 4;
 const KIND_REJECTION: u8 = 5;
+const KIND_DEBIT_COPY: u8 = 6;
 
 /// The key of a balance or of a system record.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -228,6 +229,16 @@ pub enum SystemRecord<'a> {
         position: ChannelPosition,
         first_sequence: u64,
     },
+    /// Repeats the [`Self::Outbox`] at `position` for a repair (X20). It is a tombstone, so it outlives no trim. Needs version 6.
+    DebitCopy {
+        destination_group: u32,
+        position: ChannelPosition,
+        /// The previous credit of the channel.
+        predecessor: ChannelPosition,
+        timestamp_ms: u64,
+        logical_time: u64,
+        credit: CreditRef<'a>,
+    },
     Received {
         source_group: u32,
         position: ChannelPosition,
@@ -277,6 +288,14 @@ impl<'a> SystemRecord<'a> {
                 let first_sequence = position.sequence.wrapping_sub(value.read_varint()?);
                 Self::Settled { destination_group: key.read_u32()?, position, first_sequence }
             }
+            KIND_DEBIT_COPY => Self::DebitCopy {
+                destination_group: read_group(&mut value)?,
+                position: ChannelPosition::decode(&mut value)?,
+                predecessor: ChannelPosition::decode(&mut value)?,
+                timestamp_ms: value.read_varint()?,
+                logical_time: value.read_varint()?,
+                credit: CreditRef::parse(value.remaining)?,
+            },
             KIND_RECEIVED => Self::Received {
                 source_group: key.read_u32()?,
                 position: ChannelPosition::decode(&mut value)?,
@@ -309,6 +328,7 @@ impl<'a> SystemRecord<'a> {
         Some(match *self {
             Self::Outbox { .. } => return None,
             Self::Settled { destination_group, .. } => RowKey::for_settled_position(destination_group),
+            Self::DebitCopy { .. } => RowKey::new(KIND_DEBIT_COPY, &[]),
             Self::Received { source_group, .. } => RowKey::for_received_position(source_group),
             Self::Hold { id, .. } | Self::ClosedHold { id, .. } => RowKey::for_hold(id),
             Self::Timer { delay_ms, number, .. } => RowKey::for_timer(delay_ms, number),
@@ -317,7 +337,7 @@ impl<'a> SystemRecord<'a> {
     }
 
     pub(crate) fn is_tombstone(&self) -> bool {
-        matches!(self, Self::ClosedHold { .. } | Self::Timer { timer: None, .. })
+        matches!(self, Self::ClosedHold { .. } | Self::DebitCopy { .. } | Self::Timer { timer: None, .. })
     }
 
     pub(crate) fn encode_value(&self, output: &mut Vec<u8>) {
@@ -331,6 +351,12 @@ impl<'a> SystemRecord<'a> {
             Self::Settled { position, first_sequence, .. } => {
                 position.encode(output);
                 put_varint(output, position.sequence.wrapping_sub(first_sequence));
+            }
+            Self::DebitCopy { destination_group, position, predecessor, timestamp_ms, logical_time, credit } => {
+                put_varint(output, destination_group.into());
+                [position, predecessor].into_iter().for_each(|position| position.encode(output));
+                [timestamp_ms, logical_time].into_iter().for_each(|time| put_varint(output, time));
+                credit.encode(output);
             }
             Self::Received { position, in_doubt_until, .. } => {
                 position.encode(output);
@@ -360,16 +386,28 @@ impl<'a> SystemRecord<'a> {
             deadline_ms,
             headers: convert_headers(credit.headers, value),
         };
+        let convert_debit = |group, ChannelPosition { sequence, generation, term }, credit: CreditRef<'_>| {
+            let credit = api::Credit {
+                group: Some(group),
+                key: value.slice_ref(credit.key),
+                amount: credit.amount.cast_unsigned(),
+                require_existing: credit.requires_existing,
+                headers: convert_headers(credit.headers, value),
+            };
+            api::OutboxCredit { sequence, credit: Some(credit), generation, term }
+        };
         Some(match self {
             Self::Outbox { destination_group, generation, term, credit } => {
-                let credit = api::Credit {
-                    group: Some(destination_group),
-                    key: value.slice_ref(credit.key),
-                    amount: credit.amount.cast_unsigned(),
-                    require_existing: credit.requires_existing,
-                    headers: convert_headers(credit.headers, value),
-                };
-                Row::Outbox(api::OutboxCredit { sequence: offset, credit: Some(credit), generation, term })
+                let position = ChannelPosition { sequence: offset, generation, term };
+                Row::Outbox(convert_debit(destination_group, position, credit))
+            }
+            Self::DebitCopy { destination_group, position, predecessor, timestamp_ms, logical_time, credit } => {
+                Row::DebitCopy(api::DebitCopy {
+                    outbox: Some(convert_debit(destination_group, position, credit)),
+                    predecessor: Some(predecessor.to_api_position(destination_group)),
+                    timestamp: timestamp_ms,
+                    logical_time,
+                })
             }
             Self::Received { source_group, position, .. } => Row::Received(position.to_api_position(source_group)),
             Self::Settled { destination_group, position, first_sequence } => Row::Settled(api::Settlement {

@@ -1,4 +1,4 @@
-# Expected failure: a tail cannot move once its leader has trimmed its entries, and an approval does not delay trims
+# Covered by: trim_after_the_approval_to_stop_a_holder_does_not_end_the_protection
 """A trim between `--safe-to-stop HOLDER` and the holder's restart ends the group's protection until it is paired.
 
 1. Kill node 1. Group 0 commits on node 0, with a tail on a holder. Append 3 MB to it.

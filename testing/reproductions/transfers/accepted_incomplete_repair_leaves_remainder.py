@@ -1,4 +1,4 @@
-# Expected failure: no record names the credit's account, so the remainder stays, and only the trial balance shows it
+# Covered by: accepted_incomplete_repair_leaves_its_destination_unchecked_until_the_cursor_is_deleted
 """`credits repair --accept-incomplete` ends the alert although the trial balance is not 0.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credits_of_a_trimmed_group_flow_through_a_rack_cut_after_a_restart_of_its_leader
 """Beside a dead node, a restart of the leader compacts the entries for a backfill, so a later rack cut stops credits.
 
 Steps, on 6 nodes with default settings, except that rack-a is preferred:

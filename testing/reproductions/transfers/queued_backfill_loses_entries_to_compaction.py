@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: credits_of_a_trimmed_group_flow_through_a_rack_cut_after_a_minute_without_a_holder
 """Beside a dead node, a rack cut of 2 s stops the credits of the trimmed groups whose backfills wait in the queue.
 
 Steps, on 6 nodes with default settings, except that rack-a is preferred:

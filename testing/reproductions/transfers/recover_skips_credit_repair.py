@@ -24,7 +24,10 @@ with FundedLedgerCluster(3) as cluster:
     stopped_node_ids = () if IS_CONTROL else (4, 5)
     for node_id in stopped_node_ids:
         cluster.inject_fault("kill", "--target", f"node:{node_id}")
-    exit_status = cluster.recover_group_0(stopped_node_ids).returncode
+    result = cluster.recover_group_0(stopped_node_ids)
+    exit_status = result.returncode
+    assert "recovered 1 groups" in result.stdout, "the command has not recovered group 0"
+    assert exit_status == 0 or "no channel was compared" in result.stderr, "the command has failed for another cause"
     cluster.run_command("local", "heal")
     cluster.wait_until_paired()
     wait_until(lambda: cluster.get_trial_balance() == 0, 20, 1)

@@ -1,4 +1,4 @@
-# Expected failure: no available group shows that the cluster has had a transfer
+# Covered by: recovery_fails_while_the_only_group_with_a_transfer_is_unavailable
 """`cluster recover` exits with 0 without a repair if the only remaining record of a transfer is in an unavailable group.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

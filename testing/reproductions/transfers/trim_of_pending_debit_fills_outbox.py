@@ -1,4 +1,4 @@
-# Expected failure: a channel settles only in order, and a repair needs the credit until the destination is paired
+# Covered by: trimmed_debit_delays_no_later_credit_beside_a_dead_node
 """Beside one dead node, a trim past one pending debit keeps all later credits of its channel pending until OUTBOX_FULL.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -1,4 +1,4 @@
-# Expected failure: the source's log cannot prove that no earlier debit is missing (journal/ledger/records-for-a-repair.md)
+# Covered by: trims_keep_the_records_that_a_repair_needs_until_it_has_ended
 """After a trim of the payer's group up to `credits-repair`, the repair stops although it has every record that it needs.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use twinlog_cluster::{RepairMode, RepairPlan, RepairScope, execute_repair, plan_repair};
+use twinlog_proto::limits::REMAINDER_CURSOR_NAME;
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as CallResult};
 
 use crate::{Simulation, Violation, violation::require};
@@ -111,7 +112,22 @@ impl Simulation {
         let is_due = statuses.iter().any(|status| status.stopped_channel_count + status.unchecked_group_count > 0);
         if is_due && let Ok(plan) = self.plan_channel_repair(RepairScope::UncheckedGroups)? {
             self.execute_channel_repair(&plan, usize::MAX)?.ok();
+            self.delete_remainder_cursors()?;
         }
         Ok(is_due)
+    }
+
+    /// Ends the alert of each incomplete repair, like an operator who has corrected the trial balance.
+    pub fn delete_remainder_cursors(&mut self) -> Result<(), Violation> {
+        for group in self.checker.list_incomplete_destinations() {
+            let request = api::DeleteCursorRequest {
+                group,
+                name: REMAINDER_CURSOR_NAME.into(),
+                no_forward: true,
+                ..Default::default()
+            };
+            self.execute_request(group, request.into())?;
+        }
+        Ok(())
     }
 }

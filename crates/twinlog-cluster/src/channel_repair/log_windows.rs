@@ -37,6 +37,10 @@ pub(super) struct ChannelWindow {
     /// By sequence. It has every debit from `start_sequence` on.
     pub debits: BTreeMap<u64, Debit>,
     pub start_sequence: u64,
+    /// The credit before `start_sequence`, if a copy of a debit names it.
+    predecessor: Option<Position>,
+    /// The copies of debits by sequence, each with the previous credit of the channel.
+    debit_copies: BTreeMap<u64, (Debit, Position)>,
     /// Set if every earlier debit has its outcome.
     pub has_all_debits: bool,
     /// The outcomes that are not reversed, the latest first.
@@ -136,6 +140,17 @@ async fn read_debits(
                     window.debits.extend(Debit::from_record(record).map(|debit| (record.offset, debit)));
                 }
             }
+            Some(Row::DebitCopy(api::DebitCopy {
+                outbox: Some(outbox),
+                predecessor: Some(predecessor),
+                timestamp,
+                logical_time,
+            })) => {
+                if let Some(window) = windows.get_mut(&predecessor.group) {
+                    let debit = Debit::new(outbox, *timestamp, *logical_time);
+                    window.debit_copies.insert(outbox.sequence, (debit, (*predecessor).into()));
+                }
+            }
             _ => {}
         }
         ControlFlow::Continue(())
@@ -151,6 +166,9 @@ async fn read_debits(
             reader.get_groups()[&destination].recovery.is_none() && window.loss_logical_time > 0;
         window.has_all_debits = (is_destination_intact && window.acknowledged.is_some())
             || unread_time.is_none_or(|time| time < window.loss_logical_time && first_read_offset <= start_offset);
+        if !window.has_all_debits {
+            window.add_copied_debits();
+        }
     }
     Ok(())
 }
@@ -160,6 +178,11 @@ async fn read_outcomes(
     group: u32,
     mut windows: GroupWindows<'_>,
 ) -> Result<(), api::Error> {
+    // The row is the last record of its channel, which can precede the loss by any time.
+    windows.retain(|_, window| {
+        let position = window.received.position.filter(|_| window.received.offset.is_some());
+        !position.is_some_and(|position| window.add_position(position))
+    });
     // No outcome precedes its debit (X12).
     let compute_start_time = |window: &&mut ChannelWindow| {
         window.debits.values().next().map_or(u64::MAX, |debit| debit.logical_time).min(window.loss_logical_time)
@@ -188,10 +211,37 @@ async fn read_outcomes(
 }
 
 impl ChannelWindow {
+    /// Lowers `start_sequence` past a trim, as far as the copies of debits continue `debits` without a gap.
+    fn add_copied_debits(&mut self) {
+        let Some(acknowledged) = self.acknowledged else { return };
+        loop {
+            let first_sequence = self.debits.range(self.start_sequence..).next().map(|(sequence, _)| sequence);
+            self.predecessor = if acknowledged.sequence < self.start_sequence {
+                Some(acknowledged)
+            } else {
+                first_sequence.and_then(|sequence| self.debit_copies.get(sequence)).map(|(_, previous)| *previous)
+            };
+            let Some(predecessor) = self.predecessor else { return };
+            if predecessor == Position::default() {
+                (self.start_sequence, self.has_all_debits) = (0, true);
+                return;
+            }
+            let Some((debit, _)) = self
+                .debit_copies
+                .get(&predecessor.sequence)
+                .filter(|(debit, _)| debit.get_position() == predecessor && predecessor.sequence < self.start_sequence)
+            else {
+                return;
+            };
+            self.start_sequence = predecessor.sequence;
+            self.debits.insert(predecessor.sequence, debit.clone());
+        }
+    }
+
     /// Notes the next earlier `received` record. Returns true if both ends agree up to it, which completes the window.
     fn add_position(&mut self, position: Position) -> bool {
         self.last_read_generation = position.generation;
-        let is_debited = self.acknowledged == Some(position)
+        let is_debited = [self.acknowledged, self.predecessor].contains(&Some(position))
             || self.debits.get(&position.sequence).is_some_and(|debit| debit.get_position() == position);
         let is_common = is_debited && self.unmatched_reversals.is_empty();
         if is_common {

@@ -12,7 +12,7 @@ mod reader;
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use twinlog_proto::limits::MAX_CORRECTION_CREDITS;
+use twinlog_proto::limits::{MAX_CORRECTION_CREDITS, REMAINDER_CURSOR_NAME};
 use twinlog_proto::v1::{self as api, ErrorCode, call::Request, call_reply::Result as CallResult};
 
 pub use self::difference::ChannelRepair;
@@ -174,6 +174,12 @@ async fn correct_channel(
     report_in_doubt: impl Fn(&ChannelRepair, &Debit),
 ) -> Result<u64, api::Error> {
     let (group, generation) = (channel.destination_group, channel.generation);
+    if !channel.is_complete {
+        // After the correction the ends agree, and nothing else shows that the trial balance can be wrong.
+        let name = REMAINDER_CURSOR_NAME.into();
+        let request = api::CommitCursorRequest { group, name, generation, ..Default::default() };
+        api::CommitCursorReply::try_from(caller(group, request.into()).await)?;
+    }
     let (mut reversals, mut replays) = (channel.reversals.iter(), channel.replays.iter());
     let mut received_offset = channel.received_offset;
     loop {

@@ -25,8 +25,12 @@ pub struct Debit {
 impl Debit {
     pub(super) fn from_record(record: &api::Record) -> Option<Self> {
         let Row::Outbox(outbox) = record.get_system_row()? else { return None };
+        Some(Self::new(outbox, record.timestamp, record.logical_time))
+    }
+
+    pub(super) fn new(outbox: &api::OutboxCredit, timestamp_ms: u64, logical_time: u64) -> Self {
         let outbox = api::OutboxCredit { credit: outbox.credit.as_ref().map(copy_credit), ..*outbox };
-        Some(Self { outbox, timestamp_ms: record.timestamp, logical_time: record.logical_time })
+        Self { outbox, timestamp_ms, logical_time }
     }
 
     pub(super) fn get_destination_group(&self) -> u32 {

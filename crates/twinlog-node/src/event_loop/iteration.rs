@@ -92,6 +92,9 @@ impl EventLoop {
 
         self.io.metrics.record_iteration(start_time.elapsed());
         self.outputs = outputs;
+        if self.shard.has_transfers() {
+            self.io.metadata.set_has_transfers();
+        }
         let deadline = self.io.clock.convert_to_instant(self.shard.get_next_deadline());
         Ok(if self.call_queue.has_backlog() { start_time } else { deadline })
     }

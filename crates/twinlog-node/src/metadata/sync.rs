@@ -77,6 +77,8 @@ pub(crate) struct MetadataSync {
     checked_mount: OnceLock<MountDigest>,
     /// Set once a restore has opened a group, and so has loaded all.
     is_restore_finished: AtomicBool,
+    /// Set once a replica of the node has a record of a transfer.
+    has_transfers: AtomicBool,
     /// The checksum of the latest stored metadata that agreed with this node's. It saves each poll the comparison.
     confirmed_checksum: AtomicU64,
     /// The checksum of the stored metadata that this node cannot join, and why. It saves each poll the download.
@@ -98,6 +100,7 @@ impl MetadataSync {
             refresh_request: Notify::new(),
             checked_mount: OnceLock::new(),
             is_restore_finished: AtomicBool::new(false),
+            has_transfers: AtomicBool::new(false),
             confirmed_checksum: AtomicU64::new(0),
             join_failure: Mutex::new(None),
             store_error: Mutex::new(None),
@@ -266,6 +269,7 @@ impl MetadataSync {
                 self.record_checked_mount(&mut metadata);
             }
             metadata.created_for_restore &= !self.is_restore_finished.load(SeqCst);
+            metadata.has_transfers |= self.lacks_transfer_flag(&metadata);
             Ok((metadata, ()))
         };
         let update =
@@ -297,6 +301,24 @@ impl MetadataSync {
         self.is_restore_finished.store(true, SeqCst);
     }
 
+    /// Has the polls set `has_transfers` in the store. It outlasts the loss of the store.
+    pub fn set_has_transfers(&self) {
+        if !self.has_transfers.load(SeqCst) {
+            self.has_transfers.store(true, SeqCst);
+            if self.has_unrecorded_transfers() {
+                self.request_refresh();
+            }
+        }
+    }
+
+    fn lacks_transfer_flag(&self, metadata: &ClusterMetadata) -> bool {
+        self.has_transfers.load(SeqCst) && !metadata.has_transfers && metadata.allows_format_version(ClusterVersion::V6)
+    }
+
+    fn has_unrecorded_transfers(&self) -> bool {
+        self.cache.get_current().is_some_and(|metadata| self.lacks_transfer_flag(&metadata))
+    }
+
     fn lists_finished_restore(&self) -> bool {
         self.is_restore_finished.load(SeqCst)
             && self.cache.get_current().is_some_and(|metadata| metadata.created_for_restore)
@@ -324,7 +346,7 @@ impl MetadataSync {
             // The next poll repeats a failed write.
             if error.is_none()
                 && self.may_write_store()
-                && (self.lists_former_mount() || self.lists_finished_restore())
+                && (self.lists_former_mount() || self.lists_finished_restore() || self.has_unrecorded_transfers())
                 && self.update_store(&Generations::new()).await.is_ok()
             {
                 self.request_refresh();

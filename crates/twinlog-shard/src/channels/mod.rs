@@ -39,10 +39,14 @@ pub(crate) struct NodeChannels {
     /// The share of their memory that the other outboxes took at the last count.
     pub follower_outbox_percent: u32,
     pub next_outbox_count_at: MonotonicTime,
+    /// Set once a replica had a record of a transfer at such a count.
+    pub has_transfers: bool,
     /// The marks that the leaders of new generations have yet to log.
     pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
     /// The sum of the `generations` in the node's metadata.
     pub generation_sum: u64,
+    /// Whether a group is placed in both racks, so that it could outlast the loss of a pair within one rack.
+    pub has_group_in_both_racks: bool,
     pub sweep: Sweep,
     /// For each leader with a repair cursor, its term and the last time at which a record may have relied on the cursor.
     pub trim_holds: BTreeMap<GroupId, (Term, MonotonicTime)>,
@@ -55,6 +59,9 @@ pub(crate) struct NodeChannels {
 impl NodeChannels {
     pub fn set_metadata(&mut self, metadata: &ClusterMetadata) {
         self.generation_sum = metadata.generations.values().copied().fold(0, u64::saturating_add);
+        let mut placements = metadata.groups.iter();
+        self.has_group_in_both_racks =
+            placements.any(|placement| metadata.spans_racks(&[placement.primary_node_id, placement.secondary_node_id]));
     }
 
     /// Queues the probes that the sweep is due.

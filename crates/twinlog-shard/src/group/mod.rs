@@ -110,6 +110,7 @@ impl Group {
         group.perform_outputs(context, &mut outputs);
         group.record_status_events(context);
         group.request_reconcile(context);
+        context.storage.delay_compaction(group.find_tail_backlog(context).as_slice());
         group
     }
 

@@ -26,6 +26,11 @@ fn reject_probe(groups: &GroupTable, context: &mut ShardContext, (node_id, tag):
 }
 
 impl Shard {
+    /// Returns whether a replica of the node has had a record of a transfer. The driver then sets that flag of the metadata.
+    pub fn has_transfers(&self) -> bool {
+        self.context.channels.has_transfers
+    }
+
     /// Updates the share that this node reports to its peers, whose leaders then reject transfers (X9).
     fn count_follower_outboxes(&mut self) {
         let (context, mut byte_count) = (&mut self.context, 0);
@@ -114,13 +119,16 @@ impl Shard {
     pub(super) fn handle_channel_timers(&mut self) {
         if self.context.now.monotonic >= self.context.channels.next_outbox_count_at {
             self.count_follower_outboxes();
-            let context = &mut self.context;
+            let (context, mut tail_backlogs) = (&mut self.context, Vec::new());
             self.groups.for_each_group(|group| {
                 group.release_trim_hold(context);
+                tail_backlogs.extend(group.find_tail_backlog(context));
                 if context.get_log(group.id).get_state().has_ledger() {
+                    context.channels.has_transfers = true;
                     context.peers.is_outdated |= context.holder_candidates.require_other_rack();
                 }
             });
+            context.storage.delay_compaction(&tail_backlogs);
         }
         self.answer_probes();
         let context = &mut self.context;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rand::RngCore;
 use twinlog_consensus::{Epoch, Generation, GroupId, GroupState, LogPosition, NodeId, Replica, Role};
+use twinlog_proto::v1::NodeState;
 
 use super::Shard;
 use crate::group::Group;
@@ -55,9 +56,8 @@ impl Shard {
         epoch: Epoch,
         has_conflict: bool,
     ) {
-        let Some(group) = self.groups.get_mut(group_id).filter(|_| !self.context.is_placed_here(group_id)) else {
-            return;
-        };
+        let is_kept = self.context.is_placed_here(group_id) || self.must_keep_copy_in_rack(group_id, generation);
+        let Some(group) = self.groups.get_mut(group_id).filter(|_| !is_kept) else { return };
         if group.replica.get_generation() < generation {
             self.remove_replica(group_id, generation);
         } else if (group.replica.get_generation(), group.replica.get_log().get_last_position().epoch)
@@ -66,6 +66,21 @@ impl Shard {
         {
             self.remove_or_quarantine_replica(group_id, generation, scope);
         }
+    }
+
+    /// Returns whether the group of `generation` has both replicas in the other rack, whose loss would leave only this
+    /// outdated one. A node that drains, or whose replicas take half of its space, keeps none: that could block the moves.
+    fn must_keep_copy_in_rack(&self, group_id: GroupId, generation: Generation) -> bool {
+        let (context, own_node_id) = (&self.context, self.context.get_node_id().0);
+        let node_ids = context.get_placement(group_id).into_iter().flat_map(|placement| placement.list_node_ids());
+        let count_stored_bytes = || {
+            let logs = self.groups.get_ids().iter().map(|group_id| context.get_log(*group_id));
+            logs.map(|log| context.storage.get_stored_bytes(log)).sum::<u64>()
+        };
+        node_ids.filter(|node_id| context.metadata.spans_racks(&[own_node_id, *node_id])).count() >= 2
+            && context.metadata.find_node(own_node_id).is_some_and(|node| node.state() == NodeState::Active)
+            && self.groups.get(group_id).is_some_and(|group| group.replica.get_generation() == generation)
+            && u64::try_from(context.storage.get_usable_disk_bytes()).is_ok_and(|bytes| bytes > count_stored_bytes())
     }
 
     /// Creates an empty replica that receives the log from a leader of `generation` (R11).

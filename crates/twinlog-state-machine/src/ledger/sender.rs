@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use twinlog_consensus::LogIndex;
-use twinlog_proto::limits::MAX_APPEND_RECORDS;
+use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
 use twinlog_proto::v1::CreditState;
 
 use super::delivery::{
@@ -14,7 +14,7 @@ use super::delivery::{
 };
 use super::rows::Rows;
 use super::transaction::Transaction;
-use crate::{AppliedState, ChannelPosition, CreditOrigin, LedgerState, OutboxCredit, RowKey, SystemRecord};
+use crate::{AppliedState, ChannelPosition, CreditOrigin, CreditRef, LedgerState, OutboxCredit, RowKey, SystemRecord};
 
 /// The most settled positions in one lookup.
 const MAX_LOOKUP_COUNT: usize = 64;
@@ -79,6 +79,9 @@ pub struct CreditSender {
     stopped_channels: BTreeMap<u32, StoppedChannel>,
     /// The destination, the last credit and the first sequence of each acknowledgement that is not logged yet.
     settlements: Vec<(u32, ChannelPosition, u64)>,
+    /// The destinations with a settlement whose outcome relies on a tail (X20), each with the last credit that is settled or
+    /// copied. The settlements of a destination wait while that is unknown.
+    copy_predecessors: BTreeMap<u32, Option<ChannelPosition>>,
     /// The rejections of the acknowledged credits by sequence, until their rows are logged.
     rejections: BTreeMap<u64, Rejection>,
     /// The highest sequence that has left `rejections`.
@@ -90,6 +93,11 @@ pub struct CreditSender {
 
 fn get_credit(ledger: &LedgerState, sequence: u64) -> &OutboxCredit {
     ledger.find_credit(sequence).expect("a pending credit is in the outbox")
+}
+
+fn is_full(transaction: &Transaction<'_>) -> bool {
+    let (bytes, record_count) = transaction.get_encoded_records();
+    record_count >= MAX_APPEND_RECORDS as u64 || bytes.len() >= MAX_APPEND_BYTES / 2
 }
 
 impl CreditSender {
@@ -106,6 +114,7 @@ impl CreditSender {
             unknown_positions: BTreeSet::new(),
             stopped_channels: BTreeMap::new(),
             settlements: Vec::new(),
+            copy_predecessors: BTreeMap::new(),
             rejections: BTreeMap::new(),
             last_logged_rejection: 0,
             first_own_sequence: state.get_next_offset(),
@@ -222,11 +231,14 @@ impl CreditSender {
     /// Takes the settled position of a channel from `rows`, unless a later one waits for its settlement.
     pub fn load_position(&mut self, destination_group: u32, rows: &Rows) {
         self.unknown_positions.remove(&destination_group);
+        let row_position = rows.find_position(&RowKey::for_settled_position(destination_group));
+        if let Some(predecessor) = self.copy_predecessors.get_mut(&destination_group) {
+            predecessor.get_or_insert(row_position.unwrap_or(ChannelPosition::LOST));
+        }
         if let Some(channel) = self.channels.get_mut(&destination_group) {
-            let key = RowKey::for_settled_position(destination_group);
             let settlement = self.settlements.iter().rfind(|(group, ..)| *group == destination_group);
             channel.acknowledged =
-                channel.acknowledged.or(settlement.map(|(_, position, _)| *position)).or(rows.find_position(&key));
+                channel.acknowledged.or(settlement.map(|(_, position, _)| *position)).or(row_position);
         }
     }
 
@@ -269,6 +281,9 @@ impl CreditSender {
         };
         channel.acknowledged = Some(position);
         self.settlements.push((destination_group, position, first_sequence));
+        if acknowledgement.relies_on_tail && self.copy_predecessors.entry(destination_group).or_default().is_none() {
+            self.unknown_positions.insert(destination_group);
+        }
         for sequence in channel.pending_sequences.drain(..credit_count) {
             let index = acknowledgement.rejections.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
             let rejection = index.ok().map(|index| acknowledgement.rejections[index].1);
@@ -292,12 +307,48 @@ impl CreditSender {
     }
 
     pub fn has_unsettled_credits(&self) -> bool {
-        !self.settlements.is_empty()
+        self.settlements.iter().any(|(group, ..)| self.copy_predecessors.get(group).is_none_or(Option::is_some))
+    }
+
+    /// Copies each acknowledged debit that relies on a tail, if the repair cursor does not keep its predecessor. The log then
+    /// has all those debits, and proves that none is missing. Returns false if `transaction` is full before the last copy.
+    fn copy_debits(&mut self, transaction: &mut Transaction<'_>) -> bool {
+        let state = transaction.state;
+        let held_offset = state.get_cursors().find_repair_offset().unwrap_or(0);
+        let needs_copy = |predecessor: &ChannelPosition| predecessor.sequence < held_offset;
+        if self.copy_predecessors.values().flatten().any(needs_copy) {
+            for credit in state.get_ledger().get_outbox() {
+                let (destination_group, position) = (credit.destination_group, credit.get_position());
+                let Some(predecessor) = self.copy_predecessors.get(&destination_group).copied().flatten() else {
+                    continue;
+                };
+                if !needs_copy(&predecessor) || position.sequence <= predecessor.sequence || self.is_pending(credit) {
+                    continue;
+                }
+                if is_full(transaction) {
+                    return false;
+                }
+                transaction.add_system_record(SystemRecord::DebitCopy {
+                    destination_group,
+                    position,
+                    predecessor,
+                    timestamp_ms: credit.timestamp_ms,
+                    logical_time: credit.logical_time,
+                    credit: CreditRef::parse(&credit.body).expect("the body has been parsed"),
+                });
+                self.copy_predecessors.insert(destination_group, Some(position));
+            }
+        }
+        self.copy_predecessors.retain(|_, predecessor| predecessor.is_none());
+        true
     }
 
     /// Adds records that remove acknowledged credits from the outbox to `transaction`, which the caller must log.
     pub fn settle_credits(&mut self, transaction: &mut Transaction<'_>) {
         transaction.raise_logical_time(self.acknowledged_logical_time);
+        if !self.copy_debits(transaction) {
+            return;
+        }
         self.settlements.sort_unstable_by_key(|(group, position, _)| (*group, Reverse(position.sequence)));
         self.settlements.dedup_by(|(group, _, first_sequence), (later_group, _, later_first_sequence)| {
             if group == later_group {
@@ -305,7 +356,9 @@ impl CreditSender {
             }
             group == later_group
         });
-        for _ in 0..MAX_APPEND_RECORDS {
+        let predecessors = &self.copy_predecessors;
+        let waiting: Vec<_> = self.settlements.extract_if(.., |(group, ..)| predecessors.contains_key(group)).collect();
+        while !is_full(transaction) {
             let record = if let Some((sequence, Rejection { is_in_doubt })) = self.rejections.pop_first() {
                 self.last_logged_rejection = self.last_logged_rejection.max(sequence);
                 SystemRecord::Rejection {
@@ -320,6 +373,7 @@ impl CreditSender {
             };
             transaction.add_system_record(record);
         }
+        self.settlements.extend(waiting);
         self.settlements.shrink_to(64);
         self.channels.shrink_to(4 * self.channels.len() + 3);
     }

@@ -34,6 +34,7 @@ pub struct Transaction<'a> {
     pub(super) group: u32,
     /// The generation that clients see.
     generation: u64,
+    pub(super) state: &'a AppliedState,
     pub(super) rows: &'a Rows,
     pub(crate) header: CommandHeader<'static>,
     /// The time by which holds expire.
@@ -56,6 +57,7 @@ impl<'a> Transaction<'a> {
         Self {
             group,
             generation: 1,
+            state,
             rows,
             header,
             hold_time_ms: header.timestamp_ms,

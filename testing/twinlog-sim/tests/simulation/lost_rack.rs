@@ -6,7 +6,7 @@ use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
 
-fn lose_rack(simulation: &mut Simulation) {
+pub fn lose_rack(simulation: &mut Simulation) {
     let node_ids = (1..simulation.get_metadata().nodes.len() as u32).step_by(2);
     for node_id in node_ids.clone() {
         simulation.start_fault(Fault::PowerLoss { node_id });
@@ -14,7 +14,7 @@ fn lose_rack(simulation: &mut Simulation) {
     simulation.change_cluster(None, MoveGoal { lost_node_ids: node_ids.collect(), ..MoveGoal::default() });
 }
 
-fn wait_for_colocated_groups(simulation: &mut Simulation, group_count: usize) -> TestResult {
+pub fn wait_for_colocated_groups(simulation: &mut Simulation, group_count: usize) -> TestResult {
     simulation.run_until(&format!("{group_count} groups are colocated"), 2 * SETTLE_TIMEOUT, |simulation| {
         let status = simulation.get_cluster_status()?;
         Ok(status.is_fully_paired() && (status.moving_group_count, status.colocated_group_count) == (0, group_count))

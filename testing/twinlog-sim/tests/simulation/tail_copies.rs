@@ -33,6 +33,16 @@ fn start_protected_group(seed: u64) -> Result<(Simulation, FaultId, LogPosition)
     Ok((simulation, peer_kill, last_position))
 }
 
+/// Trims the log of A, and ends the delay of its compaction by a temporarily full disk.
+fn trim_and_compact_log(simulation: &mut Simulation) -> TestResult {
+    simulation.trim_all_groups()?;
+    let full_disk = simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes: 0 });
+    simulation.run_for(SECOND * 10)?;
+    simulation.end_fault(full_disk);
+    simulation.set_disk_capacity(NODE_A, None);
+    simulation.run_for(SECOND * 5)
+}
+
 fn is_committing(simulation: &Simulation, node_id: u32) -> bool {
     let status = simulation.get_replica(node_id, 0).map(Replica::get_status);
     status.is_some_and(|status| status.group_state != GroupState::Unavailable)
@@ -61,8 +71,7 @@ fn forced_recovery_waits_for_a_tail_with_read_errors() -> TestResult {
 #[test]
 fn tail_does_not_protect_by_the_log_of_a_failed_peer_that_is_being_replaced() -> TestResult {
     let (mut simulation, _, _) = start_protected_group(0)?;
-    simulation.trim_all_groups()?;
-    simulation.run_for(SECOND * 5)?;
+    trim_and_compact_log(&mut simulation)?;
     let slow_jobs = [3, 5].map(|node_id| simulation.start_fault(Fault::SlowJobs { node_id, delay: SECOND * 20 }));
     assert!(get_solo_group(&mut simulation)?.is_tail_protected);
     simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: NODE_B }), MoveGoal::default());
@@ -76,11 +85,28 @@ fn tail_does_not_protect_by_the_log_of_a_failed_peer_that_is_being_replaced() ->
 }
 
 #[test]
+fn trim_after_the_approval_to_stop_a_holder_does_not_end_the_protection() -> TestResult {
+    for fault in [Fault::Stop { node_id: HOLDER }, Fault::Kill { node_id: HOLDER }] {
+        let (mut simulation, _, _) = start_protected_group(0)?;
+        assert!(simulation.get_cluster_status()?.nodes[HOLDER as usize].is_safe_to_stop);
+        simulation.trim_all_groups()?;
+        simulation.run_for(SECOND * 60)?;
+        simulation.start_fault(fault);
+        simulation.run_for(SECOND)?;
+        assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+        simulation.run_for(SECOND * 10)?;
+        let group = get_solo_group(&mut simulation)?;
+        assert_eq!((group.holder_node_id, group.is_tail_protected), (Some(4), true), "{fault:?}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn holder_of_trimmed_entries_is_not_safe_to_stop_and_keeps_its_tail_in_a_drain() -> TestResult {
     let (mut simulation, _, _) = start_protected_group(0)?;
     assert!(simulation.get_cluster_status()?.nodes[HOLDER as usize].is_safe_to_stop);
-    simulation.trim_all_groups()?;
-    simulation.run_for(SECOND * 5)?;
+    trim_and_compact_log(&mut simulation)?;
     assert!(!simulation.get_cluster_status()?.nodes[HOLDER as usize].is_safe_to_stop);
     simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: HOLDER }), MoveGoal::default());
     simulation.run_for(SECOND * 5)?;
@@ -93,14 +119,12 @@ fn holder_of_trimmed_entries_is_not_safe_to_stop_and_keeps_its_tail_in_a_drain()
 /// Returns whether `remove-node` would give up a killed holder whose successor cannot get its entries.
 fn can_remove_silent_former_holder(restarts_leader: bool) -> Result<bool, Violation> {
     let (mut simulation, _, _) = start_protected_group(0)?;
-    simulation.trim_all_groups()?;
-    simulation.run_for(SECOND * 5)?;
+    trim_and_compact_log(&mut simulation)?;
     simulation.start_fault(Fault::Kill { node_id: HOLDER });
     simulation.set_request_rate(500.0);
     simulation.run_for(SECOND * 5)?;
     simulation.set_request_rate(0.0);
-    simulation.trim_all_groups()?;
-    simulation.run_for(SECOND * 5)?;
+    trim_and_compact_log(&mut simulation)?;
     if restarts_leader {
         simulation.inject_fault(Fault::Stop { node_id: NODE_A }, SECOND);
         simulation.run_for(SECOND * 10)?;

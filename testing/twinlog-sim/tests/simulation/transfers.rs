@@ -12,6 +12,7 @@ use twinlog_proto::v1::{
 };
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
 
+use crate::lost_rack::{lose_rack, wait_for_colocated_groups};
 use crate::support::{NODE_A, RACK_CUT, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
 
 fn run_seeds(seeds: Range<u64>) {
@@ -319,7 +320,11 @@ fn tail_of_a_dead_node_follows_a_rack_cut_and_its_end() -> TestResult {
 }
 
 /// Kills node 1, trims group 0 beyond that node's log, and requires that its credits flow in and after a rack cut.
-fn check_credits_of_trimmed_group_in_cut(config: SimulationConfig) -> TestResult {
+/// `prepare_cut` runs a minute before the cut.
+fn check_credits_of_trimmed_group_in_cut(
+    config: SimulationConfig,
+    prepare_cut: impl FnOnce(&mut Simulation) -> TestResult,
+) -> TestResult {
     let mut simulation = start_cluster(config)?;
     let (other, _) = fail_follower(&mut simulation, 18, Fault::Kill { node_id: 1 })?;
     simulation.set_request_rate(0.0);
@@ -329,6 +334,7 @@ fn check_credits_of_trimmed_group_in_cut(config: SimulationConfig) -> TestResult
     // The cursor would hold the trim, since group 0 has exchanged credits while it relied on a tail.
     simulation.delete_repair_cursors()?;
     assert_eq!(trim_group(&mut simulation, 0, None)?, None);
+    prepare_cut(&mut simulation)?;
     simulation.run_for(60 * SECOND)?;
     let cut = simulation.start_fault(RACK_CUT);
     simulation.run_for(5 * SECOND)?;
@@ -341,15 +347,31 @@ fn check_credits_of_trimmed_group_in_cut(config: SimulationConfig) -> TestResult
 
 #[test]
 fn credits_of_a_trimmed_group_flow_through_a_rack_cut_beside_a_dead_node() -> TestResult {
-    check_credits_of_trimmed_group_in_cut(create_config(0, 6, 18, 200.0))
+    check_credits_of_trimmed_group_in_cut(create_config(0, 6, 18, 200.0), |_| Ok(()))
 }
 
 #[test]
-#[ignore = "expected failure: with less than tail_disk_percent free, a leader compacts the entries that a backfill needs"]
+fn credits_of_a_trimmed_group_flow_through_a_rack_cut_after_a_restart_of_its_leader() -> TestResult {
+    check_credits_of_trimmed_group_in_cut(create_config(0, 6, 18, 200.0), |simulation| {
+        simulation.run_for(10 * SECOND)?;
+        simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
+        Ok(())
+    })
+}
+
+#[test]
+fn credits_of_a_trimmed_group_flow_through_a_rack_cut_after_a_minute_without_a_holder() -> TestResult {
+    check_credits_of_trimmed_group_in_cut(create_config(0, 6, 18, 200.0), |simulation| {
+        (2..6).for_each(|node_id| simulation.inject_fault(Fault::Kill { node_id }, 45 * SECOND));
+        Ok(())
+    })
+}
+
+#[test]
 fn credits_of_a_trimmed_group_flow_through_a_rack_cut_on_a_nearly_full_disk() -> TestResult {
     let mut config = create_config(0, 6, 18, 200.0);
     config.storage.tail_disk_percent = 100;
-    check_credits_of_trimmed_group_in_cut(config)
+    check_credits_of_trimmed_group_in_cut(config, |_| Ok(()))
 }
 
 #[test]
@@ -519,8 +541,7 @@ fn trims_keep_the_records_that_a_repair_needs_until_it_has_ended() -> TestResult
         let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
         let [channel] = &plan.channels[..] else { panic!("the plan is {plan:?}") };
         assert_eq!([channel.reversals.len(), channel.replays.len()], [is_debit_lost, !is_debit_lost].map(usize::from));
-        // The rest of a source's log does not prove that the trim has taken no debit.
-        assert_eq!((channel.is_complete, channel.is_in_doubt), (is_debit_lost, false));
+        assert_eq!((channel.is_complete, channel.is_in_doubt), (true, false));
         simulation.execute_channel_repair(&plan, usize::MAX)?.unwrap();
         simulation.run_for(2 * SECOND)?;
         assert_eq!(trim_group(&mut simulation, other, None)?, None);
@@ -536,6 +557,10 @@ fn repair_cursors_outlast_a_failover_and_end_once_every_group_is_paired() -> Tes
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
     simulation.run_for(2 * SECOND)?;
     execute_transfer(&mut simulation, 0, other)?.unwrap();
+    // The first credit of a cluster waits for the connection to a holder in the other rack.
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(simulation.count_credits_in_transit(), 0);
+    assert_eq!(execute_transfer(&mut simulation, 0, other)?, Ok(CreditState::Applied));
     simulation.run_for(2 * SECOND)?;
     simulation.inject_fault(Fault::Stop { node_id: simulation.find_pair(other).unwrap()[0] }, SECOND);
     simulation.run_for(10 * SECOND)?;
@@ -560,20 +585,63 @@ fn trim_pending_debit(fault: Fault) -> Result<(Simulation, u32), Violation> {
     simulation.run_for(10 * SECOND).map(|()| (simulation, source))
 }
 
+/// The outbox used to keep such a credit until the pairing.
 #[test]
-fn credit_whose_debit_is_trimmed_stays_pending_while_its_outcome_relies_on_a_tail() -> TestResult {
-    for fault in [RACK_CUT, Fault::Kill { node_id: 1 }] {
-        let (mut simulation, _) = trim_pending_debit(fault)?;
-        let pending_count: u64 =
-            simulation.list_transfer_statuses()?.iter().map(|status| status.pending_credit_count).sum();
-        assert_eq!((simulation.count_credits_in_transit(), pending_count), (0, 1));
+fn settled_credits_whose_debits_are_trimmed_are_replayed_after_the_loss_of_their_tail() -> TestResult {
+    for has_earlier_credit in [false, true] {
+        let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+        let source = find_group_outside(&simulation, 4, [NODE_A, 1]);
+        assert_eq!(execute_transfer(&mut simulation, 1, 3)?, Ok(CreditState::Applied));
+        if has_earlier_credit {
+            assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+        }
+        simulation.run_for(2 * SECOND)?;
+        lose_rack_while_node_is_down(&mut simulation, |simulation| {
+            let kill = simulation.start_fault(Fault::Kill { node_id: NODE_A });
+            for _ in 0..3 {
+                assert_eq!(execute_transfer(simulation, source, 0)?, Ok(CreditState::Pending));
+            }
+            assert_eq!(trim_group(simulation, source, None)?, None);
+            simulation.end_fault(kill);
+            simulation.run_for(10 * SECOND)?;
+            assert_eq!(execute_transfer(simulation, source, 0)?, Ok(CreditState::Applied));
+            Ok(())
+        })?;
+        let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+        let [channel] = &plan.channels[..] else { panic!("the plan is {plan:?}") };
+        assert_eq!((channel.replays.len(), channel.is_complete), (4, true));
         simulation.finish()?;
     }
     Ok(())
 }
 
 #[test]
-#[ignore = "expected failure: a channel settles only in order, so beside a dead node its later credits stay pending too"]
+fn accepted_incomplete_repair_leaves_its_destination_unchecked_until_the_cursor_is_deleted() -> TestResult {
+    let (mut simulation, _) = lose_entries_of_group(false, |simulation, other| {
+        assert_eq!(execute_transfer(simulation, 0, other)?, Ok(CreditState::Applied));
+        simulation.run_for(2 * SECOND)?;
+        simulation.delete_repair_cursors()?;
+        assert_eq!(trim_group(simulation, other, None)?, None);
+        Ok(())
+    })?;
+    let count_unchecked_groups = |simulation: &mut Simulation| {
+        let statuses = simulation.list_transfer_statuses();
+        statuses.map(|statuses| statuses.iter().map(|status| status.unchecked_group_count).sum::<u64>())
+    };
+    for expected_channel_count in [1, 0] {
+        let plan = simulation.plan_channel_repair(RepairScope::AllGroups)?.unwrap();
+        assert_eq!(plan.channels.iter().filter(|channel| !channel.is_complete).count(), expected_channel_count);
+        simulation.execute_channel_repair(&plan, usize::MAX)?.unwrap();
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(count_unchecked_groups(&mut simulation)?, 1);
+    }
+    assert!(simulation.list_groups_with_repair_cursor().is_empty());
+    simulation.delete_remainder_cursors()?;
+    assert_eq!(count_unchecked_groups(&mut simulation)?, 0);
+    simulation.finish()
+}
+
+#[test]
 fn trimmed_debit_delays_no_later_credit_beside_a_dead_node() -> TestResult {
     let (mut simulation, source) = trim_pending_debit(Fault::Kill { node_id: 1 })?;
     assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
@@ -581,11 +649,39 @@ fn trimmed_debit_delays_no_later_credit_beside_a_dead_node() -> TestResult {
 }
 
 #[test]
-#[ignore = "expected failure: a channel settles only in order, so in a rack cut its later credits stay pending too"]
 fn trimmed_debit_delays_no_later_credit_in_a_rack_cut() -> TestResult {
     let (mut simulation, source) = trim_pending_debit(RACK_CUT)?;
     assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
     simulation.finish()
+}
+
+#[test]
+fn loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_partner() -> TestResult {
+    for (source, destination) in [(0, 1), (1, 0)] {
+        let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        simulation.run_for(2 * SECOND)?;
+        lose_rack(&mut simulation);
+        wait_for_colocated_groups(&mut simulation, 2)?;
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        simulation.run_for(5 * SECOND)?;
+        assert!(simulation.list_groups_with_repair_cursor().is_empty(), "no group would outlast the loss of this rack");
+        simulation.end_all_faults();
+        simulation.change_cluster(None, MoveGoal { refused_moves: [(1, 0), (3, 0)].into(), ..MoveGoal::default() });
+        wait_for_colocated_groups(&mut simulation, 1)?;
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        simulation.run_for(10 * SECOND)?;
+        assert_eq!(trim_group(&mut simulation, 1, None)?, Some(ErrorCode::HeldByCursor));
+        [0, 2].into_iter().for_each(|node_id| simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO));
+        simulation.run_for(3 * SECOND)?;
+        assert!(simulation.recover_group(0, 1, None)?);
+        simulation.change_cluster(None, MoveGoal::default());
+        wait_for_colocated_groups(&mut simulation, 0)?;
+        simulation.finish()?;
+        let expected_counts = if source == 0 { [2, 0, 0] } else { [0, 2, 0] };
+        assert_eq!(take_repair_counts(&mut simulation), expected_counts, "source {source}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub(crate) struct LedgerLeader {
     sender: CreditSender,
     /// The start of this state, if an earlier leader may have settled credits.
     inherited_at: Option<MonotonicTime>,
+    /// [`Group::is_pair_in_one_rack`] when the last credits became sendable.
+    is_pair_in_one_rack: bool,
     inbox: Inbox,
     /// In ascending order of index.
     acknowledgements: VecDeque<PendingAcknowledgement>,
@@ -79,6 +81,7 @@ impl Group {
             handle,
             sender: CreditSender::new(&leader.state, generation),
             inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
+            is_pair_in_one_rack: false,
             inbox: Inbox::default(),
             acknowledgements: VecDeque::new(),
             receiver: CreditReceiver::new(&leader.state, generation, term),
@@ -167,7 +170,6 @@ impl Group {
         {
             self.settle_credits(context);
         }
-        self.delay_compaction_for_backfill(context);
         self.mark_ready(context);
     }
 

@@ -231,11 +231,12 @@ impl Group {
             if !has_two_copies && self.expects_two_copies(context) {
                 return;
             }
+            let has_both_racks = replication.has_two_copies(entry) && !self.is_pair_in_one_rack(context);
             let Some(ledger) = &mut self.ledger else { return };
             let Some(pending) = ledger.acknowledgements.pop_front() else { return };
             let PendingAcknowledgement { address: (node_id, tag), mut acknowledgement, .. } = pending;
             acknowledgement.has_two_copies = has_two_copies;
-            acknowledgement.relies_on_tail = has_two_copies && !replication.has_two_copies(entry);
+            acknowledgement.relies_on_tail = has_two_copies && !has_both_racks;
             context.channels.router.send_reply(node_id, tag, &DeliveryReply::Acknowledgement(acknowledgement));
         }
     }

@@ -133,7 +133,9 @@ impl Group {
         }
         let entry = EntryLocation { is_new: true, ..replication.get_protected_index().into() };
         let protected_index = if replication.is_protected(entry) { entry.index } else { LogIndex(0) };
+        let is_pair_in_one_rack = self.is_pair_in_one_rack(context);
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };
+        ledger.is_pair_in_one_rack = is_pair_in_one_rack;
         let source = ledger.handle;
         ledger.sender.set_protected_index(leader.state.get_ledger(), protected_index, |group, kind| {
             let task = DeliveryTask { source, destination_group: GroupId(group), kind };
@@ -154,7 +156,8 @@ impl Group {
         let max_term = router.find_max_term(task.destination_group, ledger.inherited_at);
         let max_term = max_term.filter(|_| metadata.get_generation(group) == 1);
         let marks_tails = metadata.allows_format_version(ClusterVersion::V6);
-        let two_copy_index = if marks_tails { self.replica.get_two_copy_index() } else { LogIndex(u64::MAX) };
+        let two_copy_index = if ledger.is_pair_in_one_rack { LogIndex(0) } else { self.replica.get_two_copy_index() };
+        let two_copy_index = if marks_tails { two_copy_index } else { LogIndex(u64::MAX) };
         ledger.sender.encode_delivery(state, (group, task.kind), max_term, two_copy_index, output)
     }
 

@@ -36,7 +36,8 @@ impl Group {
     /// Adds the group to `status` if this replica leads it.
     pub fn add_transfer_status(&self, context: &ShardContext, status: &mut api::TransferStatus) {
         let is_unchecked = self.find_recovery_mark(context).is_some_and(|mark| !mark.checked);
-        status.unchecked_group_count += u64::from(is_unchecked && context.allows_transfers());
+        let has_remainder = self.leader_state.as_ref().is_some_and(|leader| leader.state.get_cursors().has_remainder());
+        status.unchecked_group_count += u64::from((is_unchecked || has_remainder) && context.allows_transfers());
         let is_unfinished = self.leader_state.as_ref().is_some_and(|leader| leader.state.has_unfinished_restore());
         status.unrestored_group_count += u64::from(is_unfinished || self.awaits_restore(context));
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return };

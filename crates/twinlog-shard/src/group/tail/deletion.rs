@@ -1,6 +1,6 @@
 //! Lets the holders of a group delete their tails, once no repair can need those (T8).
 
-use twinlog_consensus::{LogPosition, NodeId, ReplicaId, TailId, TailRequest, TailRequestBody};
+use twinlog_consensus::{LogIndex, LogPosition, NodeId, ReplicaId, TailId, TailRequest, TailRequestBody};
 
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -9,11 +9,16 @@ use crate::peers::frame::Item;
 impl Group {
     /// Returns the present and former holders that may have a tail of the group. A node can repeat.
     pub(crate) fn list_holder_node_ids(&self) -> impl Iterator<Item = NodeId> {
-        let runs = self.replica.get_log().get_runs();
-        let replicated_count = runs.partition_point(|run| run.first_index <= self.replica.get_two_copy_index());
-        let logged = runs[replicated_count.saturating_sub(1)..].iter().filter_map(|run| run.start.tail.get_holder());
+        let logged = self.list_logged_holders(self.replica.get_two_copy_index());
         let started = self.tail.started_tails.iter().map(|started| started.holder);
         started.chain(logged).map(|holder| holder.node_id).chain(self.tail.querying_node_ids.iter().copied())
+    }
+
+    /// Returns the holders of the epoch of `index` and of all later ones.
+    pub(super) fn list_logged_holders(&self, index: LogIndex) -> impl Iterator<Item = ReplicaId> {
+        let runs = self.replica.get_log().get_runs();
+        let earlier_count = runs.partition_point(|run| run.first_index <= index);
+        runs[earlier_count.saturating_sub(1)..].iter().filter_map(|run| run.start.tail.get_holder())
     }
 
     /// Answers `holder`, whose tail `tail_id` ends at `last` and can no longer be named by the register.

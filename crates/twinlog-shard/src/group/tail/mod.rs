@@ -1,6 +1,7 @@
 //! A leader's side of tail replicas: the appends to the holder, and its replacement (T6).
 
 mod backfill;
+mod compaction_delay;
 mod deletion;
 mod prefill;
 mod remote_holder;

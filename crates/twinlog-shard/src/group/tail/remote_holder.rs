@@ -27,17 +27,6 @@ impl Group {
         holders.iter().copied().find(|holder| holder.replica_id.node_id != peer_node_id)
     }
 
-    fn has_remote_holder(&self, context: &ShardContext) -> bool {
-        self.replica.get_holder().is_some_and(|holder| context.holder_candidates.is_remote(holder))
-    }
-
-    /// Keeps the trimmed entries of a tail in the other rack, because after a rack cut a holder in this rack needs them.
-    pub(in crate::group) fn delay_compaction_for_backfill(&self, context: &mut ShardContext) {
-        if self.has_remote_holder(context) && self.relies_on_tail(context) && self.can_move_tail(context) {
-            context.storage.delay_compaction(self.id);
-        }
-    }
-
     fn has_transfers(&self, context: &ShardContext) -> bool {
         let has_applied_transfers = || context.storage.get_log(self.id).is_some_and(|log| log.get_state().has_ledger());
         self.ledger.is_some() || (self.leader_state.is_none() && has_applied_transfers())

@@ -39,15 +39,18 @@ impl Storage {
         Ok(sequence)
     }
 
-    /// Keeps the trimmed entries of `group_id` sendable for about two more seconds, unless the usable space has fallen to
-    /// `tail_disk_percent` of the disk.
-    pub fn delay_compaction(&mut self, group_id: GroupId) {
+    /// Keeps the trimmed entries of the groups in `backlogs` sendable for about two more seconds. Each has the size of the
+    /// entries that matter. The delay ends when the usable space falls below both their sum and `tail_disk_percent` of the disk.
+    pub fn delay_compaction(&mut self, backlogs: &[(GroupId, u64)]) {
         const DELAY_TICK_COUNT: u32 = 4;
         let (space, config) = (&self.context.space, &self.context.disk.config);
-        let min_usable_bytes = space.get_capacity_bytes() / 100 * config.tail_disk_percent;
+        let backlog_bytes: u64 = backlogs.iter().map(|(_, byte_count)| byte_count).sum();
+        let min_usable_bytes = backlog_bytes.min(space.get_capacity_bytes() / 100 * config.tail_disk_percent);
         if u64::try_from(space.get_usable_bytes()).is_ok_and(|usable_bytes| usable_bytes > min_usable_bytes) {
-            self.context.trim_limits.extend_hold(group_id, DELAY_TICK_COUNT);
-            self.context.timers.request_poll();
+            for (group_id, _) in backlogs {
+                self.context.trim_limits.extend_hold(*group_id, DELAY_TICK_COUNT);
+                self.context.timers.request_poll();
+            }
         }
     }
 

@@ -195,6 +195,10 @@ async fn recover_groups(arguments: Arguments, output: OutputArguments, report: &
     if arguments.dry_run || !metadata.allows_format_version(ClusterVersion::V5) {
         return Ok(());
     }
+    // The kept node has read the store during the recovery, so its metadata is current.
+    let endpoints = Vec::from_iter(metadata.find_node(keep_node_id).map(|node| node.client_address.clone()));
+    let has_transfers = admin.fetch_metadata(&endpoints).await.is_ok_and(|current| current.has_transfers);
+    let metadata = ClusterMetadata { has_transfers: has_transfers || metadata.has_transfers, ..metadata };
     let repair = ChannelRepairStep {
         admin: &admin,
         cluster: &arguments.cluster,
@@ -222,6 +226,11 @@ fn iterate_transfer_statuses(reports: &NodeReports) -> impl Iterator<Item = &Tra
     reports.values().flatten().filter_map(|status| status.transfers.as_ref())
 }
 
+/// The metadata also knows of the transfers in unavailable groups.
+fn has_transfers(metadata: &ClusterMetadata, reports: &NodeReports) -> bool {
+    metadata.has_transfers || iterate_transfer_statuses(reports).any(|status| status.ledger_group_count > 0)
+}
+
 /// The last step of the command.
 struct ChannelRepairStep<'a> {
     admin: &'a AdminClient,
@@ -239,7 +248,7 @@ impl ChannelRepairStep<'_> {
         loop {
             let reports = self.admin.collect_reports(metadata).await;
             if self.is_skipped
-                || iterate_transfer_statuses(&reports).all(|status| status.ledger_group_count == 0)
+                || !has_transfers(metadata, &reports)
                 || index_leaders(metadata, &reports).len() == metadata.groups.len()
                 || start_time.elapsed() >= LEADER_TIMEOUT
             {
@@ -256,7 +265,7 @@ impl ChannelRepairStep<'_> {
         json_channels: Option<&mut Vec<Value>>,
     ) -> anyhow::Result<()> {
         let reports = self.wait_for_leaders(metadata).await;
-        let has_transfers = iterate_transfer_statuses(&reports).any(|status| status.ledger_group_count > 0);
+        let has_transfers = has_transfers(metadata, &reports);
         let unavailable_count = metadata.groups.len() - index_leaders(metadata, &reports).len();
         let is_unchecked = iterate_transfer_statuses(&reports).any(|status| status.unchecked_group_count > 0);
         if !(is_unchecked || (self.has_forced_recovery && unavailable_count > 0)) {

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Value, json};
 use twinlog_client::{Client, Credit};
 use twinlog_cluster::{
     ChannelRepair, RepairMode, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair,
 };
+use twinlog_proto::limits::REMAINDER_CURSOR_NAME;
+use twinlog_proto::v1::ListCursorsRequest;
 
 use super::transfer_format::{convert_credit_to_json, describe_credit};
 use crate::output::{escape_text, print_json, print_line};
@@ -16,6 +19,7 @@ use crate::output::{escape_text, print_json, print_line};
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long conflicts are retried. It includes the time in which every node learns of a new generation.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
+const CONCURRENT_LOOKUP_COUNT: usize = 256;
 
 /// The action and the sequence of each correction in all plans so far, by source and destination.
 type Report = BTreeMap<(u32, u32), BTreeSet<(&'static str, u64)>>;
@@ -28,7 +32,8 @@ pub struct RepairOptions {
     /// Compare every channel, not only those of the groups with an unchecked forced recovery, and the stopped ones
     #[arg(long)]
     all: bool,
-    /// Also resume the channels of which a trim or corruption has removed records. The trial balance can then stay wrong
+    /// Also resume the channels of which a trim or corruption has removed records. The trial balance can then stay wrong,
+    /// so their destinations count as unchecked until `twinlog cursor delete credits-remainder`
     #[arg(long)]
     accept_incomplete: bool,
 }
@@ -87,7 +92,25 @@ pub async fn repair_channels(
     if json_channels.is_none() {
         print_summary(compared_channel_count, &report, options)?;
     }
-    check_agreement(&plan, options)
+    check_agreement(&plan, options)?;
+    warn_of_remainders(client).await
+}
+
+/// Names the groups that stay unchecked because of an incomplete repair, in this run or an earlier one.
+async fn warn_of_remainders(client: &Client) -> anyhow::Result<()> {
+    let find_remainder = async |group| {
+        let request = ListCursorsRequest { group, name: REMAINDER_CURSOR_NAME.into(), ..Default::default() };
+        client.list_cursors(request).await.map(|reply| (!reply.cursors.is_empty()).then_some(group))
+    };
+    let lookups = stream::iter(0..client.get_metadata().groups.len() as u32).map(find_remainder);
+    let groups: Vec<u32> = lookups.buffered(CONCURRENT_LOOKUP_COUNT).try_filter_map(future::ok).try_collect().await?;
+    if !groups.is_empty() {
+        eprintln!(
+            "warning: the groups {groups:?} stay unchecked after an incomplete repair. Correct the trial balance, and then \
+             run `twinlog cursor delete {REMAINDER_CURSOR_NAME}`"
+        );
+    }
+    Ok(())
 }
 
 fn warn_of_in_doubt_replay(channel: &ChannelRepair, sequence: u64) {

@@ -1,10 +1,11 @@
 //! Forced recoveries whose conditions do not hold: an attested node that runs, and a generation that nobody holds.
 
 use twinlog_cluster::ClusterStatus;
-use twinlog_proto::v1::{NodeStatus, RecoverReplicaRequest, admin_client::AdminClient};
+use twinlog_proto::v1::{AppendRequest, Credit, NodeStatus, Payer, RecoverReplicaRequest, admin_client::AdminClient};
+use twinlog_tools::wait::wait_until;
 
 use crate::rollbacks::fixture::*;
-use crate::support::TestCluster;
+use crate::support::{CONDITION_TIMEOUT, TestCluster};
 
 async fn wait_for_recorded_generation(cluster: &TestCluster, node_id: u32) {
     let has_edit = |status: &NodeStatus| status.info.as_ref().is_some_and(|info| info.metadata_version > 1);
@@ -94,4 +95,29 @@ async fn isolated_node_that_answers_the_command_learns_the_new_generation() {
     let generation = result["groups"][0]["new_generation"].as_u64().filter(|generation| *generation > 1).unwrap();
     let metadata = cluster.create_admin_client().fetch_metadata(std::slice::from_ref(address)).await.unwrap();
     assert_eq!(metadata.get_generation(0), generation);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_fails_while_the_only_group_with_a_transfer_is_unavailable() {
+    let cluster = TestCluster::start(4, 2).await;
+    let client = cluster.connect_client().await;
+    let transfer = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("shop", 5).with_group(1)]);
+    client.append(AppendRequest { group: Some(1), ..transfer.with_idempotency_key("first") }).await.unwrap();
+    let is_recorded = async || client.refresh_metadata().await.is_ok_and(|metadata| metadata.has_transfers);
+    wait_until("has_transfers in the metadata", CONDITION_TIMEOUT, is_recorded).await.unwrap();
+    for node_id in [0, 1] {
+        cluster.inject(&format!("wipe --target node:{node_id}")).await;
+    }
+    cluster.heal_faults().await.unwrap();
+    for node_id in [2, 3] {
+        cluster.inject(&format!("kill --target node:{node_id}")).await;
+    }
+    let command =
+        "cluster recover --group 0 --keep-node 1 --stopped-node 2 --stopped-node 3 --accept-data-loss --timeout 2m";
+    let has_recovered = async || {
+        let output = cluster.run_command(&command.split(' ').collect::<Vec<_>>());
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("groups are unavailable, so no channel was compared")
+    };
+    wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
 }

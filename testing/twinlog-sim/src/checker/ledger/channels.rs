@@ -1,6 +1,8 @@
 //! Compares the two ends of each channel, and checks the entries that no client has requested.
 
-use twinlog_proto::v1::{Credit, Header, Hold, Record, system_record::Row};
+use std::collections::BTreeSet;
+
+use twinlog_proto::v1::{Credit, DebitCopy, Header, Hold, OutboxCredit, Record, system_record::Row};
 
 use crate::checker::transfer_model::{ExpectedRecords, SystemKey, get_debited_credit, get_open_hold, is_reversal};
 use crate::checker::{Checker, GroupModel, History};
@@ -13,6 +15,10 @@ use crate::{
 pub(super) fn get_credit_id(record: &Record) -> &[Header] {
     let hold_headers = get_open_hold(record).map(|hold| &hold.headers);
     get_debited_credit(record).map(|credit| &credit.headers).or(hold_headers).unwrap_or(&record.headers)
+}
+
+fn get_outbox(record: &Record) -> Option<&OutboxCredit> {
+    if let Row::Outbox(outbox) = record.get_system_row()? { Some(outbox) } else { None }
 }
 
 impl History {
@@ -36,6 +42,27 @@ impl History {
         let mut outcomes = self.list_outcomes(source);
         outcomes.retain(|outcome| outcome.offset < end_offset && !is_reversed(outcome.offset));
         outcomes
+    }
+
+    /// Returns the generation in which `record` was logged.
+    fn get_record_generation(&self, record: &Record) -> u64 {
+        let (_, index) = self.append_indexes.range(..=record.offset).next_back().expect("a record has an append");
+        self.entry_ids[index.0 as usize - 1].generation.0
+    }
+
+    /// Requires that `copy` repeats a debit and names the previous one of its channel.
+    fn check_debit_copy(&self, copy: &DebitCopy) -> Result<(), Violation> {
+        let predecessor = copy.predecessor.unwrap_or_default();
+        let debits = self.list_debits(predecessor.group);
+        let index = debits.iter().position(|debit| get_outbox(debit) == copy.outbox.as_ref());
+        let index = index.ok_or_else(|| violation!(Conservation, "no debit equals the copy"))?;
+        let times = (debits[index].timestamp, debits[index].logical_time);
+        require!(times == (copy.timestamp, copy.logical_time), Conservation, "the debit has the times {times:?}");
+        let previous = debits[..index].last().and_then(|debit| get_outbox(debit));
+        let expected = previous.map_or((0, 0, 0), |outbox| (outbox.sequence, outbox.generation, outbox.term));
+        let is_previous = (predecessor.sequence, predecessor.generation, predecessor.term) == expected;
+        require!(is_previous, Conservation, "expected the predecessor {expected:?}");
+        Ok(())
     }
 
     /// Requires that `record` takes back exactly the last outcome from `source`.
@@ -122,9 +149,19 @@ impl Checker {
                 return history.check_reversal(source, record);
             }
             let credit = self.check_outcome((source, group), history, record)?;
-            self.check_credit_record(group, history, record, |expected, is_key_lost| {
-                expected.add_credit(credit, Some((source, record.sequence)), is_key_lost);
-            })?;
+            // After a loss, the repeat of a transfer can get the same sequence in a later generation.
+            let debits = self.groups[source as usize].histories.values().flat_map(|other| other.list_debits(group));
+            let debits =
+                debits.filter(|debit| debit.offset == record.sequence && get_credit_id(debit) == credit.headers);
+            let results = debits.filter_map(get_outbox).map(|outbox| {
+                self.check_credit_record((group, outbox.generation), history, record, |expected, is_key_lost| {
+                    expected.add_credit(credit, Some((source, record.sequence)), is_key_lost);
+                })
+            });
+            results.reduce(Result::or).expect("the outcome has a debit")?;
+        }
+        if let Some(Row::DebitCopy(copy)) = record.get_system_row() {
+            history.check_debit_copy(copy)?;
         }
         if let Some(Row::Settled(settlement)) = record.get_system_row() {
             self.find_final_outcome(
@@ -139,7 +176,7 @@ impl Checker {
             require!((1..=record.timestamp).contains(&hold.deadline_ms), Conservation, "a hold expires early");
             require!(!record.last_in_append, Conservation, "the amount of an expired hold does not return");
             self.check_credit_record(
-                group,
+                (group, history.get_record_generation(record)),
                 history,
                 &history.records[record.offset as usize + 1],
                 |expected, is_key_lost| {
@@ -150,10 +187,10 @@ impl Checker {
         Ok(())
     }
 
-    /// Requires that `record` is the one that `add_record` expects at its offset.
+    /// Requires that `record` is the one that `add_record` expects at its offset. `generation` is that of the debit.
     fn check_credit_record(
         &self,
-        group: u32,
+        (group, generation): (u32, u64),
         history: &History,
         record: &Record,
         add_record: impl FnOnce(&mut ExpectedRecords<'_>, bool),
@@ -162,7 +199,7 @@ impl Checker {
         let mut expected = ExpectedRecords {
             group,
             first_offset: record.offset,
-            leadership: (0, 0),
+            leadership: (generation, 0),
             find_earlier_record,
             records: Vec::new(),
         };
@@ -185,9 +222,14 @@ impl Checker {
             };
             let outcomes = record.source_group.map_or_else(Vec::new, |source| history.list_outcomes(source));
             require!(!outcomes.iter().any(is_repeated), Conservation, "a rejected credit repeats an earlier ID");
-            let has_recovery =
-                record.source_group.is_some_and(|source| self.groups[source as usize].histories.len() > 1);
-            if (has_recovery || may_be_held) && hold.id.starts_with(&expected_hold.id) {
+            if is_in_doubt {
+                let (source, Record { sequence, offset, .. }) = (record.source_group(), record);
+                expected_hold.id = format!("rejected/{source}/{sequence}/in-doubt/{offset}").into();
+            } else if self.ledger.may_have_lost_keys
+                && generation == 1
+                && hold.id == [&expected_hold.id, &b"/1"[..]].concat()
+            {
+                // The leader could not read whether the ID without a generation is in use.
                 expected_hold.id = hold.id.clone();
             }
         }
@@ -272,6 +314,10 @@ impl Checker {
         require!(is_trimmed || self.ledger.may_have_lost_keys, Conservation, "the repair of {channel:?} is incomplete");
         self.ledger.incomplete_channels.insert(channel);
         Ok(())
+    }
+
+    pub fn list_incomplete_destinations(&self) -> BTreeSet<u32> {
+        self.ledger.incomplete_channels.iter().map(|(_, destination)| *destination).collect()
     }
 
     /// Requires that every debited credit has exactly one outcome, unless the repair of its channel was incomplete.

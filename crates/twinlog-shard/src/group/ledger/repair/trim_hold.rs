@@ -1,6 +1,6 @@
 //! Keeps trims away from the records that a repair of the channels may need (X20).
 
-use twinlog_consensus::{ReadRound, ReadStatus};
+use twinlog_consensus::{ReadRound, ReadStatus, ReplicaId};
 use twinlog_core::ClusterVersion;
 use twinlog_state_machine::{Acknowledgement, Cursor};
 
@@ -33,15 +33,16 @@ impl Group {
         }
     }
 
-    /// Keeps the debits of an `acknowledgement` that relies on a tail. If one is trimmed already, the acknowledgement
-    /// counts as one of a single copy, so that the outbox keeps the credit.
+    /// Keeps the debits of an `acknowledgement` that relies on a tail. The settlement copies those that are trimmed
+    /// already. On a full disk the acknowledgement then counts as one of a single copy, so that the outbox keeps them.
     pub fn hold_acknowledged_debits(&mut self, context: &mut ShardContext, acknowledgement: &mut Acknowledgement) {
         let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return };
         let (ledger, sequence) = (state.get_ledger(), acknowledgement.first_sequence);
-        if ledger.find_credit(sequence).is_some() && context.get_format_version() >= ClusterVersion::V6 {
+        acknowledgement.relies_on_tail &= context.get_format_version() >= ClusterVersion::V6;
+        if ledger.find_credit(sequence).is_some() && acknowledgement.relies_on_tail {
             // One cursor then serves all pending credits, in whichever order they are acknowledged.
             let offset = ledger.get_outbox()[0].sequence.max(state.get_start_offset());
-            acknowledgement.has_two_copies &= offset <= sequence
+            acknowledgement.has_two_copies &= (offset <= sequence || !context.storage.get_pressure().is_disk_full)
                 && self.can_serve_calls(context)
                 && self.hold_trims_for_repair(context, offset).is_some();
         }
@@ -66,11 +67,18 @@ impl Group {
         }
     }
 
-    /// Returns whether this replica leads, both replicas have all committed entries, and no repair is due.
+    /// Returns whether the loss of one rack would take both replicas, and leave another group. The pair then counts like a tail.
+    pub(in crate::group) fn is_pair_in_one_rack(&self, context: &ShardContext) -> bool {
+        let spans_racks = |peer: ReplicaId| context.metadata.spans_racks(&[context.get_node_id().0, peer.node_id.0]);
+        context.channels.has_group_in_both_racks && self.replica.get_peer().is_some_and(|peer| !spans_racks(peer))
+    }
+
+    /// Returns whether this replica leads, both racks have all committed entries, and no repair is due.
     fn is_paired_and_checked(&self, context: &ShardContext) -> bool {
         let entry = EntryLocation { is_new: true, ..self.replica.get_commit_index().into() };
         self.leader_state.is_some()
             && !self.is_solo()
+            && !self.is_pair_in_one_rack(context)
             && !self.is_locked_for_restore()
             && self.get_replication_state(context).has_two_copies(entry)
             && self.find_recovery_mark(context).is_none_or(|mark| mark.checked)
