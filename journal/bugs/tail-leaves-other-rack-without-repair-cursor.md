@@ -7,6 +7,6 @@ The earlier entries then had one rack, and the partner group had trimmed the rec
 
 Fix: every credit that relies on a tail sets the cursor again. The alternative, that a holder in the other rack keeps its tail until the group is paired, changes the protocol and was not tried.
 
-Cost: beside a dead node, the cursor stops trims and retention. Two bugs are open again: [a blocked catch-up](repair-cursor-blocks-catch-up.md) and [a full outbox](trim-of-pending-debit-fills-outbox.md).
+Cost: beside a dead node, the cursor stops trims and retention. That reopened two bugs: [a blocked catch-up](repair-cursor-blocks-catch-up.md) and [a full outbox](trim-of-pending-debit-fills-outbox.md).
 
 Test: `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner`. Script: `tail_leaves_other_rack_without_repair_cursor.py`.
