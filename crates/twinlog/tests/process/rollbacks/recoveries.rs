@@ -102,8 +102,12 @@ async fn recovery_fails_while_the_only_group_with_a_transfer_is_unavailable() {
     let cluster = TestCluster::start(4, 2).await;
     let client = cluster.connect_client().await;
     let transfer = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("shop", 5).with_group(1)]);
-    client.append(AppendRequest { group: Some(1), ..transfer.with_idempotency_key("first") }).await.unwrap();
-    let is_recorded = async || client.refresh_metadata().await.is_ok_and(|metadata| metadata.has_transfers);
+    client
+        .append(AppendRequest { group: Some(0), credit_wait_ms: 50_000, ..transfer.with_idempotency_key("first") })
+        .await
+        .unwrap();
+    let (admin, endpoints) = (cluster.create_admin_client(), [cluster.get_node(2).address.clone()]);
+    let is_recorded = async || admin.fetch_metadata(&endpoints).await.is_ok_and(|metadata| metadata.has_transfers);
     wait_until("has_transfers in the metadata", CONDITION_TIMEOUT, is_recorded).await.unwrap();
     for node_id in [0, 1] {
         cluster.inject(&format!("wipe --target node:{node_id}")).await;
