@@ -4,9 +4,7 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 
 ## Open bugs whose fix is designed
 
-- `queued_backfill_loses_entries_to_compaction` and `leader_restart_compacts_entries_for_backfill` are outages that the holder in the other rack has caused. It stays, because the old bug
-  reversed credits. The delay of the compaction ends 2 s after a holder fails, and is only in memory. It should last while a solo leader with transfers has the entries after its peer's index.
-- `repair_cursor_blocks_catch_up` and `trim_of_pending_debit_fills_outbox` are outages that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
+- `repair_cursor_blocks_catch_up` is an outage that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
   [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. It would be sound if a holder in the other rack kept its tail until the pairing.
 - No shard calls `Replica::prepare_campaign` since [the claim](../protocol/takeover-claim.md). It remains to be removed from the consensus core and the model.
 
@@ -35,9 +33,6 @@ All but the last are from reading the code.
 | Test | To restore |
 |---|---|
 | The simulator's `delete_repair_cursors` | It hides `repair_cursor_blocks_catch_up_after_cut`. Delete the cursor only while a fault is active. |
-| The simulator's check of the IDs of rejected credits | It accepts any suffix after a recovery. Compare the exact ID. |
-| `repair_cursors_outlast_a_failover_*` | It no longer asserts `Applied`. |
-| `recover_skips_credit_repair` | As before, it accepts any failure. Assert that the group was recovered. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 
 These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, which expects the exit status 1; the two tests that replace `cluster_of_format_version_5_gets_no_cursor_version`;
