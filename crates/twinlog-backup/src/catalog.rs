@@ -222,7 +222,12 @@ impl Catalog {
     pub fn pin_source(&mut self, group: u32, source_id: u64) {
         for Manifest { first_group, groups, .. } in self.partitions.iter_mut().map(|state| &mut state.bases.manifest) {
             if let Some(manifest) = group.checked_sub(*first_group).and_then(|index| groups.get_mut(index as usize)) {
-                manifest.bases.retain(|base| base.first_file <= source_id);
+                let hidden_bases = manifest.bases.extract_if(.., |base| base.first_file > source_id);
+                // `prune` has then deleted the log that precedes the base.
+                if hidden_bases.filter(|base| base.logical_time <= self.pruned.first_logical_time).count() > 0 {
+                    self.problems
+                        .push(format!("the restore of group {group} began without a base that `prune` has used"));
+                }
             }
         }
     }

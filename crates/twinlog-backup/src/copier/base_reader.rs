@@ -39,6 +39,17 @@ pub(super) async fn start_base(
     Ok((base.target_index > previous.map_or(0, |previous| previous.last_index)).then_some(base))
 }
 
+/// Returns an empty base that replaces the incomplete base `previous`. The log before the end of that may be pruned.
+pub(super) async fn start_replacement(
+    client: &GroupClient,
+    series: &Series,
+    previous: Base,
+    first_file: u64,
+) -> Result<Option<Base>> {
+    let base = start_base(client, series, None, first_file).await?;
+    Ok(base.map(|base| Base { target_index: base.target_index.max(previous.last_index), ..base }))
+}
+
 /// What the next file adds to a base.
 pub(super) struct BasePart {
     /// The state after `items`.
@@ -147,6 +158,15 @@ mod tests {
         fn read_unix_ms(&self) -> u64 {
             0
         }
+    }
+
+    #[test]
+    fn replacement_from_a_less_compacted_leader_ends_with_the_incomplete_base() {
+        let client = GroupClient { cluster: Arc::new(OldLeader), group: 0, page_bytes: 1 };
+        let (series, previous) =
+            (Series { compacted_index: 5, ..Series::default() }, Base { last_index: 9, ..Base::default() });
+        let base = start_replacement(&client, &series, previous, 1).now_or_never().unwrap().unwrap();
+        assert_eq!(base.map(|base| base.target_index), Some(9));
     }
 
     #[test]

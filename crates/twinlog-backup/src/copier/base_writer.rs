@@ -6,7 +6,7 @@ use anyhow::{Error, Result};
 use futures::{StreamExt, stream};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
-use super::base_reader::{BasePart, start_base};
+use super::base_reader::{BasePart, start_base, start_replacement};
 use super::context::CopierContext;
 use super::file_budget::FileBudget;
 use super::progress::RoundResult;
@@ -123,10 +123,10 @@ impl GroupRound<'_> {
         let is_required = series.compacted_index > 0 && previous.is_none();
         // Lost entries can come back from a peer, and lost keys can be written again.
         if self.manifest.pending_base.is_none()
-            && self.is_base_incomplete
+            && let Some(previous) = previous.filter(|_| self.is_base_incomplete)
             && !client.read_status(0).await?.has_lost_keys
         {
-            self.manifest.pending_base = start_base(&client, &series, None, file_number).await?;
+            self.manifest.pending_base = start_replacement(&client, &series, previous, file_number).await?;
         }
         if self.manifest.pending_base.is_none() && (is_due || is_required) {
             self.manifest.pending_base = start_base(&client, &series, previous, file_number).await?;

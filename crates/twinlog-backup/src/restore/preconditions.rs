@@ -90,7 +90,8 @@ pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &Cluster
     }
     ensure!(
         commands.is_empty(),
-        "the cluster lacks access lists of the backed-up one. Run in bash:\n{}",
+        "the cluster lacks access lists that the backed-up one may have had since the snapshot. After the restore, \
+         `twinlog cluster access reset NAME` removes one that is obsolete. Run in bash:\n{}",
         commands.join("\n")
     );
     Ok(())

@@ -89,7 +89,9 @@ impl Group {
                 || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
         };
         // The first command of a tail epoch would keep the peer from taking over if this node fails (T5).
-        if self.is_tail_epoch_empty() || (interval_ms > 0 && is_last_entry && lacks_space()) {
+        // Only a step of the clocks is worth that, because a peer that has rebooted would count it as age.
+        let has_step = || context.clock.has_confirmed_step() && self.get_group_time(context).step_ms > 0;
+        if (self.is_tail_epoch_empty() && !has_step()) || (interval_ms > 0 && is_last_entry && lacks_space()) {
             interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
         if is_last_committed

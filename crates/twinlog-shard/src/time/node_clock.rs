@@ -176,6 +176,12 @@ impl NodeClock {
         Some(self.get_uptime_ms(now).saturating_add_signed(origin_ms))
     }
 
+    /// Returns whether the confirmed time has stepped forward since this node's boot.
+    pub fn has_confirmed_step(&self) -> bool {
+        let is_earlier = |origin_ms| origin_ms + self.max_offset_ms < self.estimated_origin_ms;
+        self.is_confirmed && self.min_confirmed_origin_ms.is_some_and(is_earlier)
+    }
+
     /// Returns how far the estimate is ahead of the wall clock, if it has a confirmed origin.
     pub fn get_estimate_offset_ms(&self, now: Now) -> Option<i64> {
         self.has_confirmed_origin().then(|| self.estimate_unix_ms(now).wrapping_sub(now.unix_ms).cast_signed())

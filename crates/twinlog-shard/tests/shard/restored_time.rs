@@ -143,6 +143,18 @@ fn repeated_payment_expires_only_the_earliest_overdue_holds_that_it_needs() {
 }
 
 #[test]
+#[ignore = "expected failure: the repeat of a hold does not say when the lost cluster created it"]
+fn repeated_payment_spends_the_amount_of_a_repeated_hold_that_had_expired() {
+    let mut target = restore_holds(&[("restored", 100)]);
+    let deposit = AppendRequest::new([NewRecord::add_to_balance("bob", 20, None)]);
+    let hold = AppendRequest::new_hold(Payer::new("bob"), NewHold::new("repeated", 20, WINDOW));
+    let payment = AppendRequest::new_transfer(Payer::new("bob"), [Credit::new("shop", 20)]);
+    for (key, request) in [("deposit", deposit), ("hold", hold), ("payment", payment)] {
+        assert_eq!(append_with_retries(&mut target, key, request), Ok(()), "the request is {key}");
+    }
+}
+
+#[test]
 fn successor_expires_more_overdue_holds_than_fit_into_one_entry() {
     let ids = Vec::from_iter((0..100).map(|number| (&*format!("hold-{number}").leak(), 100)));
     let mut target = restore_holds(&ids);

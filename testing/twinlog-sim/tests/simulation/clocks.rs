@@ -255,3 +255,49 @@ fn pauses_of_all_nodes_count_for_retention() -> TestResult {
     assert!(simulation.get_start_offset(0) > 0);
     simulation.finish()
 }
+
+#[test]
+fn idle_survivor_logs_a_step_for_its_rebooted_peer() -> TestResult {
+    let config = SimulationConfig { request_rate: 0.0, transfer_share: 1.0, ..SimulationConfig::new(1, 4, 16) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 2)?;
+    open_hold(&mut simulation, "order")?;
+    let [leader_id, follower_id] = simulation.find_pair(0).expect("the group is paired");
+    let outage = simulation.start_fault(Fault::PowerLoss { node_id: follower_id });
+    simulation.run_for(SECOND * 5)?;
+    (0..4).for_each(|node_id| _ = simulation.start_fault(Fault::WrongClock { node_id, error_ms: YEAR_MS }));
+    simulation.run_for(SECOND * 3)?;
+    simulation.inject_fault(Fault::PowerLoss { node_id: leader_id }, SECOND);
+    simulation.end_fault(outage);
+    simulation.run_for(SECOND * 15)?;
+    assert_eq!(simulation.sum_metric("expired_holds")?, 0);
+    simulation.finish()
+}
+
+#[test]
+#[ignore = "expected failure: no clock tells a step of both racks during their reboot from downtime"]
+fn step_during_a_reboot_of_both_replicas_expires_no_hold() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    simulation.run_for(SECOND * 2)?;
+    open_hold(&mut simulation, "order")?;
+    for node_id in [NODE_A, NODE_B] {
+        simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND);
+    }
+    set_clocks(&mut simulation, 60_000)?;
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 2, 1)
+}
+
+#[test]
+fn hold_expires_although_its_solo_leader_keeps_rebooting() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    simulation.run_for(SECOND * 2)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    simulation.run_for(SECOND * 5)?;
+    open_hold(&mut simulation, "order")?;
+    for _ in 0..4 {
+        simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND);
+        simulation.run_for(HOLD_TIMEOUT * 2 / 3)?;
+    }
+    assert_eq!(simulation.get_cluster_status()?.transfers.open_hold_count, 0);
+    simulation.finish()
+}

@@ -134,6 +134,17 @@ async fn verification_skips_the_files_of_a_concurrent_prune() {
     assert!(history.list_files("log").len() < file_count && *summary.restorable_times[0].start() > 0, "{summary:?}");
 }
 
+#[tokio::test]
+async fn restore_that_began_without_a_base_does_not_continue_after_a_prune() {
+    let history = BackupHistory::create(3).await;
+    history.prune_files();
+    let backup = Backup::open(BackupStore::open(&history.backup.url, Default::default()).unwrap()).await.unwrap();
+    let mut catalog = backup.load_catalog().await.unwrap();
+    catalog.pin_source(0, 0);
+    let error = backup.plan_restore(&catalog, None).await.unwrap_err();
+    assert!(error.to_string().contains("is pruned"), "{error}");
+}
+
 /// Answers one request as an empty bucket with the page `/page`, and a `PUT` with `put_response`.
 async fn answer_request(stream: TcpStream, put_response: &str) -> std::io::Result<()> {
     let (mut stream, mut head) = (BufReader::new(stream), String::new());
