@@ -44,3 +44,20 @@ The budget is a division of limits, and no allocation fails at it. Idle connecti
 The cap of 1,536 MiB gave the filters 186 MiB, or 150 million keys, and the user's node has about 700 million after seven days. Scaling
 every share would have needed a budget of 5.5 GB, most of it for caches and memtables that fill under load. So the next 1,024 MiB of any
 budget go only to filters, and the default includes them.
+
+## Threads
+
+Under transfers, a counting allocator showed 17 to 35 MiB of live blocks in a node with 100 to 154 MiB resident. 30 MiB were the development build's code, and
+nearly all the rest was in mimalloc's arena. The total rose with the number of threads: 118 MiB with 26, and 165 with 46.
+
+Peak resident MiB of two nodes with a budget of 128, under 2,500 transfers/s on a busy machine:
+
+| Variant | Peaks |
+|---|---|
+| Before, in three runs | 158, 151; 154, 155; 170, 158 |
+| `mi_collect` after each job, without and with force | 157, 147; 148, 152 |
+| `page_full_retain = 0`, or `page_commit_on_demand = 1` | 157, 149; 158, 150 |
+| 4 lookup threads | 101, 102, but 26% fewer transfers with a delay of 1 ms on each read |
+| 8 lookup threads (chosen) | 114, 109, and 14% fewer transfers in one run. The script of the bug gave 117, 119 instead of 181, 173, with as many transfers. |
+
+A collection after a job probably fails because the job's result still occupies its pages.

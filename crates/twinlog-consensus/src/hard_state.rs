@@ -14,7 +14,8 @@ pub struct HardState {
     /// The newest register that the replica has seen (R13).
     pub newest_register: Option<(StoreId, RegisterRank)>,
     pub stop_reason: Option<StopReason>,
-    /// The log's last epoch when the peer was found to have lost entries, and the index up to which it still had them.
+    /// While the log ends in this epoch or an earlier one, the peer is known to have it only up to this index. The epoch is
+    /// the log's last when the peer was found to have lost entries, or that of the tail which the replica appends.
     pub peer_loss: Option<(Epoch, LogIndex)>,
 }
 

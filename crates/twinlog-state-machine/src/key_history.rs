@@ -9,7 +9,7 @@ use twinlog_proto::limits::DEFAULT_READ_BYTES;
 use twinlog_proto::v1::{self as api, system_record::Row};
 
 use crate::record::iterate_command_records;
-use crate::{Command, get_command_bytes};
+use crate::{Command, Record, get_command_bytes};
 
 /// One page of a key's history in progress.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -84,12 +84,16 @@ impl KeyHistory {
             return;
         }
         let matches: Vec<_> = records.filter(|(_, record)| !record.is_system && record.key == self.key).collect();
+        // Parsing the command again for each change would take quadratic time.
+        let from_offset = matches.first().map(|(offset, _)| offset.saturating_sub(1));
+        let records =
+            Vec::from_iter(from_offset.into_iter().flat_map(|offset| iterate_command_records(command, offset)));
         for (offset, record) in matches.into_iter().rev() {
             if !self.get_search_range().contains(&offset) {
                 continue;
             }
             let idempotency_key = command.slice_ref(header.get_idempotency_key().unwrap_or_default());
-            let encoded = api::Change { idempotency_key, ..build_change(command, offset) }.encode_to_vec();
+            let encoded = api::Change { idempotency_key, ..build_change(&records, offset) }.encode_to_vec();
             self.encoded_bytes += encoded.len();
             // Without this copy, each change would keep the buffer of a whole block.
             self.changes.push(api::Change::decode(Bytes::from(encoded)).expect("the change was encoded here"));
@@ -119,10 +123,11 @@ impl KeyHistory {
     }
 }
 
-/// Returns the record at `offset` of `command`, with the holds and credits that a transfer has logged around it: the
+/// Returns the record at `offset` among the `records` of one append, with the holds and credits that a transfer has logged around it: the
 /// closed hold before it, and the new hold and the credits after it.
-fn build_change(command: &Bytes, offset: u64) -> api::Change {
-    let mut records = iterate_command_records(command, offset.saturating_sub(1)).peekable();
+fn build_change(records: &[Record], offset: u64) -> api::Change {
+    let start_index = records.partition_point(|record| record.offset + 1 < offset);
+    let mut records = records[start_index..].iter().cloned().peekable();
     let previous = records.next_if(|record| record.offset < offset);
     let record = api::Record::from(records.next().expect("the command has a record at the offset"));
     let mut change = api::Change::default();

@@ -1,11 +1,12 @@
-# Expected failure: the bug is open.
+# Covered by: survivor_that_restarts_during_its_repair_counts_no_second_copy
 """A recovery keeps every entry of a paired epoch that it takes from a tail in memory, whatever the memory budget is.
 
 Steps, on 4 nodes with one group and memory_budget_mb = 128:
 1. Append 300 MB with two copies.
-2. Replace the disk of the peer. transfer_mb_per_s = 1 stands for the rebuild of a large group. Node 0 copies its whole
-   log to the holder, and reports it as protected. --control instead kills the peer before step 1, and keeps its disk.
-3. The disk of node 0 fails. Recover the group on the peer.
+2. Replace the disk of the peer. transfer_mb_per_s = 1 stands for the rebuild of a large group. Kill the peer.
+   Node 0 copies its whole log to the holder, and reports it as protected. --control instead kills the peer before
+   step 1, and keeps its disk.
+3. The disk of node 0 fails. Start the peer, and recover the group on it.
 
 Expected: the peer's resident memory stays below three times the budget. Duration: about 40 s.
 """
@@ -59,14 +60,15 @@ with FaultCluster(4, ["--set", f"storage.memory_budget_mb={BUDGET_MB}"]) as clus
         destroy_disk(cluster, peer_id)
         cluster.start_node(peer_id, "--set", "storage.transfer_mb_per_s=1")
         time.sleep(2)
+        cluster.stop_process(f"node-{peer_id}")
     cluster.append_payment(0, 1)
-    if not wait_until(lambda: get_leader_replica(cluster).tail_protected, 60):
-        report_result("a bounded recovery", "node 0 copies no paired entries to its holder", not IS_CONTROL)
+    assert wait_until(lambda: get_leader_replica(cluster).tail_protected, 60), (
+        "the group has no complete tail after 60 s"
+    )
 
     destroy_disk(cluster, 0)
     cluster.start_node(0)
-    if IS_CONTROL:
-        cluster.start_node(peer_id)
+    cluster.start_node(peer_id)
     time.sleep(3)
     cluster.run_cluster_command("recover", "--group", 0, "--keep-node", peer_id, "--accept-data-loss")
     peak_mib, state = get_peak_rss_mib(cluster, peer_id), cluster.read_balance(peer_id)

@@ -112,14 +112,17 @@ impl Replica {
             context.outputs.push(Output::StatusChanged);
         }
         // Uncommitted entries stay in memory, and a tail can be far larger than that.
-        let commit_index = self.tail_recovery.as_ref().map(|it| it.commit_index.min(self.disk.durable_index));
-        // After a restart, a committed entry of a paired epoch would count as being on both replicas.
-        let is_solo = |index| {
-            self.log.get_runs().iter().rfind(|run| run.first_index <= index).is_some_and(|run| run.start.is_solo)
-        };
-        if let Some(commit_index) = commit_index.filter(|&index| index > self.commit_index && is_solo(index)) {
-            self.update_indexes(context, commit_index, self.peer_index);
+        let Some(&TailRecovery { scope, commit_index, .. }) = self.tail_recovery.as_deref() else { return };
+        let commit_index = commit_index.min(self.disk.durable_index);
+        if commit_index <= self.commit_index {
+            return;
         }
+        // After a restart, a committed entry of a paired epoch would count as being on both replicas.
+        let run = self.log.get_runs().iter().rfind(|run| run.first_index <= commit_index);
+        if !run.is_some_and(|run| run.start.is_solo) {
+            self.save_peer_limit(context, scope.tail_id.epoch.max(scope.log_end.epoch), self.peer_index);
+        }
+        self.update_indexes(context, commit_index, self.peer_index);
     }
 
     pub(super) fn request_seal(&self, context: &mut Context) {

@@ -5,7 +5,7 @@
 //! can name one replica alone.
 
 use super::Replica;
-use crate::{CommitMode, Context, EpochRun, LogIndex, MonotonicTime, Output, ReplicationSet, Verification};
+use crate::{CommitMode, Context, Epoch, EpochRun, LogIndex, MonotonicTime, Output, ReplicationSet, Verification};
 
 /// Whether a leader reports new entries with two copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,7 +85,7 @@ impl Replica {
         };
         match self.hard_state.peer_loss {
             // The start of a later epoch has the lowered index.
-            Some((epoch, index)) if epoch == self.log.get_last_position().epoch => logged_index.min(index),
+            Some((epoch, index)) if epoch >= self.log.get_last_position().epoch => logged_index.min(index),
             _ => logged_index,
         }
     }
@@ -113,7 +113,14 @@ impl Replica {
     /// Saves that the peer holds the log only up to `peer_index`, if a restart would assume more.
     pub(super) fn record_peer_loss(&mut self, context: &mut Context, peer_index: LogIndex) {
         if peer_index < self.read_logged_peer_index() {
-            self.hard_state.peer_loss = Some((self.log.get_last_position().epoch, peer_index));
+            self.save_peer_limit(context, self.log.get_last_position().epoch, peer_index);
+        }
+    }
+
+    /// Saves that a restart may assume no more than `peer_index` until the log has an epoch after `last_epoch`.
+    pub(super) fn save_peer_limit(&mut self, context: &mut Context, last_epoch: Epoch, peer_index: LogIndex) {
+        let last_epoch = self.hard_state.peer_loss.map_or(last_epoch, |(epoch, _)| epoch.max(last_epoch));
+        if self.hard_state.peer_loss.replace((last_epoch, peer_index)) != self.hard_state.peer_loss {
             self.save_hard_state(context);
         }
     }

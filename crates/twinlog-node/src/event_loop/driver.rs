@@ -74,7 +74,10 @@ pub(crate) async fn run_event_loop(
             sender: io.channels.events.clone(),
             busy_timer: busy_timer.clone(),
         };
-        let workers = StorageWorkers::new(Arc::new(move |result| runner.handle_job_result(result)));
+        let workers = StorageWorkers::new(
+            Arc::new(move |result| runner.handle_job_result(result)),
+            shard.get_storage().get_memory_budget_bytes(),
+        );
         let now = Instant::now();
         Mutex::new(LoopState {
             event_loop: EventLoop::new(shard, io, workers),

@@ -13,6 +13,9 @@ use twinlog_storage::{BACKGROUND_THREAD_COUNT, Job, JobClass, JobResult, LOOKUP_
 type ResultHandler = Arc<dyn Fn(JobResult) + Send + Sync>;
 
 const READ_THREAD_COUNT: usize = 4;
+/// Each thread keeps about 2 MiB of the allocator's pages, which no purge returns (journal/node/memory-budget.md).
+const STORAGE_BYTES_PER_LOOKUP_THREAD: u64 = 8 << 20;
+const MIN_LOOKUP_THREAD_COUNT: usize = 8;
 
 /// One thread pool per class. Dropping it ends each thread after its current job.
 pub(crate) struct StorageWorkers {
@@ -23,7 +26,9 @@ pub(crate) struct StorageWorkers {
 }
 
 impl StorageWorkers {
-    pub fn new(handle_result: ResultHandler) -> Self {
+    /// `storage_bytes` is storage's part of the memory budget.
+    pub fn new(handle_result: ResultHandler, storage_bytes: u64) -> Self {
+        let lookup_thread_count = (storage_bytes / STORAGE_BYTES_PER_LOOKUP_THREAD) as usize;
         let create_pool = |thread_name, max_thread_count| {
             let mut pool = ThreadPool {
                 thread_name,
@@ -41,7 +46,7 @@ impl StorageWorkers {
         };
         Self {
             wal: create_pool("wal", 1),
-            lookup: create_pool("lookup", LOOKUP_THREAD_COUNT),
+            lookup: create_pool("lookup", lookup_thread_count.clamp(MIN_LOOKUP_THREAD_COUNT, LOOKUP_THREAD_COUNT)),
             read: create_pool("read", READ_THREAD_COUNT),
             background: create_pool("background", BACKGROUND_THREAD_COUNT),
         }
@@ -129,5 +134,20 @@ impl SharedQueue {
         let mut state = wait_result.unwrap_or_else(PoisonError::into_inner);
         state.idle_thread_count -= 1;
         if state.is_closed { None } else { state.jobs.pop_front() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryPlan;
+
+    #[test]
+    fn small_memory_budget_has_fewer_lookup_threads() {
+        for (budget_mb, expected_count) in [(16, 8), (128, 8), (256, 17), (512, 32), (2560, 32)] {
+            let plan = MemoryPlan::new(Some(budget_mb << 20), None);
+            let workers = StorageWorkers::new(Arc::new(drop), plan.storage_bytes);
+            assert_eq!(workers.lookup.max_thread_count, expected_count, "budget_mb {budget_mb}");
+        }
     }
 }

@@ -294,6 +294,8 @@ fn survivor_that_restarts_during_its_repair_counts_no_second_copy() {
     while group.get_replica(A).get_log().get_last_index() == peer_index {
         group.deliver_newest_message(HOLDER);
     }
+    // The entries of the paired epoch would otherwise stay in memory.
+    assert!(group.get_replica(A).get_commit_index() > peer_index);
     group.restart(A, RestartKind::Crash);
     group.release(Hold::MessagesFrom(HOLDER));
     group.campaign_alone(A);
