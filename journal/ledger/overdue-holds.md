@@ -25,6 +25,8 @@ The key index is hashed, so it cannot list the holds of a payer. A row for each 
 The group's state has the index instead. The records that log each hold again after a step fill it, so it needs no command, and a successor has it.
 The expiry is an entry of the timers, and the request gets `OVERLOADED` meanwhile. So the decision of an append has no further lookups.
 
+A model tester found two mistakes by reading: a failover within `Open` repeats the mark, which emptied the index, and each retry expired only 32 holds.
+
 ## Limits
 
 - The index keeps the 16,384 to 32,767 earliest overdue holds of a group. That matters only if more have expired between the snapshot and the loss.

@@ -161,8 +161,11 @@ fn successor_expires_more_overdue_holds_than_fit_into_one_entry() {
     target.run_for(Duration::from_secs(1));
     target.fail_over_to(FOLLOWER);
     let payment = AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("shop", 2000)]);
-    let call_ids = [(); 5].map(|()| target.start_call(FOLLOWER, payment.clone().with_idempotency_key("payment")));
-    assert_eq!(target.get_append_reply(call_ids[4]).payer_balance, Some(0));
+    let call_ids = [(); 2].map(|()| {
+        target.run_for(Duration::from_millis(20));
+        target.start_call(FOLLOWER, payment.clone().with_idempotency_key("payment"))
+    });
+    assert_eq!(target.get_append_reply(call_ids[1]).payer_balance, Some(0));
 }
 
 #[test]

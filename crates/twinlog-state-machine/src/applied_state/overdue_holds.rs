@@ -63,7 +63,10 @@ pub(crate) struct OverdueHolds {
 impl OverdueHolds {
     /// Starts to index the holds below `end_offset` that have expired at `time_ms`. [`Self::add_step`] must follow.
     pub(super) fn start_restore(&mut self, end_offset: u64, time_ms: u64, last_timers: Vec<(u64, u64)>) {
-        (self.end_offset, self.max_deadline_ms) = (end_offset, self.remove_shift(time_ms));
+        // A failover within `Open` repeats the mark, whose step is then not the outage.
+        if std::mem::replace(&mut self.end_offset, end_offset) != end_offset {
+            self.max_deadline_ms = self.remove_shift(time_ms);
+        }
         self.restored_timers = last_timers;
     }
 
@@ -203,6 +206,16 @@ mod tests {
         assert_eq!(select_deadlines(&index, 4), Some(vec![]));
         index.remove_timer(7, 1);
         assert_eq!([2, 4].map(|amount| select_deadlines(&index, amount)), [Some(vec![10, 20]), None]);
+    }
+
+    #[test]
+    fn repeated_mark_of_a_restore_keeps_the_overdue_deadlines() {
+        let mut index = index_holds(std::iter::empty());
+        index.start_restore(END_OFFSET, OUTAGE_MS + 5, Vec::new());
+        index.add_step(5);
+        let credit = CreditRef { key: b"alice", amount: 1, requires_existing: true, balance_limit: 0, headers: &[] };
+        index.replace_hold(0, END_OFFSET, b"30", HoldRef { deadline_ms: 30 + OUTAGE_MS + 5, credit });
+        assert_eq!(select_deadlines(&index, 1), Some(vec![30]));
     }
 
     #[test]

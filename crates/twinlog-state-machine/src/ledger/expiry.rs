@@ -47,8 +47,8 @@ pub struct HoldExpiry {
     step_offset: u64,
     /// A hold that a request has found open after its deadline. Corruption may have destroyed its timer.
     overdue_hold_id: Option<Box<[u8]>>,
-    /// Restored holds that are past their original deadlines, and whose expiry a request waits for.
-    restored_holds: Vec<HoldLocation>,
+    /// Restored holds that are past their original deadlines, and whose expiry a request waits for. Their IDs by offset.
+    restored_holds: BTreeMap<u64, Box<[u8]>>,
 }
 
 impl HoldExpiry {
@@ -70,13 +70,9 @@ impl HoldExpiry {
         self.overdue_hold_id = Some(hold_id.into());
     }
 
-    /// Makes the next batch expire `holds`, as far as they fit. The retry of their request names the others again.
+    /// Makes the next batches expire `holds`.
     pub fn request_expiry(&mut self, holds: Vec<HoldLocation>) {
-        for hold in holds {
-            if self.restored_holds.len() < MAX_BATCH_RESTORED_HOLD_COUNT && !self.restored_holds.contains(&hold) {
-                self.restored_holds.push(hold);
-            }
-        }
+        self.restored_holds.extend(holds.into_iter().map(|hold| (hold.offset, hold.id)));
     }
 
     /// Selects timers that may be due at `hold_time_ms`.
@@ -99,7 +95,7 @@ impl HoldExpiry {
     /// Visits the keys that the batch needs, as far as `rows` show them.
     pub fn visit_keys(&self, rows: &Rows, mut visit: impl FnMut(RowKey)) {
         self.overdue_hold_id.iter().for_each(|hold_id| visit(RowKey::for_hold(hold_id)));
-        for HoldLocation { id, .. } in &self.restored_holds {
+        for id in self.restored_holds.values().take(MAX_BATCH_RESTORED_HOLD_COUNT) {
             visit(RowKey::for_hold(id));
             rows.find_hold(id).into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
         }
@@ -138,7 +134,10 @@ impl HoldExpiry {
             has_more |= hint.min_due_ms == 0;
             self.hints.insert(delay_ms, hint);
         }
-        self.restored_holds.drain(..).for_each(|location| expire_restored_hold(transaction, location));
+        for (offset, id) in std::iter::from_fn(|| self.restored_holds.pop_first()).take(MAX_BATCH_RESTORED_HOLD_COUNT) {
+            expire_restored_hold(transaction, HoldLocation { id, offset });
+        }
+        has_more |= !self.restored_holds.is_empty();
         if let Some(hold_id) = self.overdue_hold_id.take()
             && let Some((hold_offset, _)) = transaction.rows.find_hold(&hold_id)
         {
