@@ -17,6 +17,7 @@ use twinlog_storage::{Lookup, ReadId, ReadLimits};
 use crate::calls::{AppendReads, EntryLocation, convert_storage_error};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::admission::WriteClass;
 
 /// The most value bytes that are loaded to evaluate the balance changes of one append.
 const MAX_EXAMINED_VALUE_BYTES: usize = 32 << 20;
@@ -104,7 +105,7 @@ impl Group {
                          store (with etcd, set witness.etcd_http_urls), so it has no timestamp for";
             return Err(EarlyExit::Refuse(self.create_leader_error(context, api::ErrorCode::Unavailable, cause)));
         }
-        self.request_capacity(context, self.get_capacity(context, request.min_copies)).map_err(EarlyExit::Refuse)?;
+        self.admit_write(context, WriteClass::Append { min_copies: request.min_copies }).map_err(EarlyExit::Refuse)?;
         if let Some((transfer, rows)) = &transfer {
             transfer.check_hold_key(rows).map_err(|error| self.answer_with_error(context, error))?;
             self.check_outbox_capacity(context, transfer).map_err(EarlyExit::Refuse)?;
@@ -171,7 +172,7 @@ impl Group {
         {
             return Ok(binding.index);
         }
-        self.request_capacity(context, self.get_capacity(context, request.min_copies))?;
+        self.admit_write(context, WriteClass::Append { min_copies: request.min_copies })?;
         let header = self.prepare_command_header(context);
         let command = Append::new(request).encode_renewal(&mut context.encoder, header, &binding.result);
         self.append_command(context, command)
