@@ -87,6 +87,7 @@ impl MountCheck {
             let Some(summary) = summary else {
                 if !self.passed.initialized() {
                     self.check_move_records(
+                        &writer,
                         None,
                         !is_empty && self.compare_listed_mount(&metadata.borrow()) == ListedMount::Changed,
                     )?;
@@ -116,7 +117,7 @@ impl MountCheck {
             if is_first_check {
                 let has_moved = matches!(recorded_mount, RecordedMount::Changed { .. })
                     || evidence.listed_mount == ListedMount::Changed;
-                self.check_move_records(stored_record.as_ref(), has_moved && !is_empty)?;
+                self.check_move_records(&writer, stored_record.as_ref(), has_moved && !is_empty)?;
             }
             let _has_passed_before = self.passed.set(());
             if metadata.wait_for(is_current).await.is_err() {
@@ -153,13 +154,19 @@ impl MountCheck {
 
     /// Fails if the data has moved to another mount, and `stored`, the witness's record, does not know that. Otherwise
     /// records a move to this mount.
-    fn check_move_records(&self, stored: Option<&DirectoryRecord>, has_moved: bool) -> Result<(), NodeError> {
-        let other_mounts = find_other_mounts(&self.own_record);
-        if other_mounts.iter().any(|(_, path)| stored.is_none_or(|stored| stored.path_in_file_system != *path)) {
+    fn check_move_records(
+        &self,
+        guard: &RollbackGuard,
+        stored: Option<&DirectoryRecord>,
+        has_moved: bool,
+    ) -> Result<(), NodeError> {
+        let other_mounts = find_other_mounts(&self.own_record, guard);
+        let is_unknown = |path: &String| stored.is_none_or(|stored| stored.path_in_file_system != *path);
+        if other_mounts.iter().any(|other| !other.is_outdated && is_unknown(&other.path_in_file_system)) {
             self.check_evidence(DiskEvidence { listed_mount: ListedMount::Changed, ..self.get_flag_evidence() }, None)?;
         }
         if (has_moved || !other_mounts.is_empty())
-            && let Err(error) = record_move(&self.own_record)
+            && let Err(error) = record_move(&self.own_record, guard)
         {
             tracing::warn!(%error, "cannot record that data_dir has moved to another mount; delete its former copy");
         }

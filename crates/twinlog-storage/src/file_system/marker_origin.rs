@@ -2,6 +2,7 @@
 //!
 //! A second file beside the marker names the kernel's boot ID, the marker's inode and the latest change time (`ctime`)
 //! that a write of the node can give it. A copy has another inode or a later change time, which no program can set.
+//! Errors on that file are ignored, since without it the next start only counts as a reboot.
 
 use std::{
     fs, io,
@@ -19,7 +20,7 @@ const CHANGE_TIME_MARGIN_MS: i64 = 60;
 
 #[derive(Debug)]
 pub(super) struct MarkerOrigin {
-    file: fs::File,
+    file: Option<fs::File>,
     /// The boot ID and the marker's inode.
     identity: String,
     is_copy: bool,
@@ -32,19 +33,15 @@ impl MarkerOrigin {
     pub fn open(marker_path: &Path, marker: &fs::File) -> io::Result<Self> {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.open(marker_path.with_added_extension("origin"))?;
+        let file = options.open(marker_path.with_added_extension("origin")).ok();
         let (boot_id, status) = (fs::read_to_string(BOOT_ID_PATH).unwrap_or_default(), marker.metadata()?);
         let identity = format!("{} {}", boot_id.trim(), status.ino());
-        let contents = io::read_to_string(&file).unwrap_or_default();
+        let contents = file.as_ref().and_then(|file| io::read_to_string(file).ok()).unwrap_or_default();
         let max_change_time_ms = (contents.trim_end().rsplit_once(' '))
             .and_then(|(stored_identity, time)| time.parse().ok().filter(|_| stored_identity == identity));
         let is_copy = max_change_time_ms.is_none_or(|time_ms: i64| get_change_time_ms(&status) > time_ms);
         let origin = Self { file, identity, is_copy, updated_at: Mutex::new(None) };
-        if is_copy {
-            origin.file.set_len(0)?;
-        } else {
-            origin.update_if(|_| true)?;
-        }
+        origin.update_if(|_| !is_copy);
         Ok(origin)
     }
 
@@ -56,22 +53,33 @@ impl MarkerOrigin {
     /// Runs `write_marker`, and keeps the stored change time ahead of it.
     pub fn record_write(&self, write_marker: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let is_due = |updated_at: Instant| updated_at.elapsed() >= UPDATE_INTERVAL;
-        self.update_if(|updated_at| updated_at.is_some_and(is_due))?;
+        self.update_if(|updated_at| updated_at.is_some_and(is_due));
         write_marker()?;
         // The thread can have been suspended before its write.
-        self.update_if(|updated_at| updated_at.is_none_or(is_due))
+        self.update_if(|updated_at| updated_at.is_none_or(is_due));
+        Ok(())
     }
 
-    fn update_if(&self, is_due: impl FnOnce(Option<Instant>) -> bool) -> io::Result<()> {
+    fn update_if(&self, is_due: impl FnOnce(Option<Instant>) -> bool) {
         let mut updated_at = self.updated_at.lock().unwrap_or_else(PoisonError::into_inner);
         if is_due(*updated_at) {
-            *updated_at = Some(Instant::now());
-            // The file system's clock can differ from that of the process. A write that changes no byte reads it.
-            self.file.write_all_at(&self.identity.as_bytes()[..1], 0)?;
-            let max_change_time_ms = get_change_time_ms(&self.file.metadata()?) + CHANGE_TIME_MARGIN_MS;
-            self.file.write_all_at(format!("{} {max_change_time_ms:020}\n", self.identity).as_bytes(), 0)?;
+            let is_first = updated_at.replace(Instant::now()).is_none();
+            if let Err(error) = self.write_file()
+                && is_first
+            {
+                tracing::warn!(%error, "cannot write the origin of the restart marker, so a restart will count as a reboot");
+            }
         }
-        Ok(())
+    }
+
+    fn write_file(&self) -> io::Result<()> {
+        let file = self.file.as_ref().ok_or_else(|| io::Error::other("the file could not be opened"))?;
+        // The file system's clock can differ from that of the process. A write that changes no byte reads it.
+        file.write_all_at(&self.identity.as_bytes()[..1], 0)?;
+        let status = file.metadata()?;
+        let contents = format!("{} {:020}\n", self.identity, get_change_time_ms(&status) + CHANGE_TIME_MARGIN_MS);
+        file.write_all_at(contents.as_bytes(), 0)?;
+        if status.len() > contents.len() as u64 { file.set_len(contents.len() as u64) } else { Ok(()) }
     }
 }
 

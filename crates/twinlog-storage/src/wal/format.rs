@@ -297,7 +297,10 @@ impl FrameHeader {
         loop {
             let mut read_field = || decoder.read_u32().ok();
             let [body_length, _, body_checksum, _] = [read_field()?, read_field()?, read_field()?, read_field()?];
-            decoder.read_bytes(body_length.into()).ok().filter(|body| compute_checksum(body) == body_checksum)?;
+            decoder
+                .read_bytes(body_length.into())
+                .ok()
+                .filter(|body| !body.is_empty() && compute_checksum(body) == body_checksum)?;
             // The checksum of the first record's header shows whether the frame ends here.
             let records = &bytes[..bytes.len() - decoder.remaining.len()];
             let end_distance = (records.len().next_multiple_of(FRAME_ALIGNMENT) - RECORD_HEADER_BYTES) as u64;

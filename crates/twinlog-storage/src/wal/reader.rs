@@ -235,7 +235,9 @@ impl<F: FnMut(WalItem)> WalReader<F> {
     ) -> (WriteSequence, Option<WalTail>) {
         let was_flushed = |frame: &Frame| {
             marker.is_some_and(|marker| {
-                marker.writer_boot_id == frame.header.boot_id && marker.sequence == frame.header.last_sequence
+                // A rebuilt header has no boot ID.
+                [marker.writer_boot_id, BootId(0)].contains(&frame.header.boot_id)
+                    && marker.sequence == frame.header.last_sequence
             })
         };
         if let Some(frame) = self.defective_frame.take() {

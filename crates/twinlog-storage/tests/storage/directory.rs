@@ -432,3 +432,11 @@ fn copied_restart_marker_does_not_verify_its_disk() {
         }
     }
 }
+
+#[test]
+fn unwritable_origin_of_the_restart_marker_makes_a_restart_a_reboot() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir_all(directory.path().join("run/marker.origin")).unwrap();
+    open_real_node(directory.path(), 0).unwrap().create_group(GROUP);
+    assert_eq!(open_real_node(directory.path(), 0).unwrap().recovery.disk_status, DiskStatus::Unverified);
+}

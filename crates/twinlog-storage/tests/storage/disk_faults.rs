@@ -296,3 +296,17 @@ fn scrub_leaves_a_group_that_grows_faster_than_it_reads() {
     }
     assert!(node.storage.is_damaged(GROUP));
 }
+
+#[test]
+fn corrupt_header_of_the_last_frame_costs_no_entry_beside_a_restart_marker() {
+    let (disk, [_, log]) = create_wal_disk();
+    let (name, record_position) = find_bytes(&disk, "wal", &format_value(OTHER_GROUP, 4));
+    let contents = &disk.save_image().0[&name];
+    disk.flip_bit(&name, contents[..record_position].windows(8).rposition(|bytes| bytes == &contents[..8]).unwrap());
+    for _ in 0..3 {
+        let mut node = open_without_checkpoints(&disk);
+        assert_eq!(node.get_last_index(OTHER_GROUP), log.get_last_index());
+        assert_eq!(node.list_disk_statuses(), [Unverified; 2]);
+        node.run_jobs();
+    }
+}

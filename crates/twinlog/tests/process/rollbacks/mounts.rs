@@ -121,3 +121,40 @@ fn copy_below_the_mount_point_is_refused_without_the_store() {
         expect_refusal(&cluster).await;
     });
 }
+
+#[test]
+fn former_disk_is_refused_without_the_store_and_an_outdated_move_record_refuses_nothing() {
+    let name = "mounts::former_disk_is_refused_without_the_store_and_an_outdated_move_record_refuses_nothing";
+    run_in_mount_namespace(name, async {
+        let cluster = TestCluster::start(2, 1).await;
+        let (node, disk) = (cluster.get_node(0), cluster.get_directory().join("disk"));
+        let restart_after = async |change_mount: &dyn Fn(), balance| {
+            let kill = cluster.inject("kill --target node:0").await;
+            change_mount();
+            cluster.undo_fault(kill).await.unwrap();
+            cluster.set_balance(0, balance).await;
+            cluster.wait_for_new_record(0).await;
+        };
+        let move_onto_disk = || {
+            fs::rename(&node.data_dir, &disk).unwrap();
+            mount_disk(&disk, &node.data_dir);
+        };
+        restart_after(&move_onto_disk, 1).await;
+        let mut paths = fs::read_dir(node.data_dir.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+        let record_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "mount")).unwrap();
+        let outdated_record = fs::read(&record_path).unwrap();
+        let move_off_disk = || {
+            unmount_disk(&node.data_dir);
+            assert!(Command::new("cp").arg("-aT").args([&disk, &node.data_dir]).status().unwrap().success());
+        };
+        restart_after(&move_off_disk, 2).await;
+        restart_after(&|| fs::write(&record_path, &outdated_record).unwrap(), 3).await;
+
+        cluster.inject("kill --target nodes --reboot").await;
+        let wipe = cluster.inject("wipe --target witness").await;
+        cluster.undo_fault(wipe).await.unwrap();
+        mount_disk(&disk, &node.data_dir);
+        expect_refusal(&cluster).await;
+        unmount_disk(&node.data_dir);
+    });
+}
