@@ -24,5 +24,8 @@ In each row, every process that answers has the same state in both executions. T
 | Process 2 is cut off, and process 0 is imaged with its memory. The processes 0 and 1 confirm a write. Process 1 stops, the image resumes, and the cut ends. | Process 0 pauses at the time of the image, and nothing is written. Process 1 stops, process 0 resumes, and the cut ends. |
 | Process 2 is down, and the other two directories are copied. A write is confirmed. Both machines reboot on the copies. | Both machines lose power at the time of the copies. |
 
+For the second row, 0.6.0 considered `--trust-directory` whenever two rebooted processes are ahead of the third, or had marked it absent. In the script the copies are taken within milliseconds of
+its stop, with no write in between. They equal a site whose three machines lose power in that order, which must resume by itself. Every later trace is on the two restored directories.
+
 The reproduction `cas_service_accepts_two_restored_directories` shows the second, as an expected failure. An image whose process
 [restarts](cas-service-accepts-memory-image.md) is refused. Detection is then left to the nodes' records.

@@ -7,4 +7,5 @@
 - **Fix:** A replica reports `restoring` for 2 s after each restored chunk and each new link. The command waits for that, and then checks its plan as before.
   Reporting it as `verifying` came first. That covers only the kept replica, whereas the loss is in retiring the other.
 - **Test:** The reproduction of this name.
-- **Remainder:** A source that takes over 2 s for one chunk of 1 MiB. The later entries are then archived.
+- **A slow source:** One that took over 2 s for a chunk was still retired. From format version 6 a source answers every request, and a replica reports `restoring` while a connected one has not
+  (`restoration_is_pending_until_each_source_has_answered`). A source whose read hangs delays the recovery until it is stopped. At version 5, the later entries are still only archived.

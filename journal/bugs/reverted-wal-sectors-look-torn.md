@@ -5,7 +5,7 @@
 - **Cause:** The disks have lost a confirmed flush, which the promises exclude. This is the window of two old copies in `docs/reference/guarantees.md`.
 - **Fix:** None is possible. In execution A, both nodes lose power before these sectors are written, and nothing is acknowledged. In
   execution B, both flushes end, the append is acknowledged, and the sectors revert at the power loss. No node has written a record to the
-  store in between, and a reboot clears the restart markers. So the disks and the store are equal, and A must resume without an operator.
+  store in between, and a reboot clears the restart markers. So the disks and the store are equal, and A is a power loss of the whole site, which must resume without an operator.
 - **Window:** One intact disk, a restart marker, a later WAL frame or a later node record shows the loss. Each commit on one copy has
   such a record. Only a store write for each paired commit would close the window, and would stop a healthy pair in a witness outage.
 - **Test:** The reproduction of this name, which is expected to fail.

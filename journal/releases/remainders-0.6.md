@@ -62,3 +62,10 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 - A rerun of a finished `replace-rack` that has renamed the rack would remove a node that is draining for maintenance.
 - A base may restart without end behind a slow link.
 - One of about 9,000 forked Python children had not finished after 7 s, at a load of 114.
+
+## Rollbacks
+
+- Not built: the term of the CAS service in its replies, which [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md) needs; a third node that keeps a pair's counter
+  in a witness outage; parity in the WAL; the bounds of each key run. The status does not name the wait for a second node.
+- The model has neither that wait nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
+- Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.
