@@ -7,7 +7,7 @@ use tokio::{
     task::JoinSet,
 };
 use twinlog_consensus::{ProcessId, ReplicaId};
-use twinlog_net::{Listener, Network};
+use twinlog_net::{Connection, Listener, Network};
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_shard::{Input, Shard, ShardSetup};
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
@@ -45,6 +45,7 @@ pub(crate) struct ShardLauncher {
     pub replicas: Vec<RecoveredReplica>,
     pub disk_status: DiskStatus,
     pub peer_listener: Listener,
+    pub forwarding_connections: mpsc::Sender<Connection>,
 }
 
 impl ShardLauncher {
@@ -74,6 +75,7 @@ impl ShardLauncher {
             get_format_version,
             self.peer_listener,
             send_peer_event.clone(),
+            self.forwarding_connections,
         );
 
         let (clock, time_file) = (Clock::new(), TimeFile::new(&resolve_marker_path(&config)?));

@@ -160,6 +160,8 @@ impl Node {
         auxiliary_tasks.spawn(revoke_former_identities(sync.clone(), witness.clone(), replica_id, schedule));
         auxiliary_tasks.spawn(sync.clone().poll_store(config.metadata_poll_interval));
         auxiliary_tasks.spawn(fetch_peer_access_lists(sync.clone(), network.clone()));
+        // The other node opens one connection per kind of link.
+        let (forwarding_connections, forwarding_receiver) = tokio::sync::mpsc::channel(8);
         let launcher = ShardLauncher {
             config,
             process_id: ProcessId { replica_id, boot_id },
@@ -175,6 +177,7 @@ impl Node {
             replicas: recovery.replicas,
             disk_status: recovery.disk_status,
             peer_listener,
+            forwarding_connections,
         };
         Ok(Self {
             shard_task: AbortOnDropHandle::new(tokio::spawn(launcher.run_shard(event_receiver))),
@@ -182,6 +185,7 @@ impl Node {
                 Arc::new(backend),
                 admin,
                 client_listener,
+                forwarding_receiver,
             ))),
             status,
             metadata,

@@ -389,7 +389,25 @@ impl<'a> Planner<'a> {
             let is_lost = self.goal.lost_node_ids.contains(&node_id);
             if !can_move || self.move_to_best_rack(group, node_id, is_lost) != MoveStart::Started {
                 self.plan.waiting_count += 1;
+                if is_draining {
+                    self.replace_unreachable_peer(group, node_id);
+                }
             }
+        }
+    }
+
+    /// Moves the other replica first if its client port stays unreachable, because it could not lead the move from `node_id`.
+    fn replace_unreachable_peer(&mut self, group: usize, node_id: u32) {
+        let placement = self.plan.groups[group];
+        let is_unreachable = |peer_node_id: &u32| {
+            self.conditions.get(peer_node_id).is_some_and(|peer| peer.is_displaced && peer.is_client_port_unreachable())
+        };
+        if placement.leaving_node_id.is_none()
+            && self.conditions[&node_id].is_working()
+            && self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired)
+            && let Some(peer_node_id) = placement.list_node_ids().find(is_unreachable)
+        {
+            self.move_to_best_rack(group, peer_node_id, false);
         }
     }
 
@@ -765,6 +783,27 @@ mod tests {
             let plan = plan_moves(&metadata, &reports, &goal, MoveLimits::UNLIMITED).unwrap();
             assert!(plan.groups.iter().all(|placement| placement.primary_node_id != 0), "{plan:?}");
             assert_eq!((plan.running_count > 0, plan.waiting_count > 0), (is_draining, is_draining));
+        }
+    }
+
+    #[test]
+    fn drain_first_replaces_a_peer_whose_client_port_stays_unreachable() {
+        for is_displaced in [false, true] {
+            let mut metadata = create_metadata(2, 16);
+            let (group, placement) = metadata.list_placements().find(|(_, group)| group.primary_node_id == 0).unwrap();
+            let node_id = placement.secondary_node_id;
+            let change = crate::MetadataChange::DisplaceLeader { group, node_id, controller_node_id: 1 };
+            change.apply_to(&mut metadata).unwrap();
+            metadata.displaced_leaders.retain(|_, _| is_displaced);
+            metadata.nodes[node_id as usize].set_state(NodeState::Draining);
+            let mut reports = create_healthy_reports(&metadata);
+            reports.insert(0, Err("timeout".to_owned()));
+            get_node(&mut reports, node_id).peers =
+                vec![PeerStatus { node_id: 0, healthy: true, ..Default::default() }];
+            let plan = plan_moves(&metadata, &reports, &MoveGoal::default(), MoveLimits::UNLIMITED).unwrap();
+            let started_move = plan.started_moves.iter().find(|step| step.group == group);
+            assert_eq!(started_move, is_displaced.then_some(&Move { group, from_node_id: 0, to_node_id: 1 }));
+            assert!(plan.waiting_count > 0, "the drain must not count as complete");
         }
     }
 

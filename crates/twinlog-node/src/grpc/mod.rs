@@ -27,7 +27,8 @@ mod writer;
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use tokio::sync::mpsc;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tonic::service::Routes;
 use tonic_health::{
@@ -35,7 +36,7 @@ use tonic_health::{
     pb::health_server::HealthServer,
     server::{HealthReporter, HealthService},
 };
-use twinlog_net::Listener;
+use twinlog_net::{Connection, Listener};
 use twinlog_proto::{
     FILE_DESCRIPTOR_SET,
     v1::{admin_server::AdminServer, log_server},
@@ -55,11 +56,12 @@ const MAX_STATUS_MESSAGE_BYTES: usize = 64 << 10;
 /// The largest request of the `Admin` service. The metadata takes about 25 bytes per group.
 const MAX_ADMIN_MESSAGE_BYTES: usize = 32 << 20;
 
-/// Serves clients until the node drains and their calls are complete.
+/// Serves clients until the node drains and their calls are complete. `forwarding_connections` have arrived at the peer port.
 pub(crate) async fn serve_clients(
     backend: Arc<LogBackend>,
     admin: AdminService,
     listener: Listener,
+    mut forwarding_connections: mpsc::Receiver<Connection>,
 ) -> Result<(), NodeError> {
     let create_error = |error: &dyn std::error::Error| NodeError::Fatal(format!("the gRPC server failed: {error}"));
     let configure_reflection = || {
@@ -79,6 +81,8 @@ pub(crate) async fn serve_clients(
         .add_service(reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .add_service(alpha_reflection.max_decoding_message_size(MAX_AUXILIARY_MESSAGE_BYTES))
         .prepare();
+    let forwarding_connections = stream::poll_fn(move |context| forwarding_connections.poll_recv(context));
+    let listener = stream::select(listener, forwarding_connections.map(Ok));
     tokio::join!(
         serve_connections(&backend, OtherServices::new(routes, status_routes, backend.get_budgets()), listener),
         backend.shard.get_stopping_token().run_until_cancelled(backend.forwarder.close_idle_links_periodically()),
@@ -99,7 +103,11 @@ async fn resolve_node_addresses(backend: &LogBackend) {
     }
 }
 
-async fn serve_connections(backend: &Arc<LogBackend>, other_services: OtherServices, mut listener: Listener) {
+async fn serve_connections(
+    backend: &Arc<LogBackend>,
+    other_services: OtherServices,
+    mut listener: impl Stream<Item = std::io::Result<Connection>> + Unpin,
+) {
     let (connections, closing) = (TaskTracker::new(), CancellationToken::new());
     let scheduler = Arc::<CallScheduler>::default();
     let _rounds = backend.spawner.spawn_owned_task({

@@ -45,6 +45,8 @@ pub(super) struct Connector {
     pub identity: PeerIdentity,
     pub get_format_version: FormatVersionSource,
     pub send_event: PeerEventSender,
+    /// Takes the connections for forwarded calls to the gRPC server.
+    pub forwarding_connections: tokio::sync::mpsc::Sender<Connection>,
 }
 
 impl Connector {
@@ -120,7 +122,8 @@ impl Connector {
                     handshakes.spawn(async move { (remote_address, handshake.await) });
                 }
                 Some(Ok((remote_address, result))) = handshakes.join_next() => match result {
-                    Ok(connection) => self.report_connection(connection),
+                    Ok(Some(connection)) => self.report_connection(connection),
+                    Ok(None) => {}
                     Err(error) if is_disconnection(&error) || Instant::now() < next_log_time => {}
                     Err(error) => {
                         next_log_time = Instant::now() + REJECTION_LOG_INTERVAL;
@@ -132,12 +135,18 @@ impl Connector {
         }
     }
 
-    async fn accept_once(self, mut connection: Connection) -> Result<PeerConnection, HandshakeError> {
+    /// Returns `None` for a connection that carries forwarded calls.
+    async fn accept_once(self, mut connection: Connection) -> Result<Option<PeerConnection>, HandshakeError> {
         let handshake_start_time = Instant::now();
         connection.get_info().check_permission(Permission::Replicate).map_err(io::Error::other)?;
         let handshake = accept_handshake(&mut connection, self.identity, (self.get_format_version)());
-        let peer = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)??;
-        Ok(PeerConnection { connection, peer, handshake_start_time })
+        match timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)? {
+            Err(HandshakeError::ForwardingConnection) => {
+                let _closed_if_stopping = self.forwarding_connections.try_send(connection);
+                Ok(None)
+            }
+            result => Ok(Some(PeerConnection { connection, peer: result?, handshake_start_time })),
+        }
     }
 
     fn report_connection(&self, connection: PeerConnection) {

@@ -20,6 +20,8 @@ use twinlog_shard::ConnectionKind;
 use twinlog_storage::compute_checksum;
 
 const MAGIC: [u8; 8] = *b"TWINPEER";
+/// Takes the place of a hello on a connection that then carries forwarded calls, as if it had reached the client port.
+pub(crate) const FORWARDING_MAGIC: [u8; 8] = *b"TWINCALL";
 /// The version of the handshake and of the length prefix.
 const TRANSPORT_VERSION: u32 = 1;
 const HELLO_BODY_BYTES: usize = 29;
@@ -50,6 +52,8 @@ pub(crate) enum HandshakeError {
     Io(#[from] io::Error),
     #[error("the remote does not speak the peer protocol; check peer_address, and that both nodes use TLS or neither")]
     WrongMagic,
+    #[error("the connection is for forwarded calls")]
+    ForwardingConnection,
     #[error("the peer's transport version is {0}, expected {TRANSPORT_VERSION}")]
     WrongTransportVersion(u32),
     #[error("the peer's {0}; upgrade this node")]
@@ -88,8 +92,10 @@ impl Hello {
     }
 
     async fn receive_from(stream: &mut (impl AsyncRead + Unpin), own: PeerIdentity) -> Result<Self, HandshakeError> {
-        if stream.read_u64().await?.to_be_bytes() != MAGIC {
-            return Err(HandshakeError::WrongMagic);
+        match stream.read_u64().await?.to_be_bytes() {
+            MAGIC => {}
+            FORWARDING_MAGIC => return Err(HandshakeError::ForwardingConnection),
+            _ => return Err(HandshakeError::WrongMagic),
         }
         let transport_version = stream.read_u32().await?;
         if transport_version != TRANSPORT_VERSION {

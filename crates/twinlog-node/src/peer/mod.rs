@@ -25,7 +25,10 @@ use self::{
     handshake::is_arbiter,
     link::{FrameSender, LinkTask},
 };
-pub(crate) use self::{event::PeerEvent, handshake::PeerIdentity};
+pub(crate) use self::{
+    event::PeerEvent,
+    handshake::{FORWARDING_MAGIC, PeerIdentity},
+};
 
 /// Simultaneous dials can close each other's connection. If both nodes then redialed at once, that would repeat for ever.
 /// So the replacement of a link that was younger than this waits for a random time, up to [`MAX_REDIAL_JITTER`].
@@ -75,8 +78,9 @@ impl PeerTransport {
         get_format_version: FormatVersionSource,
         listener: Listener,
         send_event: PeerEventSender,
+        forwarding_connections: tokio::sync::mpsc::Sender<twinlog_net::Connection>,
     ) -> Self {
-        let connector = Connector { network, identity, get_format_version, send_event };
+        let connector = Connector { network, identity, get_format_version, send_event, forwarding_connections };
         Self {
             identification_tasks: BTreeMap::new(),
             is_own_address_checked: false,

@@ -48,8 +48,14 @@ impl TestPeer {
         let address = listener.get_local_address().to_string();
         let (sender, events) = mpsc::unbounded_channel();
         let sender = Arc::new(move |event| drop(sender.send(event)));
-        let mut transport =
-            PeerTransport::new(Network::default(), identity, Arc::new(|| ClusterVersion::NEWEST), listener, sender);
+        let mut transport = PeerTransport::new(
+            Network::default(),
+            identity,
+            Arc::new(|| ClusterVersion::NEWEST),
+            listener,
+            sender,
+            tokio::sync::mpsc::channel(1).0,
+        );
         transport.handle_event(PeerEvent::OwnAddressChecked);
         transport.open_links();
         Self { transport, events, node_id: identity.node_id, address }

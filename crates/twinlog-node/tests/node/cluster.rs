@@ -110,7 +110,7 @@ impl TestCluster {
         cluster
     }
 
-    async fn start_nodes(node_count: u32, uses_tls: bool, edit_config: impl Fn(&mut NodeConfig)) -> Self {
+    pub async fn start_nodes(node_count: u32, uses_tls: bool, edit_config: impl Fn(&mut NodeConfig)) -> Self {
         let directory = TempDir::new().unwrap();
         let authority = uses_tls.then(|| CertificateAuthority::create(directory.path(), 1).unwrap());
         let create_network = |role| Network::new(&issue_tls_options(authority.as_ref(), role)).unwrap();

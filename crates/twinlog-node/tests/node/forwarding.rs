@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use twinlog_net::{
+    Role,
+    fault::{DirectionFaults, FaultFile, LinkRule},
+};
 use twinlog_proto::v1::{
     AppendRequest, BatchRequest, Call, Error, ErrorCode, GetLeaderRequest, GetMetadataRequest, GetRequest, ReadRequest,
-    SubscribeRequest, TrimRequest, call_reply,
+    SubscribeRequest, TrimRequest, call_reply, log_client::LogClient,
 };
 
 use crate::cluster::{TestCluster, create_append};
@@ -28,6 +32,27 @@ async fn every_node_serves_every_unary_call() {
             client.get_leader(GetLeaderRequest { group: 1, ..GetLeaderRequest::default() }).await.unwrap().into_inner();
         assert_eq!(leader.header.unwrap().leader_node_id, cluster.metadata.groups[1].primary_node_id);
         assert_eq!(client.get_metadata(GetMetadataRequest {}).await.unwrap().into_inner(), cluster.metadata);
+    }
+}
+
+#[tokio::test]
+async fn one_of_two_nodes_forwards_through_the_peer_port_if_the_client_port_is_cut() {
+    for uses_tls in [false, true] {
+        // No other test listens on this host, so the port is known before the node starts.
+        let address = format!("127.{}.{}.9:7400", rand::random_range(100..200), rand::random_range(1..250));
+        let directory = tempfile::TempDir::new().unwrap();
+        let (fault_path, cut) = (directory.path().join("faults"), DirectionFaults { cut: true, ..Default::default() });
+        let rule = LinkRule { remotes: vec![address.clone()], outbound: cut, inbound: cut };
+        FaultFile { links: vec![rule], ..Default::default() }.save(&fault_path).unwrap();
+        let mut cluster = TestCluster::start_nodes(2, uses_tls, |config| match config.node_id {
+            Some(0) => config.client_address = address.clone(),
+            _ => config.fault_file = Some(fault_path.clone()),
+        })
+        .await;
+        cluster.initialize_metadata().await;
+        let mut client = LogClient::new(cluster.nodes[1].create_channel(&cluster.create_network(Role::Client)));
+        let reply = client.append(create_append("value")).await.unwrap().into_inner();
+        assert_eq!((reply.copies, reply.header.unwrap().leader_node_id), (2, 0));
     }
 }
 

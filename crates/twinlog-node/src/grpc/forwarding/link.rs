@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::RemoteHandle;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use twinlog_proto::v1::{NodeDescriptor, call::Request, call_reply::Result as CallResult};
+use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, call::Request, call_reply::Result as CallResult};
 
 use super::{
     Forwarder,
@@ -41,11 +41,12 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn start(forwarder: &Forwarder, cluster_id: u64, node: &NodeDescriptor, kind: LinkKind) -> Self {
+    pub fn start(forwarder: &Forwarder, metadata: &ClusterMetadata, node: &NodeDescriptor, kind: LinkKind) -> Self {
         let is_address_reassigned = Arc::<AtomicBool>::default();
         let settings = StreamSettings {
             own_node_id: forwarder.node_id,
-            cluster_id,
+            cluster_id: metadata.cluster_id,
+            may_use_peer_port: metadata.nodes.len() == 2,
             node: node.clone(),
             is_address_reassigned: is_address_reassigned.clone(),
             network: forwarder.network.clone(),

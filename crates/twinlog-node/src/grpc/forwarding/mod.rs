@@ -141,7 +141,7 @@ impl Forwarder {
             });
         }
         tables.used_links.insert((node_id, kind));
-        let start_link = || Arc::new(Link::start(self, metadata.cluster_id, node, kind));
+        let start_link = || Arc::new(Link::start(self, metadata, node, kind));
         let link = tables.links.entry((node_id, kind)).or_insert_with(start_link);
         // A call with older metadata may have started the link.
         if link.get_address() != node.client_address {

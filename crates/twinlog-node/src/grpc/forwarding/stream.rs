@@ -27,13 +27,15 @@ use prost::{
 };
 use slab::Slab;
 use tokio::{
+    io::AsyncWriteExt,
     sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tonic::Status;
 use twinlog_core::Backoff;
 use twinlog_net::{
-    HANDSHAKE_TIMEOUT, Network, NodeIdentity, PROGRESS_HEADER, ServerIdentity, create_http2_client, split_into_frames,
+    Connection, HANDSHAKE_TIMEOUT, Network, NodeIdentity, PROGRESS_HEADER, ServerIdentity, create_http2_client,
+    split_into_frames,
 };
 use twinlog_proto::{
     limits::MAX_BATCH_CALLS,
@@ -50,6 +52,7 @@ use crate::{
         origin::create_node_user_agent,
         writer::MessageWriter,
     },
+    peer::FORWARDING_MAGIC,
 };
 
 /// The ticks without an answer after which the node is pinged, is silent, and has failed.
@@ -58,6 +61,8 @@ const SILENCE_TICK_COUNT: u32 = 4;
 const FAILURE_TICK_COUNT: u32 = 40;
 /// The kernel repeats a lost SYN after 1 s, and ever more rarely, so a new attempt finds a healed link sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The head start of the client port, and the time that the peer port gets after its failure.
+const PEER_PORT_DELAY: Duration = Duration::from_millis(200);
 /// The delay between connection attempts doubles from the first value to the second.
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
@@ -76,6 +81,8 @@ pub(super) struct StreamSettings {
     pub own_node_id: u32,
     pub cluster_id: u64,
     pub node: NodeDescriptor,
+    /// Set in a cluster of two nodes, where no third can pass calls around a failed client network.
+    pub may_use_peer_port: bool,
     /// Whether the last answer at the address of `node` came from another node.
     pub is_address_reassigned: Arc<AtomicBool>,
     pub network: Network,
@@ -163,13 +170,36 @@ pub(super) async fn keep_stream_open(
     }
 }
 
+async fn connect_to_address(network: &Network, address: &str) -> Result<Connection, ConnectError> {
+    let socket = timeout(CONNECT_TIMEOUT, network.connect_without_tls(address)).await;
+    let socket = socket.map_err(|_| format!("no connection within {CONNECT_TIMEOUT:?}"))??;
+    Ok(network.start_tls(socket, address, ServerIdentity::Node).await?)
+}
+
+/// Connects to the client port, or to the peer port if that is allowed and answers first after [`PEER_PORT_DELAY`].
+async fn connect_to_node(settings: &StreamSettings) -> Result<Connection, ConnectError> {
+    let mut client_port = pin!(connect_to_address(&settings.network, &settings.node.client_address));
+    if !settings.may_use_peer_port {
+        return client_port.await;
+    }
+    let connect_to_peer_port = async || {
+        let mut socket = connect_to_address(&settings.network, &settings.node.peer_address).await?;
+        socket.write_all(&FORWARDING_MAGIC).await?;
+        Ok::<_, ConnectError>(socket)
+    };
+    tokio::select! {
+        result = &mut client_port => match result {
+            Err(error) => timeout(PEER_PORT_DELAY, connect_to_peer_port()).await.ok().and_then(Result::ok).ok_or(error),
+            socket => socket,
+        },
+        Ok(socket) = async { sleep(PEER_PORT_DELAY).await; connect_to_peer_port().await } => Ok(socket),
+    }
+}
+
 /// Returns when the node has sent its response headers. No call is sent before that, so the calls for a node that
 /// never answers remain not applied, and another node at its address gets none.
 async fn open_stream(settings: &StreamSettings) -> Result<OpenStream, ConnectError> {
-    let address = &settings.node.client_address;
-    let socket = timeout(CONNECT_TIMEOUT, settings.network.connect_without_tls(address)).await;
-    let socket = socket.map_err(|_| format!("no connection within {CONNECT_TIMEOUT:?}"))??;
-    let socket = settings.network.start_tls(socket, address, ServerIdentity::Node).await?;
+    let socket = connect_to_node(settings).await?;
     let invalid_certificate = socket.wait_for_invalid_certificate();
     let (mut client, mut connection) = create_http2_client().handshake(socket).await?;
     let pings = connection.ping_pong().expect("nothing else sends pings");
