@@ -43,6 +43,15 @@ now have the stall of [a takeover](takeover-preparation.md), about 220 ms instea
 The faults of the CAS service do not delay this key, so the workloads with a slow witness lack two of those round trips.
 A rack with only readers fails over 150 ms later. A node whose whole rack and peers are dead waits 1.2 s.
 
+On real processes at 8,000 appends/s, on a machine with a load of about 90. Each is a single run, of a debug build of the fix and a release build from before it, so only the counts compare well.
+No run had a failed call or a violation.
+
+| Workload, with 4,000 groups | Stall before (ms) | Stall after (ms) | Register calls before | After |
+|---|---|---|---|---|
+| `rack-cut`, which ended split before | 331 | 659 | 10,214 | 14,000 |
+| `rack-cut-slow-witness`, in which each leader stayed before | 1,139 | 2,493 | 6,556 | 12,954 |
+| `forgotten-leader` | 1,588 | 1,722 | 9,300 | 9,022 |
+
 ## Limits
 
 - Nodes of 0.5.0 ignore the key. Their times equal those of the first row of claims, and both releases follow each other's notices.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: drain_first_replaces_a_peer_whose_client_port_stays_unreachable
 """A node cannot be drained while the client port of its peer is blocked, although all peer links work.
 
 Steps, on 4 nodes with 8 groups and a controller that polls each second:
