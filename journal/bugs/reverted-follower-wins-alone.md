@@ -12,7 +12,7 @@
 
 ## What remains: an image with memory
 
-It restores the inode and the change time too. `memory_image_of_follower_wins_alone` is expected to fail.
+It restores the inode and the change time too. `memory_image_of_follower_wins_alone` is expected to fail. The proof assumes that a pair commits without the witness, as the requirements demand.
 
 | | Execution A | Execution B |
 |---|---|---|

@@ -13,5 +13,5 @@
 - **Not ended by** the fix of [corrupt-log-end-loses-later-records](corrupt-log-end-loses-later-records.md): here an entry is destroyed, and not a link.
 - **Window:** The entries since the last checkpoint, which is at most 64 MiB or ten minutes ago.
 - **Test:** The reproduction of this name, which is expected to fail.
-- **Redundancy, not built in 0.6.0:** The argument above holds only for today's format, so this is no proof that no fix exists. The sector checksums could correct one flipped bit, which is the script's trigger and
+- **No attempt was made in 0.6.0:** The argument above does not cover the script, which reads a key that was written after the gap. It also holds only for today's format, so this is no proof that no fix exists. The sector checksums could correct one flipped bit, which is the script's trigger and
   not the kind: a lost sector needs a parity sector for each flush, in another page. That changes the WAL's format and doubles the pages of a small flush. Neither was tried.

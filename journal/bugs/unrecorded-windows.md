@@ -17,7 +17,7 @@
 
 ## Open: both replicas reboot onto copies
 
-`pair_reboots_onto_unrecorded_copies` is expected to fail.
+`pair_reboots_onto_unrecorded_copies` is expected to fail. The proof has two premises: a pair commits without the witness, as the requirements demand, and a power loss of the whole site heals without an operator.
 
 | | Execution A | Execution B |
 |---|---|---|

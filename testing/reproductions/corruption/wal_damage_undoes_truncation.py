@@ -66,7 +66,7 @@ with Cluster() as cluster:
         cluster.stop_process(f"node-{node_id}")
     with open(path, "r+b") as file:
         file.seek(position + 16)
-        file.write(b"corrupt!")
+        file.write(b"corrupt!" * 9)
     cluster.start_node(kept_id)
     time.sleep(8)
     arguments = ["--group", 0, "--keep-node", kept_id, "--stopped-node", lost_id, "--accept-data-loss"]

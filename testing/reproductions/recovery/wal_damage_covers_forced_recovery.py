@@ -47,7 +47,8 @@ with Cluster() as cluster:
     )
     for path, position, _ in frames[first_index : last_index + 1]:
         with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), b"corrupt!", position)
+            # Recovery would rebuild the header of a frame whose first record has an intact one.
+            os.pwrite(file.fileno(), b"corrupt!" * 9, position)
     for node_id in (0, 1):
         cluster.start_node(node_id)
     wait_until(lambda: "restored entries" in (cluster.directory / "node-0.log").read_text(), 15)

@@ -153,7 +153,11 @@ class FaultCluster(ProcessCluster):
 
     def adopt_marker(self, name):
         """Rewrites the origin file of the restart marker of name, so that it has the marker's inode and change time."""
-        for origin_path in (self.marker_directory / name).glob("*.origin"):
+        origin_paths = list((self.marker_directory / name).glob("*.origin"))
+        # Release 0.5.0, on which the scripts must still run, writes no such file.
+        is_expected = " 0.5." not in subprocess.check_output([self.binary, "--version"], text=True)
+        assert origin_paths or not is_expected, f"the marker of {name} has no origin file"
+        for origin_path in origin_paths:
             boot_id, status = origin_path.read_text().split(" ")[0], origin_path.with_suffix("").stat()
             origin_path.write_text(f"{boot_id} {status.st_ino} {status.st_ctime_ns // 10**6:020}\n")
 

@@ -25,6 +25,7 @@ with FaultCluster(4) as cluster:
     cluster.set_cuts(0, witness=True)
     for directory in (cluster.directory, cluster.marker_directory):
         (directory / "node-0-snapshot").rename(directory / "clone")
+    cluster.adopt_marker("clone")
     clone_index = cluster.start_with_other_route("clone")
     time.sleep(5)
     if IS_CONTROL:

@@ -21,6 +21,11 @@ async fn read_metric(config: &WitnessConfig, prefix: &str) -> u64 {
     page.lines().find(|line| line.starts_with(prefix)).unwrap().rsplit_once(' ').unwrap().1.parse().unwrap()
 }
 
+async fn is_large_write_refused(witness: &Witness) -> bool {
+    let write = (Key::Named(rand::random::<u64>().to_string()), Operation::Create { value: vec![0; 100_000].into() });
+    matches!(witness.get_store().execute(vec![write]).await.unwrap()[..], [Outcome::Unknown(_)])
+}
+
 #[tokio::test]
 #[ignore = "needs etcd"]
 async fn etcd_conforms() {
@@ -290,12 +295,7 @@ async fn store_above_its_quota_fails_the_write_check() {
     let witness = connect(&cluster.config);
     let max_age = Duration::from_secs(3600);
     witness.check_writes(0, max_age).await.unwrap();
-    let is_write_refused = async || {
-        let write =
-            (Key::Named(rand::random::<u64>().to_string()), Operation::Create { value: vec![0; 100_000].into() });
-        matches!(witness.get_store().execute(vec![write]).await.unwrap()[..], [Outcome::Unknown(_)])
-    };
-    wait_until("the quota is exceeded", is_write_refused).await;
+    wait_until("the quota is exceeded", async || is_large_write_refused(&witness).await).await;
     let error = witness.check_writes(0, max_age).await.unwrap_err();
     assert!(error.to_string().contains("database space exceeded"), "{error}");
     assert!(witness.get_store().find_capacity_problem().unwrap().contains("above its quota"));
@@ -386,5 +386,17 @@ async fn reads_pass_through_the_log_of_an_etcd_with_two_members() {
         }
         let entry_count = count_entries().await - first_count;
         assert_eq!(entry_count >= READ_COUNT, is_log_expected, "{member_count} members, {entry_count} entries");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_with_two_members_answers_reads_above_its_quota() {
+    let cluster = EtcdCluster::spawn(2, None, &["--quota-backend-bytes", "1000000"]);
+    wait_until_serving(&cluster.config).await;
+    let witness = connect(&cluster.config);
+    wait_until("the quota is exceeded", async || is_large_write_refused(&witness).await).await;
+    for node_ids in [&[0][..], &[0, 1, 2]] {
+        assert_eq!(witness.read_write_checks(node_ids).await.unwrap()[0], Outcome::Absent);
     }
 }

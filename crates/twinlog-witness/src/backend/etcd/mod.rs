@@ -35,7 +35,9 @@ use self::{
     guards::{add_guards, list_similar_prefixes},
     http::list_configured_urls,
     members::MemberCheck,
-    messages::{RANGE_PATH, RangeRequest, ResponseOperation, TRANSACTION_PATH, TransactionResponse},
+    messages::{
+        RANGE_PATH, RangeRequest, Request, ResponseOperation, TRANSACTION_PATH, TransactionRequest, TransactionResponse,
+    },
     transaction::{add_quota_check, decode_outcome, encode_transaction, find_repair},
 };
 use super::failover::Failover;
@@ -165,9 +167,6 @@ impl EtcdStore {
 
     async fn send_operations(&self, operations: &[(String, Operation)]) -> Result<Vec<ResponseOperation>, StoreError> {
         let is_read_only = operations.iter().all(|(_, operation)| *operation == Operation::Read);
-        if is_read_only && self.member_check.needs_logged_reads() {
-            return self.send_transaction(operations).await;
-        }
         // Guards make etcd write a transaction to its log, which costs more than a few separate reads.
         if !(is_read_only && self.needs_guards && operations.len() <= RECORD_OPERATION_COUNT) {
             let is_refusal =
@@ -177,7 +176,14 @@ impl EtcdStore {
                 result => return result,
             }
         }
-        try_join_all(operations.iter().map(|(path, _)| self.send_read(path))).await
+        // The first call runs the check of the members, so its result is known only afterwards.
+        if !self.member_check.needs_logged_reads() {
+            let responses = try_join_all(operations.iter().map(|(path, _)| self.send_read(path))).await?;
+            if !self.member_check.needs_logged_reads() {
+                return Ok(responses);
+            }
+        }
+        self.send_encoded_transaction(operations, false).await
     }
 
     async fn send_read(&self, path: &str) -> Result<ResponseOperation, StoreError> {
@@ -191,10 +197,24 @@ impl EtcdStore {
     }
 
     async fn send_transaction(&self, operations: &[(String, Operation)]) -> Result<Vec<ResponseOperation>, StoreError> {
+        self.send_encoded_transaction(operations, self.needs_guards).await
+    }
+
+    async fn send_encoded_transaction(
+        &self,
+        operations: &[(String, Operation)],
+        has_guards: bool,
+    ) -> Result<Vec<ResponseOperation>, StoreError> {
         let request = encode_transaction(operations);
         // etcd passes each nested transaction through its log.
-        let is_nested = self.needs_guards || self.member_check.needs_logged_reads();
-        let mut request = if is_nested { add_guards(request, operations) } else { request };
+        let is_nested = has_guards || self.member_check.needs_logged_reads();
+        let mut request = match (has_guards, is_nested) {
+            (true, _) => add_guards(request, operations),
+            (false, true) => {
+                TransactionRequest { on_success: vec![Request::Transaction(request).into()], ..Default::default() }
+            }
+            (false, false) => request,
+        };
         let has_write = operations.iter().any(|(_, operation)| operation.find_written_value().is_some());
         if has_write {
             add_quota_check(&mut request, format!("{}/quota", self.prefix));
