@@ -135,6 +135,11 @@ pub enum ClusterError {
     UnknownGroup { group: u32, group_count: usize },
     #[error("group {group} is available on node {leader_node_id}, so it needs no forced recovery")]
     GroupAvailable { group: u32, leader_node_id: u32 },
+    #[error(
+        "group {group} needs no forced recovery: its leader on node {leader_node_id} only waits for the witness store; \
+         restore that node's access to the store, or see `twinlog cluster status`"
+    )]
+    LeaderAwaitsStore { group: u32, leader_node_id: u32 },
     #[error("node {node_id} has no entries of group {group} that can be kept")]
     NoReplica { group: u32, node_id: u32 },
     #[error(

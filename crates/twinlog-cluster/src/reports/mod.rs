@@ -46,6 +46,15 @@ pub(crate) fn list_possible_holders(metadata: &ClusterMetadata, group: u32, repl
 
 /// Returns the node and the status of the group's current leader, if that leader can commit.
 pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a ReplicaStatus)> {
+    find_newest_leader(replicas).filter(|(_, leader)| leader.state() != GroupState::Unavailable)
+}
+
+/// Returns the node and the status of the group's current leader, if that resumes once it reaches the witness store.
+pub(crate) fn find_leader_awaiting_store<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a ReplicaStatus)> {
+    find_newest_leader(replicas).filter(|(_, leader)| leader.awaits_store)
+}
+
+fn find_newest_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a ReplicaStatus)> {
     let (&node_id, &leader) = replicas
         .iter()
         .filter(|(_, replica)| replica.role() == ReplicaRole::Leader)
@@ -58,7 +67,7 @@ pub(crate) fn find_leader<'a>(replicas: &GroupReplicas<'a>) -> Option<(u32, &'a 
                 && replica.generation == leader.generation
                 && replica.term > leader.term)
     });
-    (leader.state() != GroupState::Unavailable && !is_superseded).then_some((node_id, leader))
+    (!is_superseded).then_some((node_id, leader))
 }
 
 /// Returns whether `node_id` is in the latest pair that any of `replicas` has logged.

@@ -18,7 +18,8 @@ use crate::reports::{
     GroupReplicas, NodeReports, check_node_release,
     copies::{CopyIndex, GroupCopies, find_complete_tail},
     disk_space::{SpaceLedger, list_space_remarks},
-    find_format_version, find_leader, has_two_intact_copies, index_replicas, is_damaged, is_placed, lists_replicas,
+    find_format_version, find_leader, find_leader_awaiting_store, has_two_intact_copies, index_replicas, is_damaged,
+    is_placed, lists_replicas,
     node_condition::assess_nodes,
     node_health::NodeFault,
     slowness::Slowness,
@@ -218,6 +219,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
             }
             None => {
                 status.groups.unavailable += 1;
+                find_leader_awaiting_store(replicas).inspect(|(_, leader)| status.count_exposed_bytes(leader));
                 let explanation = explain_unavailable_group(metadata, reports, &nodes, group, replicas, &copies);
                 status.unavailable_groups.push(explanation);
                 // A node that does not report may lead the group, or have its only current copy. No replica is elected
@@ -250,6 +252,11 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
 }
 
 impl ClusterStatus {
+    fn count_exposed_bytes(&mut self, leader: &ReplicaStatus) {
+        self.exposed_bytes += leader.exposed_bytes;
+        self.unprotected_bytes += if leader.tail_protected { 0 } else { leader.exposed_bytes };
+    }
+
     fn count_available_group(&mut self, metadata: &ClusterMetadata, replicas: &GroupReplicas, leader_node_id: u32) {
         let leader = replicas[&leader_node_id];
         let ReplicaStatus { group, end_offset, stored_bytes, .. } = *leader;
@@ -269,8 +276,7 @@ impl ClusterStatus {
         }
         let is_catching_up = leader.state() != GroupState::Solo;
         *(if is_catching_up { &mut self.groups.catching_up } else { &mut self.groups.solo }) += 1;
-        self.exposed_bytes += leader.exposed_bytes;
-        self.unprotected_bytes += if leader.tail_protected { 0 } else { leader.exposed_bytes };
+        self.count_exposed_bytes(leader);
         let mut remarks = Vec::new();
         for (node_id, replica) in replicas {
             if replica.register_invalid || replica.role() == ReplicaRole::Stopped {
@@ -434,6 +440,8 @@ fn explain_unavailable_group(
             "unless the survivor returns, run `twinlog cluster recover --all-unavailable --keep-node {node_id}`, which \
              loses no write"
         )
+    } else if let Some((node_id, _)) = find_leader_awaiting_store(replicas) {
+        format!("restore the access of node {node_id} to the witness store; the group then continues by itself")
     } else if !unreachable_node_ids.is_empty() {
         format!("start or reconnect the nodes {unreachable_node_ids:?}; if their storage is lost, {recovery_advice}")
     } else if replicas.values().all(|replica| replica.blocked_reason.is_empty()) && replicas.len() > 1 {

@@ -89,6 +89,7 @@ impl Group {
             unverified: status.verification != Verification::Verified,
             old: status.verification == Verification::RolledBack,
             commit_stalled: commit_stall.is_some(),
+            awaits_store: store_stall.is_some(),
             stored_bytes: context.storage.get_stored_bytes(log),
             lacks_disk_space: context.storage.lacks_space_for_snapshot(self.id),
             blocked_reason: status

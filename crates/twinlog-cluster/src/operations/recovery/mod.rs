@@ -22,7 +22,7 @@ use crate::{
     ClusterError, NodeReports,
     metadata::check_supported,
     reports::copies::{CopyIndex, confirm_tail_check, find_active_status},
-    reports::{GroupReplicas, find_leader, index_replicas, lists_replicas},
+    reports::{GroupReplicas, find_leader, find_leader_awaiting_store, index_replicas, lists_replicas},
 };
 
 /// Bounds the step to the next generation if the command's clock is behind the previous one.
@@ -36,7 +36,7 @@ pub struct RecoveryRequest {
     pub keep_node_id: u32,
     /// The nodes that the operator attests to be stopped for good.
     pub stopped_node_ids: BTreeSet<u32>,
-    /// The time of the request.
+    /// The time of the request by the clock of the kept node. Backups take the new generation for that time.
     pub unix_ms: u64,
 }
 
@@ -168,7 +168,7 @@ pub fn select_unavailable_groups(
     let mut selection = GroupSelection::default();
     for (group, replicas) in (0..).zip(index_replicas(metadata, reports)) {
         if !replicas.contains_key(&keep_node_id)
-            || find_leader(&replicas).is_some()
+            || find_leader(&replicas).or(find_leader_awaiting_store(&replicas)).is_some()
             || can_elect_leader(reports, &replicas)
         {
             continue;
@@ -198,6 +198,22 @@ pub fn select_remaining_groups(
     let mut remaining_groups = groups.clone();
     remaining_groups.retain(|group| !replicas_by_group.get(*group as usize).is_some_and(is_recovered));
     if remaining_groups.is_empty() { groups } else { remaining_groups }
+}
+
+/// Fails if one of `groups` has a leader that only waits for the witness store.
+pub fn check_store_waits(
+    metadata: &ClusterMetadata,
+    reports: &NodeReports,
+    groups: &[u32],
+) -> Result<(), ClusterError> {
+    let replicas_by_group = index_replicas(metadata, reports);
+    let mut known_groups = groups.iter().filter_map(|group| Some((*group, replicas_by_group.get(*group as usize)?)));
+    known_groups.try_for_each(|(group, replicas)| check_store_wait(group, replicas))
+}
+
+fn check_store_wait(group: u32, replicas: &GroupReplicas) -> Result<(), ClusterError> {
+    let leader = find_leader_awaiting_store(replicas);
+    leader.map_or(Ok(()), |(leader_node_id, _)| Err(ClusterError::LeaderAwaitsStore { group, leader_node_id }))
 }
 
 /// Returns the logs that a recovery can keep. They are of the newest generation of which any replica has an entry.
@@ -335,6 +351,7 @@ fn plan_group_recovery(
     replicas: &GroupReplicas,
 ) -> Result<RecoveryPlan, ClusterError> {
     let keep_node_id = request.keep_node_id;
+    check_store_wait(group, replicas)?;
     // A leader without a second copy may be kept, which loses nothing. After the loss of the store,
     // that is how it gets the register without which a rebooted or empty peer cannot follow it.
     let leader = find_leader(replicas);

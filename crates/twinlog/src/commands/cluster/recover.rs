@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde_json::Value;
 use twinlog_cluster::{
     AdminClient, ClusterError, GroupSelection, NodeReports, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
-    execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers, select_remaining_groups,
-    select_unavailable_groups, wait_for_tail_checks,
+    check_store_waits, execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers,
+    select_remaining_groups, select_unavailable_groups, wait_for_tail_checks,
 };
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, TransferStatus};
@@ -126,6 +126,7 @@ async fn recover_groups(arguments: Arguments, output: OutputArguments, report: &
     };
     let needs_force = |group: &u32| takeovers.binary_search_by_key(group, |plan| plan.group).is_err();
     groups.retain(needs_force);
+    check_store_waits(&metadata, &reports, &groups)?;
     let selected_count = groups.len();
     if !(arguments.dry_run || arguments.accept_data_loss) {
         // A peer can take over by itself while this command waits for its tail.
@@ -148,7 +149,10 @@ async fn recover_groups(arguments: Arguments, output: OutputArguments, report: &
         groups,
         keep_node_id,
         stopped_node_ids: arguments.stopped_nodes.into_iter().collect(),
-        unix_ms: UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
+        unix_ms: match reports.get(&keep_node_id) {
+            Some(Ok(status)) if status.unix_ms > 0 => status.unix_ms,
+            _ => UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
+        },
     };
     if !(arguments.dry_run || arguments.accept_data_loss || request.groups.is_empty()) {
         bail!(

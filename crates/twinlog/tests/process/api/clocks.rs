@@ -283,3 +283,17 @@ async fn step_of_a_solo_leaders_clock_stays_out_of_timestamps_also_across_a_rest
         test.assert_timestamp_is_right().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generation_of_a_recovery_is_the_time_of_the_nodes_and_not_of_the_command() {
+    let test = ClockCluster::start(&[DAY_S; 2], LONG_RETENTION).await;
+    test.stop_node_1().await;
+    let last_timestamp_ms = test.client.read(ReadRequest::default()).await.unwrap().records.last().unwrap().timestamp;
+    test.cluster.inject("wipe --target node:0").await;
+    test.cluster.heal_faults().await.unwrap();
+    let command = "cluster recover --group 0 --keep-node 1 --accept-data-loss --skip-repair --timeout 2m";
+    let has_recovered = async || test.cluster.run_command(&Vec::from_iter(command.split(' '))).status.success();
+    wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
+    let generation = test.client.append(create_put("later", 1)).await.unwrap().header.unwrap().generation;
+    assert!(generation >= last_timestamp_ms, "generation {generation} precedes the record at {last_timestamp_ms}");
+}

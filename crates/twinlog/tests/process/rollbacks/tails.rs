@@ -190,3 +190,25 @@ async fn idle_survivor_without_the_store_is_unavailable_and_blocks_no_takeover()
     cluster.run_successfully(&format!("cluster recover --group 0 --keep-node {peer_node_id} --timeout 120s"));
     wait_for_balance(peer_address, 30).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_that_only_lacks_the_store_is_not_given_up() {
+    let cluster = TestCluster::start(2, 1).await;
+    let peer_kill = cluster.inject("kill --target node:1").await;
+    cluster.set_balance(0, 100).await;
+    cluster.inject("cut --from node:0 --to node:1").await;
+    cluster.inject("cut --from node:0 --to witness").await;
+    cluster.undo_fault(peer_kill).await.unwrap();
+    cluster.wait_for_node(&cluster.get_node(1).address, |status| !status.replicas.is_empty()).await;
+    let has_stalled = |status: &twinlog_cluster::ClusterStatus| {
+        status.unavailable_groups.first().is_some_and(|group| group.reason.contains("has confirmed nothing"))
+    };
+    let status = cluster.wait_for_status("the survivor to wait for the store", has_stalled).await;
+    assert!(status.unprotected_bytes > 0 && status.unavailable_groups[0].action.contains("access"), "{status:?}");
+    for flags in ["--keep-node 0", "--keep-node 1", "--keep-node 1 --accept-data-loss"] {
+        let output = cluster.run_command(&Vec::from_iter(format!("cluster recover --group 0 {flags}").split(' ')));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("only waits for the witness store"), "{output:?}");
+    }
+    cluster.heal_faults().await.unwrap();
+    wait_for_pair_balance(&cluster, 1, 100).await;
+}
