@@ -301,3 +301,21 @@ fn hold_expires_although_its_solo_leader_keeps_rebooting() -> TestResult {
     assert_eq!(simulation.get_cluster_status()?.transfers.open_hold_count, 0);
     simulation.finish()
 }
+
+#[test]
+#[ignore = "expected failure: the saved time includes a step that the log lacks"]
+fn restart_of_both_processes_right_after_a_step_expires_no_hold() -> TestResult {
+    let mut config = SimulationConfig { request_rate: 0.0, transfer_share: 1.0, ..SimulationConfig::new(1, 2, 1) };
+    config.shard.maintenance_interval = SECOND * 20;
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 2)?;
+    open_hold(&mut simulation, "order")?;
+    // The disks keep the step out of the log.
+    let faults = [NODE_A, NODE_B].map(|node_id| simulation.start_fault(Fault::SlowDisk { node_id, delay: SECOND * 2 }));
+    set_clocks(&mut simulation, YEAR_MS)?;
+    for (node_id, fault) in [NODE_A, NODE_B].into_iter().zip(faults) {
+        simulation.inject_fault(Fault::Kill { node_id }, SECOND);
+        simulation.end_fault(fault);
+    }
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 2, 1)
+}

@@ -174,8 +174,8 @@ fn lost_series_of_an_unreachable_group_ends_at_its_recovery() -> TestResult {
     }
     let request = AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
     assert!(matches!(simulation.execute_request(1, request.into())?, Some(CallResult::Append(_))));
-    simulation.start_continuous_backup()?;
-    simulation.run_for(SECOND * 20)?;
+    let message = simulation.run_backup_once().expect_err("group 0 is down").message;
+    assert!(message.contains("the backup is incomplete"), "{message}");
     assert_eq!([is_restorable(&simulation, earlier_time)?, is_restorable(&simulation, later_time)?], [true, false]);
     Ok(())
 }
