@@ -206,8 +206,13 @@ class ClientTest(unittest.TestCase):
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
                 start_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
                 subscription = client.subscribe(11, start_offset)
-                with self.assertRaises(TimeoutError):
+                # `assertRaises` would clear the frames of the traceback, and so break the reference cycle.
+                try:
                     await asyncio.wait_for(asyncio.gather(anext(subscription), asyncio.sleep(60)), 1)
+                    self.fail("the wait has not timed out")
+                except TimeoutError:
+                    pass
+                await asyncio.sleep(0.05)
                 await client.append([NewRecord.put("", "")], group=11)
                 self.assertEqual((await anext(subscription)).records[0].offset, start_offset)
 
