@@ -22,7 +22,6 @@ All but the last are from reading the code.
   and during one of up to 2.5 s.
 - A successor that restarts, and then leads without a clock reading of the former leader, counts the difference of their times as age. Saving the lowest estimate of a peer would fix that.
   One that receives the last time mark late extends holds by that delay.
-- A restarted leader may forget a silent former holder whose epochs it has compacted. Entries after a corrupt block of a tail go only to the archive.
 - `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
@@ -32,7 +31,7 @@ All but the last are from reading the code.
 
 | Test | To restore |
 |---|---|
-| The simulator's `delete_repair_cursors` | It hides `repair_cursor_blocks_catch_up_after_cut`. Delete the cursor only while a fault is active. |
+| The simulator's `delete_repair_cursors` | It runs only while a group is unpaired or unchecked, but so still hides `repair_cursor_blocks_catch_up`. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 
 These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, which expects the exit status 1; the two tests that replace `cluster_of_format_version_5_gets_no_cursor_version`;
@@ -52,8 +51,7 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
-- `--safe-to-stop` checks the space only of holders in the leader's rack, and a tail may move to a holder whose budget is full.
-- `hold_trims_after_recovery` reaches only the groups that have a leader.
+- A leader ignores the tail budgets of the two candidates in its own rack, although `--safe-to-stop` needs only one of them to have space.
 - A solo leader that reboots repeatedly in an idle group may restart the timeout of a hold each time. More than 16 clock steps share the largest shift.
 - With `disk_full` on both replicas of an unrelated group, a repair failed once with "can still commit credits".
 - While a dead peer is being replaced, its holder counts as safe to stop, although credits rely on that tail.

@@ -4,7 +4,8 @@
 docs/runbook.md requires the new binary only for the commands that use the store, and `recover` does not.
 
 1. Kill node 1. Group 0 acknowledges 20 payments on node 0, with `tail_protected`.
-2. Trim the group, and restart its holder. The group gets another holder, and the first one retains its tail.
+2. Append 3 MB, which a backfill at 1 KiB/s cannot copy in time, and restart the holder.
+   The group gets another holder, and the first one retains its tail.
 3. Node 0 loses its disk. Start node 1.
 4. Run `cluster recover --accept-data-loss` with $TWINLOG_0_4, and with $TWINLOG if that refuses.
    --control uses only $TWINLOG.
@@ -18,7 +19,9 @@ import time
 from operator_support import IS_CONTROL, PaymentCluster
 from support import TWINLOG, find_binary, report_result
 
-with PaymentCluster(node_count=6) as cluster:
+NODE_FLAGS = ["--set", "shard.catch_up_bytes_per_second=1024"]
+
+with PaymentCluster(node_count=6, node_flags=NODE_FLAGS) as cluster:
     cluster.start_cluster(group_count=6)
     assert cluster.send_payment(0)
     cluster.stop_process("node-1")
@@ -27,9 +30,7 @@ with PaymentCluster(node_count=6) as cluster:
     assert all(reply.tail_protected for reply in replies), "a payment is not protected by the tail"
     protected_balance = replies[-1].balances[0]
     for _ in range(3):
-        last_offset = cluster.append_values(0, [os.urandom(10**6)], [0]).first_offset
-    assert cluster.run_command("trim", "--group", 0, "--before", last_offset).returncode == 0
-    time.sleep(15)  # The node compacts the trimmed entries.
+        cluster.append_values(0, [os.urandom(10**6)], [0])
     cluster.terminate_node(holder_id)
     assert not cluster.send_payment(0).tail_protected, "the tail has moved to the next holder"
     cluster.start_node(holder_id)

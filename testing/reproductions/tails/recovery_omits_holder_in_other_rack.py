@@ -1,9 +1,9 @@
 # Covered by: silent_nodes_of_the_other_rack_count_as_holders_from_format_version_6
 """A forced recovery drops `tail_protected` transfers that a stopped former holder in the other rack has on its disk.
 
-Steps, on 8 nodes with 4 groups. With tail_disk_percent = 100, a leader delays no compaction, as on a nearly full disk:
-1. Kill node 1. Group 0 acknowledges 20 transfers on node 0, with a tail in rack-b. Trim the group, so that no new
-   holder can be filled.
+Steps, on 8 nodes with 4 groups. A backfill is limited to 1 KiB/s:
+1. Kill node 1. Group 0 acknowledges 20 transfers on node 0, with a tail in rack-b. Append 3 MB, which no new
+   holder gets in time.
 2. Kill the holder, and run `cluster drain-node` for it. Node 0 continues with the next holder.
    With --no-ledger-leader nothing is drained, and each transfer only opens a hold in group 0, so that no group
    with transfers has a leader in step 3. --control does neither.
@@ -34,7 +34,9 @@ def send_transfer(cluster):
     return append_with_retries(cluster.create_stubs(), request, attempt_timeout_s=5)
 
 
-with PaymentCluster(node_count=8, node_flags=["--set", "storage.tail_disk_percent=100"]) as cluster:
+NODE_FLAGS = ["--set", "shard.catch_up_bytes_per_second=1024"]
+
+with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
     cluster.start_cluster(group_count=4)
     send_transfer(cluster)
     time.sleep(3)
@@ -49,9 +51,7 @@ with PaymentCluster(node_count=8, node_flags=["--set", "storage.tail_disk_percen
     assert all(reply.tail_protected for reply in replies), "a transfer is not protected by the tail"
     protected_balance = replies[-1].payer_balance
     for _ in range(3):
-        last_offset = cluster.append_values(0, [os.urandom(10**6)], [0]).first_offset
-    assert cluster.run_command("trim", "--group", 0, "--before", last_offset).returncode == 0, "the trim has failed"
-    time.sleep(15)  # The node compacts the trimmed entries.
+        cluster.append_values(0, [os.urandom(10**6)], [0])
     assert (holder_id := find_remote_holder()), "the tail has left rack-b"
     cluster.stop_process(f"node-{holder_id}")
     cluster.append_values(0, [b"next epoch"], [0])

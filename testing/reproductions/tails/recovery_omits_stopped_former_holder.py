@@ -1,8 +1,9 @@
 # Covered by: silent_node_in_the_rack_of_the_lost_survivor_needs_an_attestation
 """A forced recovery drops `tail_protected` payments that a stopped former holder has on its intact disk.
 
-Steps, on 6 nodes with 1 group and default settings:
-1. Kill node 1. Node 0 acknowledges 20 payments with `tail_protected`. Trim the group, so that no new holder can be filled.
+Steps, on 6 nodes with 1 group. A backfill is limited to 1 KiB/s:
+1. Kill node 1. Node 0 acknowledges 20 payments with `tail_protected`. Append 3 MB, which no new
+   holder gets in time.
 2. Kill the holder. Node 0 continues with the next holder. --control starts the former holder again now.
 3. Node 0 loses its disk. Start node 1, and recover the group with `--stopped-node 0`, which does not name the holder.
 4. Start the former holder. If the recovery was refused, repeat it.
@@ -19,7 +20,7 @@ from support import append_with_retries, create_stub, log_pb2, report_result, wa
 
 RECOVERY_FLAGS = ["--group", 0, "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss"]
 
-with FaultCluster(6) as cluster:
+with FaultCluster(6, ["--set", "shard.catch_up_bytes_per_second=1024"]) as cluster:
     cluster.start_led_by_node_0()
     cluster.stop_process("node-1")
     assert wait_until(lambda: cluster.append_payment(0, 1).tail_protected, 20), "no payment is protected after 20 s"
@@ -29,9 +30,7 @@ with FaultCluster(6) as cluster:
     protected_balance = replies[-1].balances[0]
     for index in range(3):
         request = log_pb2.AppendRequest(group=0, idempotency_key=b"%d" % index, records=[{"value": os.urandom(10**6)}])
-        last_offset = append_with_retries([create_stub(cluster.endpoints[0])], request).first_offset
-    assert cluster.run_command("trim", "--group", 0, "--before", last_offset).returncode == 0, "the trim has failed"
-    time.sleep(15)  # The node compacts the trimmed entries.
+        append_with_retries([create_stub(cluster.endpoints[0])], request)
     cluster.stop_process(f"node-{holder_id}")
     cluster.append_payment(0, 0)
     if IS_CONTROL:

@@ -1,9 +1,9 @@
 # Covered by: silent_former_holder_of_an_available_group_counts_until_it_has_a_second_copy
 """`remove-node` succeeds for a stopped former holder that has the only second copy of `tail_protected` payments.
 
-Steps, on 8 nodes with 4 groups and default settings:
-1. Kill node 1. Group 0 acknowledges 20 payments on node 0, with `tail_protected`. Trim the group, so that no new holder
-   can be filled.
+Steps, on 8 nodes with 4 groups. A backfill is limited to 1 KiB/s:
+1. Kill node 1. Group 0 acknowledges 20 payments on node 0, with `tail_protected`. Append 3 MB, which no new
+   holder gets in time.
 2. Kill the holder. Node 0 continues with the next holder. --control starts the former holder again now.
 3. Run `cluster remove-node HOLDER`. If it succeeds, erase that disk, as docs/reference/placement.md says.
    Otherwise start the holder.
@@ -18,7 +18,9 @@ import time
 from operator_support import IS_CONTROL, PaymentCluster
 from support import report_result
 
-with PaymentCluster(node_count=8) as cluster:
+NODE_FLAGS = ["--set", "shard.catch_up_bytes_per_second=1024"]
+
+with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
     cluster.start_cluster(group_count=4)
     assert cluster.send_payment(0)
     cluster.stop_process("node-1")
@@ -27,9 +29,7 @@ with PaymentCluster(node_count=8) as cluster:
     assert all(reply.tail_protected for reply in replies), "a payment is not protected by the tail"
     protected_balance = replies[-1].balances[0]
     for _ in range(3):
-        last_offset = cluster.append_values(0, [os.urandom(10**6)], [0]).first_offset
-    assert cluster.run_command("trim", "--group", 0, "--before", last_offset).returncode == 0, "the trim has failed"
-    time.sleep(15)  # The node compacts the trimmed entries.
+        cluster.append_values(0, [os.urandom(10**6)], [0])
     holder_id = cluster.wait_until_protected(0)["holder_node_id"]
     cluster.stop_process(f"node-{holder_id}")
     cluster.append_values(0, [b"next epoch"], [0])

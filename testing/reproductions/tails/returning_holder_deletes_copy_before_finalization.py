@@ -1,4 +1,4 @@
-# Expected failure: the question of a holder to its leader needs format version 6
+# Covered by: holder_that_returns_before_the_finalization_restores_the_lost_records_before_it_deletes_its_tail
 """Before `finalize-upgrade`, a holder that returns after the pairing deletes the only intact copy of a protected write.
 
 Steps, on 4 nodes of this release with one group, which release 0.5.0 has created. --control finalizes the upgrade:

@@ -88,7 +88,11 @@ impl Simulation {
         }
         self.release_backup_cursors()?;
         self.delete_holding_cursor()?;
-        self.delete_repair_cursors()?;
+        // The nodes release that cursor themselves, unless it waits for a repair, or for a pairing that needs its space.
+        let has_unchecked_group = self.list_transfer_statuses()?.iter().any(|status| status.unchecked_group_count > 0);
+        if has_unchecked_group || !self.get_cluster_status()?.is_fully_paired() {
+            self.delete_repair_cursors()?;
+        }
         if self.config.seed.is_multiple_of(2) {
             self.statistics.add_count("full_disk_trims", 1);
             self.trim_all_groups()?;

@@ -45,6 +45,8 @@ pub(crate) struct NodeChannels {
     pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
     /// The sum of the `generations` in the node's metadata.
     pub generation_sum: u64,
+    /// When the node last learned of a forced recovery, or else 0.
+    pub recovery_seen_at: MonotonicTime,
     /// Whether a group is placed in both racks, so that it could outlast the loss of a pair within one rack.
     pub has_group_in_both_racks: bool,
     pub sweep: Sweep,

@@ -340,6 +340,9 @@ impl Shard {
         context.peers.is_outdated = true;
         let store_id = StoreId(context.metadata.store_id);
         let has_recovery = context.metadata.generations != previous.generations;
+        if has_recovery {
+            context.channels.recovery_seen_at = context.now.monotonic;
+        }
         self.groups.for_each_group(|group| {
             if has_recovery {
                 group.hold_trims_after_recovery(context);

@@ -292,6 +292,11 @@ impl Shard {
             report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
             report.extension.has_solo_leader = self.generation_check.has_solo_leader;
         }
+        if format_version >= twinlog_core::ClusterVersion::V6 {
+            let usage = context.storage.get_tail_usage();
+            let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
+            report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
+        }
         report.extension.is_free_space_nearly_used = context.storage.is_free_space_nearly_used();
         report.extension.has_fragmented_key_index =
             context.storage.has_fragmented_key_index() || context.peers.slow_reads_until.is_some();

@@ -85,7 +85,10 @@ impl Shard {
         self.context.holder_candidates.record_reply(sender.replica_id.node_id, group_id, &reply);
         if let Some(group) = self.groups.get_mut(group_id) {
             if let TailReplyBody::DeletionQuery { last } = reply.body {
-                return group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, last);
+                return group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, Some(last));
+            }
+            if reply.body == TailReplyBody::Rejected && self.context.get_format_version() < ClusterVersion::V6 {
+                group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, None);
             }
             if matches!(&reply.body, TailReplyBody::Sealed(part) if !group.admit_tail_part(&self.context, part)) {
                 return;
@@ -156,7 +159,8 @@ impl Shard {
         let (holder, io) = self.borrow_holder();
         holder.seal_orphaned_tails(io);
         let context = &mut self.context;
-        context.holder.send_deletion_queries(&mut context.peers, context.now.monotonic);
+        let format_version = context.get_format_version();
+        context.holder.send_deletion_queries(&mut context.peers, context.now.monotonic, format_version);
         for group_id in context.holder.take_due_reads(context.now.monotonic, &context.metadata) {
             let caller = RegisterCaller::Holder(group_id);
             context.witness.call_register(group_id, caller, RegisterRequest::Read, Priority::Background);
@@ -170,9 +174,6 @@ impl Shard {
         let register = &stored.register;
         if register.store_id.0 != self.context.metadata.store_id {
             return;
-        }
-        if self.context.get_format_version() < ClusterVersion::V6 {
-            return self.step_holder(|holder, context| holder.handle_register(context, group_id, register));
         }
         // A pair can have lost entries that only a retained tail still has.
         let end = TailKey { group_id, tail_id: TailId::from_register(register) };

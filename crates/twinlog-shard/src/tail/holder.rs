@@ -7,6 +7,7 @@ use twinlog_consensus::{
     GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, NodeId, ProcessId, RecordPurpose, Register, TailKey,
     TailReply, TailReplyBody, TailRequest, Verification, WriteId,
 };
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::{DiskStatus, Storage, TailEvent, TailReadError, WriteSequence};
 
@@ -214,11 +215,16 @@ impl HolderDriver {
         self.cleanup.get_queries().values().flat_map(|query| query.node_ids)
     }
 
-    pub fn send_deletion_queries(&mut self, peers: &mut PeerTable, now: MonotonicTime) {
+    pub fn send_deletion_queries(&mut self, peers: &mut PeerTable, now: MonotonicTime, format_version: ClusterVersion) {
         peers.is_outdated |= self.cleanup.end_finished_queries(now, &self.holder);
         for (&group_id, query) in self.cleanup.get_queries() {
             for tail in self.holder.iterate_tails_before(TailKey { group_id, tail_id: query.end }) {
-                let body = TailReplyBody::DeletionQuery { last: tail.stored.get_last_position() };
+                // Release 0.5 cannot decode the query, and ignores the rejection of an earlier tail.
+                let body = if format_version >= ClusterVersion::V6 {
+                    TailReplyBody::DeletionQuery { last: tail.stored.get_last_position() }
+                } else {
+                    TailReplyBody::Rejected
+                };
                 for node_id in query.node_ids {
                     let reply = TailReply { tail_id: tail.key.tail_id, body: body.clone() };
                     if node_id == self.executor.process_id.replica_id.node_id {

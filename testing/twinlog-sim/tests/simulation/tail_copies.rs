@@ -2,6 +2,7 @@
 
 use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup, find_needed_holder};
 use twinlog_consensus::{GroupState, LogPosition, Replica};
+use twinlog_proto::format::ClusterVersion;
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
@@ -15,7 +16,15 @@ fn get_solo_group(simulation: &mut Simulation) -> Result<SingleCopyGroup, Violat
 
 /// Returns an idle group whose leader A has committed several checkpoints on [`HOLDER`], the kill of B, and the last position.
 fn start_protected_group(seed: u64) -> Result<(Simulation, FaultId, LogPosition), Violation> {
+    start_protected_group_at(seed, ClusterVersion::NEWEST)
+}
+
+fn start_protected_group_at(
+    seed: u64,
+    format_version: ClusterVersion,
+) -> Result<(Simulation, FaultId, LogPosition), Violation> {
     let config = SimulationConfig {
+        format_version,
         has_two_copy_appends: false,
         has_client_trims: false,
         cold_key_count: 3000,
@@ -175,8 +184,17 @@ fn tail_repairs_a_corrupt_survivor() -> TestResult {
 
 #[test]
 fn holder_that_returns_after_the_pairing_restores_the_lost_records_before_it_deletes_its_tail() -> TestResult {
+    check_return_of_holder(ClusterVersion::NEWEST)
+}
+
+#[test]
+fn holder_that_returns_before_the_finalization_restores_the_lost_records_before_it_deletes_its_tail() -> TestResult {
+    check_return_of_holder(ClusterVersion::V5)
+}
+
+fn check_return_of_holder(format_version: ClusterVersion) -> TestResult {
     for seed in 0..4 {
-        let (mut simulation, peer_kill, _) = start_protected_group(seed)?;
+        let (mut simulation, peer_kill, _) = start_protected_group_at(seed, format_version)?;
         simulation.allow_lost_records();
         flip_data_bits(&mut simulation, NODE_A);
         let holder_kill = simulation.start_fault(Fault::Kill { node_id: HOLDER });
@@ -233,6 +251,40 @@ fn tail_stays_as_an_archive_unless_the_forced_recovery_has_appended_it() -> Test
         );
         simulation.finish()?;
     }
+    Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: a log has no gap, so the entries after the block go only to the archive"]
+fn forced_recovery_appends_the_entries_after_a_corrupt_block_of_a_tail() -> TestResult {
+    let (mut simulation, peer_kill, last_position) = start_protected_group(0)?;
+    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+    flip_data_bits(&mut simulation, HOLDER);
+    simulation.end_fault(peer_kill);
+    simulation.run_for(SECOND * 3)?;
+    assert!(simulation.recover_group(0, NODE_B, Some(NODE_A))?);
+    simulation.run_until("B commits", SETTLE_TIMEOUT, |simulation| Ok(is_committing(simulation, NODE_B)))?;
+    assert!(has_entry(&simulation, NODE_B, last_position));
+    simulation.finish()
+}
+
+#[test]
+fn restarted_leader_reports_a_silent_former_holder_whose_epoch_it_has_compacted() -> TestResult {
+    let (mut simulation, _, _) = start_protected_group(0)?;
+    trim_and_compact_log(&mut simulation)?;
+    simulation.start_fault(Fault::Kill { node_id: HOLDER });
+    for _ in 0..3 {
+        simulation.set_request_rate(500.0);
+        simulation.run_for(SECOND * 5)?;
+        simulation.set_request_rate(0.0);
+        trim_and_compact_log(&mut simulation)?;
+        simulation.inject_fault(Fault::Stop { node_id: NODE_A }, SECOND);
+        simulation.run_for(SECOND * 10)?;
+    }
+    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    assert!(!get_solo_group(&mut simulation)?.is_tail_protected);
+    let reports = simulation.collect_reports()?;
+    assert!(find_needed_holder(simulation.get_metadata(), &reports, &[HOLDER].into()).is_some());
     Ok(())
 }
 

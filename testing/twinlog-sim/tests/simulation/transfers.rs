@@ -685,6 +685,51 @@ fn loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_par
 }
 
 #[test]
+fn group_without_a_leader_at_a_forced_recovery_holds_its_trims_after_its_election() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    simulation.run_for(2 * SECOND)?;
+    let kills = [2, 3].map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+    [0, 1].into_iter().for_each(|node_id| simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO));
+    simulation.run_for(3 * SECOND)?;
+    assert!(simulation.recover_group(0, 1, None)?);
+    simulation.run_for(3 * SECOND)?;
+    kills.into_iter().for_each(|kill| simulation.end_fault(kill));
+    simulation.run_for(15 * SECOND)?;
+    assert_eq!(trim_group(&mut simulation, 1, None)?, Some(ErrorCode::HeldByCursor));
+    simulation.finish()?;
+    assert_eq!(take_repair_counts(&mut simulation), [1, 0, 0]);
+    Ok(())
+}
+
+#[test]
+fn tail_stays_complete_if_the_holders_of_the_other_rack_have_no_budget_for_it() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.set_request_rate(0.0);
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.start_fault(Fault::Kill { node_id: 1 });
+    simulation.run_for(3 * SECOND)?;
+    for _ in 0..2000 {
+        let records = [NewRecord::put("", ""), NewRecord::put("", vec![0; 1 << 10])];
+        let request = AppendRequest::new(records).with_idempotency_key(format!("{:?}", simulation.get_time()));
+        let request = AppendRequest { group: Some(0), generation: 1, ..request };
+        simulation.run_for(SECOND / 100)?;
+        assert!(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Append(_))));
+    }
+    let is_protected = |simulation: &mut Simulation| {
+        let groups = simulation.get_cluster_status()?.single_copy_groups;
+        Ok::<_, Violation>(groups.iter().any(|group| group.group == 0 && group.is_tail_protected))
+    };
+    assert!(is_protected(&mut simulation)?);
+    [3, 5].into_iter().for_each(|node_id| simulation.set_disk_capacity(node_id, Some(8 << 20)));
+    simulation.end_fault(cut);
+    simulation.run_for(60 * SECOND)?;
+    assert!(is_protected(&mut simulation)?);
+    Ok(())
+}
+
+#[test]
 fn repair_that_is_killed_within_a_channel_continues_in_the_next_run() -> TestResult {
     let (mut simulation, other) = lose_entries_of_group(false, |simulation, other| {
         for (source, destination) in [(0, other), (other, 0)].repeat(300) {

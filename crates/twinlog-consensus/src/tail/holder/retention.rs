@@ -49,7 +49,7 @@ impl Holder {
     }
 
     /// Deletes the tails of `group_id` that no intact replica needs. `register` is any value that the node's current store
-    /// has returned.
+    /// has returned. A node asks the leader instead, but the model checks this rule of release 0.5.
     pub fn handle_register(&mut self, context: &mut HolderContext, group_id: GroupId, register: &Register) {
         let is_paired = matches!(register.replication_set, ReplicationSet::Both(_));
         self.delete_tails_before(context, TailKey { group_id, tail_id: TailId::from_register(register) }, is_paired);

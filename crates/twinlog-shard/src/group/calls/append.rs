@@ -19,6 +19,7 @@ impl Group {
     }
 
     pub(super) fn start_trim(&mut self, context: &mut ShardContext, Call { caller, request }: Call<api::TrimRequest>) {
+        self.hold_trims_after_election(context);
         let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return };
         let (before_offset, next_offset) = (request.before_offset, state.get_next_offset());
         let header = self.create_header(context);

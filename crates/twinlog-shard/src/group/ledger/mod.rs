@@ -39,6 +39,8 @@ pub(crate) struct LedgerLeader {
     inherited_at: Option<MonotonicTime>,
     /// [`Group::is_pair_in_one_rack`] when the last credits became sendable.
     is_pair_in_one_rack: bool,
+    /// Set in an inherited state until [`Group::hold_trims_after_election`].
+    may_have_missed_recovery: bool,
     inbox: Inbox,
     /// In ascending order of index.
     acknowledgements: VecDeque<PendingAcknowledgement>,
@@ -82,6 +84,7 @@ impl Group {
             sender: CreditSender::new(&leader.state, generation),
             inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
             is_pair_in_one_rack: false,
+            may_have_missed_recovery: leader.state.has_ledger(),
             inbox: Inbox::default(),
             acknowledgements: VecDeque::new(),
             receiver: CreditReceiver::new(&leader.state, generation, term),
@@ -144,6 +147,7 @@ impl Group {
             self.log_recovery_mark(context);
         }
         if self.ledger.is_some() {
+            self.hold_trims_after_election(context);
             self.apply_deliveries(context);
             self.expire_holds(context);
             self.load_settled_positions(context);

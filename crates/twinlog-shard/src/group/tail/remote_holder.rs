@@ -24,7 +24,24 @@ impl Group {
             return None;
         }
         let peer_node_id = self.replica.get_peer()?.node_id;
-        holders.iter().copied().find(|holder| holder.replica_id.node_id != peer_node_id)
+        let can_hold_tail = |holder: &ProcessId| {
+            holder.replica_id.node_id != peer_node_id && self.has_budget_for_tail(context, holder.replica_id)
+        };
+        holders.iter().copied().find(can_hold_tail)
+    }
+
+    /// Returns whether `holder` has had the tail, or has space for the entries that the peer lacks. A move to any other
+    /// node would end their protection.
+    fn has_budget_for_tail(&self, context: &ShardContext, holder: ReplicaId) -> bool {
+        let peer_index = self.replica.get_replicated_index();
+        if peer_index == self.replica.get_commit_index() || self.list_logged_holders(peer_index).any(|id| id == holder)
+        {
+            return true;
+        }
+        let node = context.peers.nodes.get(&holder.node_id);
+        let spare_kib = node.and_then(|node| node.detector.get_report().extension.spare_tail_kib);
+        let backlog_bytes = context.storage.get_log(self.id).map_or(0, |log| log.get_bytes_after(peer_index));
+        spare_kib.is_none_or(|spare_kib| u64::from(spare_kib) << 10 > backlog_bytes)
     }
 
     fn has_transfers(&self, context: &ShardContext) -> bool {

@@ -33,6 +33,23 @@ impl Group {
         }
     }
 
+    /// Does the same once in a new leader, if the group may have had none at a forced recovery: no repair has logged a
+    /// generation fence since, and no sweep of this node has ended.
+    pub(in crate::group) fn hold_trims_after_election(&mut self, context: &mut ShardContext) {
+        if self.ledger.as_ref().is_some_and(|ledger| ledger.may_have_missed_recovery) && self.can_serve_calls(context) {
+            self.ledger.iter_mut().for_each(|ledger| ledger.may_have_missed_recovery = false);
+            let channels = &context.channels;
+            if self
+                .leader_state
+                .as_ref()
+                .is_some_and(|leader| leader.state.get_min_generation_sum() < channels.generation_sum)
+                && !channels.sweep.has_ended_sweep_after(channels.recovery_seen_at)
+            {
+                self.hold_trims_after_recovery(context);
+            }
+        }
+    }
+
     /// Keeps the debits of an `acknowledgement` that relies on a tail. The settlement copies those that are trimmed
     /// already. On a full disk the acknowledgement then counts as one of a single copy, so that the outbox keeps them.
     pub fn hold_acknowledged_debits(&mut self, context: &mut ShardContext, acknowledgement: &mut Acknowledgement) {
