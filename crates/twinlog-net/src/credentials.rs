@@ -20,6 +20,7 @@ use crate::{
     NetError, TlsOptions,
     connection::ByteStream,
     remote_certificates::{GuardedStream, RemoteCertificate},
+    revocation_check::MissingIssuerPolicy,
     tls::{TlsContext, create_tls_error},
     trust::TrustedAuthorities,
 };
@@ -93,14 +94,16 @@ impl Credentials {
 
     /// Adopts a changed CA file alone, so that an unusable or revoked certificate does not keep a removed CA trusted.
     fn reload_ca_file(&self, options: &TlsOptions) {
-        let previous_context = self.get_context();
-        if let Some(Ok(context)) = options.ca.as_ref().map(|path| previous_context.reload_authorities(path))
-            && (context.authorities.certificates != previous_context.authorities.certificates
-                || context.authorities.revocation_lists != previous_context.authorities.revocation_lists)
-            && context.authorities.expiry_time >= UnixTime::now()
-            && self.replace_context(context, Some(CertificateError::Revoked.into())).is_ok()
-        {
-            tracing::info!("reloaded the CA file");
+        let (previous_context, Some(path)) = (self.get_context(), &options.ca) else { return };
+        for policy in [MissingIssuerPolicy::DistrustCa, MissingIssuerPolicy::TrustCa] {
+            if let Ok(context) = previous_context.reload_authorities(path, policy)
+                && (context.authorities.certificates != previous_context.authorities.certificates
+                    || context.authorities.revocation_lists != previous_context.authorities.revocation_lists)
+                && context.authorities.expiry_time >= UnixTime::now()
+                && self.replace_context(context, Some(CertificateError::Revoked.into())).is_ok()
+            {
+                return tracing::info!("reloaded the CA file");
+            }
         }
     }
 

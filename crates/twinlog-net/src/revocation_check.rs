@@ -32,8 +32,17 @@ pub(crate) struct Revocations {
     ca_certificates: Vec<CaCertificate>,
     /// The CAs that are no trust anchors, because a list may revoke a CA above them that the file lacks.
     unlinked_ids: HashSet<usize>,
-    /// Set unless `unlinked_ids` is empty.
-    pub missing_issuer_error: Option<String>,
+    missing_issuer_error: Option<String>,
+}
+
+/// What a process does with a CA of the file whose missing issuer a list may revoke.
+#[derive(Clone, Copy)]
+pub(crate) enum MissingIssuerPolicy {
+    RejectFile,
+    /// For a running process, whose previous file would trust more.
+    DistrustCa,
+    /// For a running process whose own certificate needs that CA. The lists still apply to all that they can.
+    TrustCa,
 }
 
 /// A certificate of the CA file. A CA is a subject with a key, and its ID is the index of its first certificate.
@@ -96,7 +105,11 @@ impl Revocations {
             if same_authority.any(|other| other.expiry_time.is_none() || !other.issuer_ids.is_empty()) {
                 continue;
             }
-            let subtree_ids = self.find_subtree_ids(linked.authority_id);
+            // The other CAs of the missing issuer are below it too.
+            let siblings = pairs().filter(|(other, parsed)| {
+                other.expiry_time.is_some() && parsed.issuer().as_raw() == certificate.issuer().as_raw()
+            });
+            let subtree_ids = self.find_subtree_ids(siblings.map(|(sibling, _)| sibling.authority_id).collect());
             let may_revoke_issuer = |list: &RevocationList| {
                 let mut signers =
                     pairs().filter(|(_, signer)| list.public_key.as_deref() == Some(get_public_key(signer)));
@@ -113,14 +126,24 @@ impl Revocations {
                     "a revocation list may revoke {issuer}, the issuer of its CA {subject}, which cannot be enforced; \
                      add the certificate of {issuer}, or remove that of {subject}"
                 ));
-                self.unlinked_ids.extend(subtree_ids);
+                let unlinked_ids = self.find_subtree_ids([linked.authority_id].into());
+                self.unlinked_ids.extend(unlinked_ids);
             }
         }
     }
 
-    /// Returns `authority_id` and the IDs of the CAs below it.
-    fn find_subtree_ids(&self, authority_id: usize) -> HashSet<usize> {
-        let mut ids = HashSet::from([authority_id]);
+    /// Applies `policy` to the CAs whose missing issuer a list may revoke.
+    pub fn apply_policy(&mut self, policy: MissingIssuerPolicy) -> Result<(), String> {
+        match policy {
+            MissingIssuerPolicy::RejectFile => return self.missing_issuer_error.clone().map_or(Ok(()), Err),
+            MissingIssuerPolicy::DistrustCa => {}
+            MissingIssuerPolicy::TrustCa => self.unlinked_ids.clear(),
+        }
+        Ok(())
+    }
+
+    /// Returns `ids` and those of the CAs below them.
+    fn find_subtree_ids(&self, mut ids: HashSet<usize>) -> HashSet<usize> {
         while let Some(certificate) =
             self.ca_certificates.iter().find(|other| !ids.contains(&other.authority_id) && other.has_issuer_among(&ids))
         {

@@ -6,7 +6,7 @@ use x509_parser::{extensions::ParsedExtension, parse_x509_certificate, parse_x50
 
 use crate::{
     pem::{LIST_END_LINE, LIST_START_LINE, normalize_pem, parse_pem_certificates, parse_revocation_lists},
-    revocation_check::{get_public_key, is_certificate_signed_by, is_list_signed_by},
+    revocation_check::{MissingIssuerPolicy, get_public_key, is_certificate_signed_by, is_list_signed_by},
     trust::TrustedAuthorities,
 };
 
@@ -64,7 +64,7 @@ pub(crate) fn add_revocation(
     };
     let text = format!("{}\n{}", text.trim_end(), list.signed_by(issuer)?.pem()?);
     // A process that rejects the file enforces none of its new entries.
-    TrustedAuthorities::parse_pem(text.as_bytes())?;
+    TrustedAuthorities::parse_pem(text.as_bytes(), MissingIssuerPolicy::RejectFile)?;
     Ok((text, list.revoked_certs.len()))
 }
 

@@ -26,6 +26,7 @@ use crate::{
     crypto::create_crypto_provider,
     parse_address,
     pem::{load_certificates, load_private_key, read_file},
+    revocation_check::MissingIssuerPolicy,
     tickets::ExpiringTicketer,
     trust::TrustedAuthorities,
     validity::read_validity,
@@ -136,14 +137,14 @@ impl TlsContext {
             (None, _, _) => return Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
             _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
         };
-        let authorities = load_authorities(ca_path, TrustedAuthorities::parse_pem)?;
+        let authorities = load_authorities(ca_path, MissingIssuerPolicy::RejectFile)?;
         let own_certificate = identity_paths.map(|(cert, key)| OwnCertificate::load(cert, key)).transpose()?;
         Self::new(authorities, own_certificate.map(Arc::new)).map(Some)
     }
 
     /// Returns a context with the same own certificate, and the CAs of `ca_path`.
-    pub fn reload_authorities(&self, ca_path: &Path) -> Result<Self, NetError> {
-        let authorities = load_authorities(ca_path, TrustedAuthorities::parse_pem_with_missing_issuers)?;
+    pub fn reload_authorities(&self, ca_path: &Path, policy: MissingIssuerPolicy) -> Result<Self, NetError> {
+        let authorities = load_authorities(ca_path, policy)?;
         Self::new(authorities, self.own_certificate.clone())
     }
 
@@ -243,11 +244,8 @@ pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError 
     NetError::InvalidFile { path: path.into(), reason: reason.to_string() }
 }
 
-fn load_authorities(
-    path: &Path,
-    parse_pem: fn(&[u8]) -> Result<TrustedAuthorities, String>,
-) -> Result<TrustedAuthorities, NetError> {
-    parse_pem(&read_file(path)?).map_err(|error| create_file_error(path, error))
+fn load_authorities(path: &Path, policy: MissingIssuerPolicy) -> Result<TrustedAuthorities, NetError> {
+    TrustedAuthorities::parse_pem(&read_file(path)?, policy).map_err(|error| create_file_error(path, error))
 }
 
 /// Returns the last common name of the subject of `certificate`, which is the most specific one.

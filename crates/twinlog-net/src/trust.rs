@@ -12,7 +12,7 @@ use rustls::{
 use crate::{
     crypto::create_crypto_provider,
     pem::{parse_pem_certificates, parse_revocation_lists},
-    revocation_check::Revocations,
+    revocation_check::{MissingIssuerPolicy, Revocations},
     validity::read_validity,
     verifier::ChainVerifier,
 };
@@ -31,13 +31,15 @@ impl TrustedAuthorities {
     pub fn new(
         certificates: Vec<CertificateDer<'static>>,
         revocation_lists: Vec<CertificateRevocationListDer<'static>>,
+        policy: MissingIssuerPolicy,
     ) -> io::Result<Self> {
         let (mut roots, mut expiry_time) = (RootCertStore::empty(), UnixTime::since_unix_epoch(Duration::ZERO));
         for certificate in &certificates {
             expiry_time = expiry_time.max(read_validity(certificate)?.end);
             roots.add(certificate.clone()).map_err(io::Error::other)?;
         }
-        let revocations = Revocations::new(&certificates, &revocation_lists).map_err(io::Error::other)?;
+        let mut revocations = Revocations::new(&certificates, &revocation_lists).map_err(io::Error::other)?;
+        revocations.apply_policy(policy).map_err(io::Error::other)?;
         Ok(Self {
             certificates,
             revocation_lists,
@@ -48,15 +50,8 @@ impl TrustedAuthorities {
     }
 
     /// Parses the `contents` of a CA file.
-    pub fn parse_pem(contents: &[u8]) -> Result<Self, String> {
-        let authorities = Self::parse_pem_with_missing_issuers(contents)?;
-        authorities.verifier.revocations.missing_issuer_error.clone().map_or(Ok(authorities), Err)
-    }
-
-    /// Accepts a list that may revoke the missing issuer of a CA, which is then no trust anchor. For a running process,
-    /// whose previous file would trust more.
-    pub fn parse_pem_with_missing_issuers(contents: &[u8]) -> Result<Self, String> {
-        Self::new(parse_pem_certificates(contents)?, parse_revocation_lists(contents)?)
+    pub fn parse_pem(contents: &[u8], policy: MissingIssuerPolicy) -> Result<Self, String> {
+        Self::new(parse_pem_certificates(contents)?, parse_revocation_lists(contents)?, policy)
             .map_err(|error| error.to_string())
     }
 
@@ -84,8 +79,9 @@ impl TrustedAuthorities {
 
     /// Returns the latest expiry among the CAs that verify the client `chain` at `time`.
     pub fn find_issuer_expiry(&self, chain: &[CertificateDer<'_>], time: UnixTime) -> Option<UnixTime> {
-        let authorities =
-            self.certificates.iter().filter_map(|certificate| Self::new(vec![certificate.clone()], Vec::new()).ok());
+        let authorities = self.certificates.iter().filter_map(|certificate| {
+            Self::new(vec![certificate.clone()], Vec::new(), MissingIssuerPolicy::RejectFile).ok()
+        });
         let issuers = authorities.filter(|authority| authority.verify_chain(chain, None, time).is_ok());
         issuers.map(|issuer| issuer.expiry_time).max()
     }
@@ -93,5 +89,7 @@ impl TrustedAuthorities {
 
 /// Returns the settings of a client without a certificate, which applies the CAs and revocation lists of a CA file.
 pub fn create_client_config(ca_file_contents: &[u8]) -> Result<ClientConfig, String> {
-    TrustedAuthorities::parse_pem(ca_file_contents)?.create_client_config().map_err(|error| error.to_string())
+    TrustedAuthorities::parse_pem(ca_file_contents, MissingIssuerPolicy::RejectFile)?
+        .create_client_config()
+        .map_err(|error| error.to_string())
 }

@@ -85,7 +85,10 @@ impl AccessList {
             .map(|(grant, version)| (grant.clone(), version))
             .unzip();
         grant_versions.truncate(later.grant_versions.len());
-        Self { grants, grant_versions, ..*later }
+        // A grant from before the earlier list shows that no reset has ended its restriction since.
+        let is_same_list = later.iterate_versioned_grants().any(|(_, version)| version <= earlier.version);
+        let restricts_ids = later.restricts_ids || (earlier.restricts_ids && is_same_list);
+        Self { grants, grant_versions, restricts_ids, ..*later }
     }
 }
 

@@ -246,6 +246,16 @@ mod tests {
     }
 
     #[test]
+    fn lost_restriction_of_ids_outlasts_an_unrelated_grant_but_no_reset() {
+        let granted = add_grants(&create_current_metadata(), &[Grant::new(Write, "a/")]);
+        let lost = add_grants(&granted, &[Grant::new(AccessOperation::Id, "a-")]);
+        let stored = add_grants(&build_rebuilt_metadata(&granted, 7), &[Grant::new(Read, "a/")]);
+        assert!(merge_cache(&stored, &lost).access_lists["team"].restricts_ids);
+        let reset = add_grants(&edit_access(&lost, "team", AccessChange::Remove).unwrap(), &[Grant::new(Write, "a/")]);
+        assert!(!merge_cache(&reset, &lost).access_lists["team"].restricts_ids);
+    }
+
+    #[test]
     fn removed_lists_neither_block_grants_nor_accumulate_nor_return() {
         let first = add_grants(&create_current_metadata(), &[Grant::new(Write, "")]);
         let mut metadata = edit_access(&first, "team", AccessChange::Remove).unwrap();

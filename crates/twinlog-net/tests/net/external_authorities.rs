@@ -212,12 +212,14 @@ async fn chain_is_refused_only_if_its_path_needs_the_revoked_certificate() {
     assert!(is_revoked(&ca_text, &identity).await);
 }
 
-/// Returns whether a running client accepts the server `identity` once `list` is appended to its CA file `certificates`.
-async fn is_accepted_after_reload(certificates: &str, list: &str, identity: &str) -> bool {
+/// Returns why a running client rejects the server `identity` once `list` is appended to its CA file `certificates`, or
+/// an empty string. The client has the certificate `own_identity`, if any.
+async fn find_error_after_reload(certificates: &str, list: &str, identity: &str, own_identity: Option<&str>) -> String {
     let directory = TempDir::new().unwrap();
-    let [ca_path, new_path] = ["ca.pem", "new.pem"].map(|name| directory.path().join(name));
+    let [ca_path, new_path, own_path] = ["ca.pem", "new.pem", "own.pem"].map(|name| directory.path().join(name));
     fs::write(&ca_path, certificates).unwrap();
-    let client = Network::new(&TlsOptions { ca: Some(ca_path.clone()), ..TlsOptions::default() }).unwrap();
+    let cert = own_identity.map(|text| fs::write(&own_path, text).map(|()| own_path).unwrap());
+    let client = Network::new(&TlsOptions { ca: Some(ca_path.clone()), key: cert.clone(), cert }).unwrap();
     let (listener, address) = create_listener(&load_network(certificates, identity).unwrap()).await;
     let server = tokio::spawn(futures::StreamExt::collect::<Vec<_>>(listener));
     client.connect(&address, ServerIdentity::Node).await.unwrap();
@@ -229,9 +231,35 @@ async fn is_accepted_after_reload(certificates: &str, list: &str, identity: &str
         }
     };
     timeout(Duration::from_secs(60), wait_for_reload).await.expect("the client loads the list");
-    let result = client.connect(&address, ServerIdentity::Node).await;
+    let error = client.connect(&address, ServerIdentity::Node).await.err().map(|error| error.to_string());
     server.abort();
-    result.inspect_err(|error| assert!(error.to_string().contains("invalid peer certificate"), "{error}")).is_ok()
+    error.map_or_else(String::new, |error| {
+        ["Revoked", "UnknownIssuer"].into_iter().find(|cause| error.contains(cause)).map_or(error, String::from)
+    })
+}
+
+#[tokio::test]
+async fn list_of_a_sibling_ca_applies_and_leaves_the_other_one_trusted() {
+    let root = create_root();
+    let [servers, clients] = [("servers", 2), ("clients", 3)]
+        .map(|(name, number)| create_authority(create_parameters(name, number), Some(&root)));
+    let ca_text = servers.pem() + &clients.pem() + &create_list(&clients, 9);
+    for (issuer, serial_number, expected) in [(&clients, 9, true), (&clients, 8, false), (&servers, 9, false)] {
+        assert_eq!(is_revoked(&ca_text, &issue_certificate(issuer, serial_number)).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn list_applies_although_the_own_certificate_needs_a_ca_whose_issuer_it_may_revoke() {
+    let root = create_root();
+    let policy = create_authority(create_parameters("policy", 2), Some(&root));
+    let issuing = create_authority(create_parameters("issuing", 3), Some(&policy));
+    let (certificates, list) = (root.pem() + &issuing.pem(), create_list(&root, 9));
+    let own_identity = issue_certificate(&issuing, 7);
+    for (issuer, expected) in [(&root, "Revoked"), (&issuing, "")] {
+        let identity = issue_certificate(issuer, 9);
+        assert_eq!(find_error_after_reload(&certificates, &list, &identity, Some(&own_identity)).await, expected);
+    }
 }
 
 #[tokio::test]
@@ -243,25 +271,28 @@ async fn revoked_intermediate_outside_the_ca_file_revokes_the_cas_of_the_file_be
     let [renewed, untrusted] = [&root, &create_authority(create_parameters("other root", 1), None)]
         .map(|issuer| recertify_authority(("policy", &policy), issuer, 3, 3600));
     let identity = issue_certificate(&issuing, 9) + &issuing.pem() + &regional.pem();
-    // The certificates of the file, the rest of the chain, and whether the chain is accepted with and without the
-    // revocation of `policy`.
+    // The certificates of the file, the rest of the chain, and the error with and without the revocation of `policy`.
+    const UNKNOWN: &str = "UnknownIssuer";
     let cases = [
-        (root.pem() + &issuing.pem(), String::new(), [false, false]),
-        (root.pem() + &regional.pem() + &issuing.pem(), String::new(), [false, false]),
-        (root.pem() + &regional.pem(), policy.pem(), [false, true]),
-        (root.pem() + &issuing.pem(), policy.pem(), [false, true]),
-        (issuing.pem(), policy.pem(), [false, false]),
-        (root.pem() + &policy.pem() + &issuing.pem(), String::new(), [false, true]),
-        (root.pem() + &issuing.pem(), policy.pem() + &untrusted, [false, true]),
-        (root.pem() + &issuing.pem(), policy.pem() + &renewed, [true, true]),
-        (root.pem() + &renewed + &issuing.pem(), policy.pem(), [true, true]),
+        (root.pem() + &issuing.pem(), String::new(), [UNKNOWN, UNKNOWN]),
+        (root.pem() + &regional.pem() + &issuing.pem(), String::new(), [UNKNOWN, UNKNOWN]),
+        (root.pem() + &regional.pem(), policy.pem(), [UNKNOWN, ""]),
+        (root.pem() + &issuing.pem(), policy.pem(), [UNKNOWN, ""]),
+        (issuing.pem(), policy.pem(), [UNKNOWN, UNKNOWN]),
+        (root.pem() + &policy.pem() + &regional.pem() + &issuing.pem(), String::new(), ["Revoked", ""]),
+        (root.pem() + &policy.pem() + &issuing.pem(), String::new(), [UNKNOWN, ""]),
+        (root.pem() + &issuing.pem(), policy.pem() + &untrusted, [UNKNOWN, ""]),
+        (root.pem() + &issuing.pem(), policy.pem() + &renewed, ["", ""]),
+        (root.pem() + &renewed + &issuing.pem(), policy.pem(), ["", ""]),
     ];
-    let (root, identity) = (&root, &identity);
+    let (root, identity, own_identity) = (&root, &identity, &issue_certificate(&root, 7));
     let checks = cases.iter().enumerate().map(|(index, (certificates, chain, expected))| async move {
         for (serial_number, expected) in [2, 8].into_iter().zip(expected) {
-            let (list, identity) = (create_list(root, serial_number), identity.clone() + chain);
-            let is_accepted = is_accepted_after_reload(certificates, &list, &identity).await;
-            assert_eq!(is_accepted, *expected, "case {index}, serial_number {serial_number}");
+            for own_identity in [None, Some(own_identity.as_str())] {
+                let (list, identity) = (create_list(root, serial_number), identity.clone() + chain);
+                let error = find_error_after_reload(certificates, &list, &identity, own_identity).await;
+                assert_eq!(error, *expected, "case {index}, serial_number {serial_number}");
+            }
         }
     });
     futures::future::join_all(checks).await;

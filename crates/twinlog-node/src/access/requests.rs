@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use twinlog_core::ClusterVersion;
 use twinlog_net::{ConnectionInfo, Permission};
 use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Id, Read, TransferIn, TransferOut, Write};
@@ -56,6 +57,16 @@ pub(crate) fn authorize_call(
     match Restriction::find(connection, metadata) {
         None => Ok(ReplyFilter::default()),
         Some(restriction) => restriction.check_request(request),
+    }
+}
+
+/// A leader of release 0.5 rejects a request with a `balance_limit`. `metadata` must be complete, unlike newer access lists.
+#[inline]
+pub(crate) fn remove_unsupported_limit(metadata: &ClusterMetadata, request: &mut Request) {
+    if let Request::Append(append) = request
+        && !metadata.allows_format_version(ClusterVersion::V6)
+    {
+        append.balance_limit = 0;
     }
 }
 
@@ -185,11 +196,11 @@ impl Restriction<'_> {
                     self.require_grant(Debit, &payer.key, "the negative minimum of transfer.payer")?;
                 }
             }
-            // Only the leader knows the key of a hold.
-            Some(Funding::HoldId(_)) | None => {
-                self.require_any_grant(TransferOut)?;
-                transfer.hold_key_prefixes = self.list.iterate_prefixes(TransferOut).cloned().collect();
-            }
+            Some(Funding::HoldId(_)) | None => self.require_any_grant(TransferOut)?,
+        }
+        // Only the leader knows the key of a hold. After a restore, a new hold can expire an overdue one with its ID.
+        if transfer.get_payer().is_none() || transfer.new_hold.is_some() {
+            transfer.hold_key_prefixes = self.list.iterate_prefixes(TransferOut).cloned().collect();
         }
         (transfer.credits.iter().enumerate()).try_for_each(|(index, credit)| {
             self.require_grant(TransferIn, &credit.key, format_args!("transfer.credits[{index}]"))

@@ -22,7 +22,7 @@ use super::{
     routing::route_call,
 };
 use crate::{
-    access::{ReplyFilter, authorize_call, describe_call},
+    access::{ReplyFilter, authorize_call, describe_call, remove_unsupported_limit},
     budget::Priority,
     metrics::CallKind,
 };
@@ -55,9 +55,11 @@ pub(super) fn submit_call(
 ) -> Result<ClientCall, Error> {
     let deadline = arrival_time + Duration::from_millis(call.get_effective_timeout_ms().into());
     let mut request = call.request.ok_or_else(|| Error::invalid_argument("the call has no request"))?;
-    let (kind, memory_bytes) = (CallKind::from_request(&request), request.estimate_memory_bytes());
+    let kind = CallKind::from_request(&request);
     let mut admit_request = || {
         let reply_filter = authorize_request(caller, metadata, &mut request)?;
+        // The authorization can add the caller's prefixes to the request.
+        let memory_bytes = request.estimate_memory_bytes();
         caller.check_budget(Priority::Call, memory_bytes)?;
         origin.check_request(&request, metadata)?;
         caller.get_backend().pause_monitor.check_request(&request, deadline - arrival_time, metadata, Instant::now)?;
@@ -74,9 +76,9 @@ pub(super) fn submit_call(
         {
             append.credit_wait_ms = 0;
         }
-        Ok((route, reply_filter))
+        Ok((route, reply_filter, memory_bytes))
     };
-    let (route, reply_filter) =
+    let (route, reply_filter, memory_bytes) =
         admit_request().inspect_err(|error| caller.get_backend().metrics.record_error(kind, error))?;
     if origin == Origin::Client {
         caller.record_client_call(arrival_time, matches!(request, Request::Append(_)));
@@ -97,6 +99,7 @@ pub(super) fn authorize_request(
     let (connection, lists) = (caller.get_connection_info(), caller.get_backend().metadata.get_access_lists());
     lists.require_confirmation(connection)?;
     authorize_call(connection, lists.find_newer(metadata).as_deref().unwrap_or(metadata), request)
+        .inspect(|_| remove_unsupported_limit(metadata, request))
 }
 
 /// A larger request would make the leader end the stream that carries the calls of all clients.

@@ -184,3 +184,13 @@ fn restored_idempotency_key_keeps_the_rest_of_its_window() {
         assert_eq!(target.get_append_reply(call_id).deduplicated, is_known, "the key is {key}");
     }
 }
+
+#[test]
+fn new_hold_expires_no_overdue_hold_outside_its_prefixes() {
+    let mut target = restore_holds(&[("order", 100)]);
+    for (prefix, expected) in [("bob", Err(api::ErrorCode::HoldExists)), ("alice", Ok(()))] {
+        let mut request = AppendRequest::new_hold(Payer::new_external("bob"), NewHold::new("order", 1, WINDOW));
+        request.transfer.as_mut().unwrap().hold_key_prefixes = vec![prefix.into()];
+        assert_eq!(append_with_retries(&mut target, prefix, request), expected);
+    }
+}

@@ -91,15 +91,21 @@ impl<'a> Transfer<'a> {
 
     /// Fails if the transfer's hold belongs to a key outside its `hold_key_prefixes`.
     pub fn check_hold_key(&self, rows: &Rows) -> Result<(), api::Error> {
-        let prefixes = &self.request.hold_key_prefixes;
         if let Some(Funding::HoldId(hold_id)) = &self.request.funding
-            && let Some((_, hold)) = rows.find_hold(hold_id).filter(|_| !prefixes.is_empty())
-            && !prefixes.iter().any(|prefix| hold.credit.key.starts_with(prefix))
+            && !self.may_end_hold(rows, hold_id)
         {
             let message = "the caller has no grant of transfer-out for the key of transfer.hold_id";
             return Err(api::Error::not_applied(api::ErrorCode::PermissionDenied, message));
         }
         Ok(())
+    }
+
+    fn may_end_hold(&self, rows: &Rows, hold_id: &[u8]) -> bool {
+        let prefixes = &self.request.hold_key_prefixes;
+        prefixes.is_empty()
+            || rows
+                .find_hold(hold_id)
+                .is_none_or(|(_, hold)| prefixes.iter().any(|prefix| hold.credit.key.starts_with(prefix)))
     }
 
     fn compute_debit(&self) -> i64 {
@@ -171,7 +177,10 @@ impl<'a> Transfer<'a> {
     /// Evaluates the transfer, and returns the cause of its refusal if the expiry of holds can remove that.
     pub(crate) fn find_hold_conflict(&self, mut transaction: Transaction<'_>) -> Option<HoldConflict<'a>> {
         match (self.evaluate(&mut transaction, 0).err()?, &self.request.funding) {
-            (Refusal::HoldExists, _) => Some(HoldConflict::HoldId(&self.request.new_hold.as_ref()?.id)),
+            (Refusal::HoldExists, _) => {
+                let hold_id = &self.request.new_hold.as_ref()?.id;
+                self.may_end_hold(transaction.rows, hold_id).then_some(HoldConflict::HoldId(hold_id))
+            }
             (Refusal::PayerOverdraft { minimum }, Some(Funding::Payer(api::Payer { key, .. }))) => {
                 Some(HoldConflict::from_overdraft(key, transaction.get_balance(key)?, -self.compute_debit(), minimum))
             }

@@ -1,0 +1,49 @@
+# Covered by: list_of_a_sibling_ca_applies_and_leaves_the_other_one_trusted
+"""The revocation of one client locks out the clients of a sibling CA, and keeps every process from restarting.
+
+Steps, on 2 nodes with default settings:
+1. A root, which is not in the CA file, has issued the CAs `servers` and `clients`, which are. Neither has a path length.
+   With --control, the file has the root too.
+2. `servers` revokes the certificate of a retired node. Append its list to the CA file.
+3. `payments`, which `clients` has issued, appends. Restart node 1.
+
+Expected: the append applies, and the node starts. Duration: about 15 s.
+"""
+
+import time
+
+from command_support import summarize_output
+from openssl_support import ChainedAuthority, OpensslCluster
+from support import IS_CONTROL, report_result
+
+with OpensslCluster(node_count=2) as cluster:
+    root = ChainedAuthority(cluster.directory / "root", "root")
+    servers, clients = (ChainedAuthority(cluster.directory / name, name, root) for name in ("servers", "clients"))
+    for authority in (servers, clients):
+        authority.get_identity_flags = lambda name, directory=authority.directory: [
+            *("--tls-cert", directory / f"{name}.pem"),
+            *("--tls-key", directory / f"{name}-key.pem"),
+        ]
+    for role in ("node", "witness", "operator"):
+        servers.issue_certificate(role, role)
+    retired_path, _ = servers.issue_certificate("retired", "node")
+    clients.issue_certificate("payments", "client")
+    certificates = "".join(each.certificate_path.read_text() for each in [servers, clients, *[root] * IS_CONTROL])
+    cluster.authority, cluster.ca_path = servers, cluster.directory / "trusted.pem"
+    cluster.replace_ca_file(certificates)
+    (cluster.directory / "client-ca.pem").write_text(certificates)
+    cluster.start_cluster(group_count=1)
+    result = cluster.append_payment(clients, "payments")
+    assert result.returncode == 0, result.stderr
+
+    cluster.replace_ca_file(certificates + servers.create_crl(retired_path))
+    time.sleep(4)
+    result = cluster.append_payment(clients, "payments")
+    cluster.stop_process("node-1")
+    cluster.start_node(1)
+    time.sleep(2)
+    exit_status = cluster.processes["node-1"].poll()
+    cluster.print_log_lines("CA file|revocation list")
+
+got = f"append: {summarize_output(result, 120)}; exit status of node 1: {exit_status}"
+report_result("the append applies, and node 1 runs", got, result.returncode == 0 and exit_status is None)
