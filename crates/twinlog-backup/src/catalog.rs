@@ -105,6 +105,7 @@ impl Backup {
             !backup.store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?,
             "the store has overwritten {url} despite If-None-Match, but a backup needs conditional writes"
         );
+        backup.store.delete_unfinished_files().await;
         backup.store.create_reserve().await;
         Ok(backup)
     }

@@ -54,6 +54,7 @@ impl Backup {
         }
         marker.chains.values_mut().for_each(|chain| chain.first_stored_file = chain.first_needed_file);
         self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        self.store.delete_unfinished_files().await;
         self.store.create_reserve().await;
         Ok(PruneSummary { deleted_file_count })
     }

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: blocked_operation_in_a_directory_times_out
 """`backup run --once` ignores --timeout if a flush in its directory blocks, as on a hard NFS mount without its server.
 
 Steps:

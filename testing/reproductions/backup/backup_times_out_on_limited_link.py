@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: read_fails_only_if_it_makes_no_progress
 """On a link below 4 MB/s, the 8 concurrent reads of large files all time out, so an intact backup cannot be restored.
 
 Steps:

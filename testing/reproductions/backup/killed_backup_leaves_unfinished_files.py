@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: unfinished_file_is_deleted_unless_it_is_being_written
 """Each kill of a backup to a directory can leave a hidden file of up to one data file's size, which nothing deletes.
 
 Steps:

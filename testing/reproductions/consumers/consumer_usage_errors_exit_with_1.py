@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: invalid_combinations_of_consumer_arguments_exit_with_2
 """`tail` and `cursor` with an invalid combination of arguments must exit with 2. With --control the parser itself finds the error."""
 
 import sys

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: temporary_file_of_a_crash_does_not_block_the_start_without_a_manifest
 """A node that has lost its manifest refuses to start if an earlier crash has left the file metadata-delta.tmp.
 
 Steps, on 4 nodes with 400 groups and default settings:

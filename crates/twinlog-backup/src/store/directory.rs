@@ -12,6 +12,7 @@ use std::{thread::sleep, time::Duration};
 
 use rustix::fs::{Advice, fadvise};
 
+const UNFINISHED_PREFIX: &str = ".unfinished-";
 const STEP_BYTES: usize = 256 << 10;
 const STEP_PAUSE: Duration = Duration::from_millis(2);
 const ROOT_DIRECTORY_MODE: u32 = 0o700;
@@ -58,14 +59,41 @@ impl BackupDirectory {
         }
     }
 
-    /// Writes `name` durably. Returns false if that exists and `replaces` is false.
-    pub fn publish_file(&self, name: &str, contents: &[u8], replaces: bool) -> io::Result<bool> {
-        let is_written = publish_file(&self.resolve_name(name), contents, replaces)?;
+    /// Writes `name` durably. Returns false if that exists and `replaces` is false. Fails if `is_cancelled` holds after the flush.
+    pub fn publish_file(
+        &self,
+        name: &str,
+        contents: &[u8],
+        replaces: bool,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> io::Result<bool> {
+        let is_written = publish_file(&self.resolve_name(name), contents, replaces, is_cancelled)?;
         self.flush_name(name).map(|()| is_written)
     }
 
     pub fn flush_name(&self, name: &str) -> io::Result<()> {
         flush_ancestors(&self.resolve_name(name), name.split('/').count())
+    }
+
+    /// Deletes the unfinished files that no process writes.
+    pub fn delete_unfinished_files(&self) -> io::Result<()> {
+        let mut directories = vec![self.resolve_name("")];
+        while let Some(directory) = directories.pop() {
+            // The root of a file system has `lost+found`, which only the user root can read.
+            for entry in fs::read_dir(directory).into_iter().flatten() {
+                let entry = entry?;
+                if entry.file_type()?.is_dir() {
+                    directories.push(entry.path());
+                } else if entry.file_name().as_encoded_bytes().starts_with(UNFINISHED_PREFIX.as_bytes())
+                    && File::options().write(true).open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+                    && let Err(error) = fs::remove_file(entry.path())
+                    && error.kind() != ErrorKind::NotFound
+                {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Succeeds also if `name` does not exist.
@@ -91,11 +119,13 @@ fn flush_ancestors(path: &Path, count: usize) -> io::Result<()> {
 }
 
 /// Gives `contents` the name `path` once they are durable. Returns false if that exists and `replaces` is false.
-fn publish_file(path: &Path, contents: &[u8], replaces: bool) -> io::Result<bool> {
+fn publish_file(path: &Path, contents: &[u8], replaces: bool, is_cancelled: &dyn Fn() -> bool) -> io::Result<bool> {
     let directory = path.parent().expect("an object is below the backup's directory");
     DirBuilder::new().recursive(true).mode(SUBDIRECTORY_MODE).create(directory)?;
     let create_file = |path: &Path| File::options().write(true).create_new(true).mode(FILE_MODE).open(path);
-    let mut file = tempfile::Builder::new().prefix(".unfinished-").make_in(directory, create_file)?;
+    let mut file = tempfile::Builder::new().prefix(UNFINISHED_PREFIX).make_in(directory, create_file)?;
+    // Without the lock another process can delete the file, which only makes this attempt fail.
+    let _ = file.as_file().try_lock();
     for step in contents.chunks(STEP_BYTES) {
         file.write_all(step)?;
         // This starts the write-back of the step.
@@ -103,6 +133,9 @@ fn publish_file(path: &Path, contents: &[u8], replaces: bool) -> io::Result<bool
         sleep(STEP_PAUSE);
     }
     file.as_file().sync_all()?;
+    if is_cancelled() {
+        return Err(ErrorKind::TimedOut.into());
+    }
     match if replaces { file.persist(path) } else { file.persist_noclobber(path) } {
         Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => Ok(false),
         result => Ok(result.map(|_| true)?),
@@ -139,6 +172,20 @@ mod tests {
     }
 
     #[test]
+    fn unfinished_file_is_deleted_unless_it_is_being_written() {
+        let parent = tempfile::tempdir().unwrap();
+        let (directory, stale_path) =
+            (BackupDirectory::open(parent.path()).unwrap(), parent.path().join("log/.unfinished-1"));
+        assert!(directory.publish_file("log/1.parquet", b"first", false, &|| false).unwrap());
+        fs::write(&stale_path, "payments").unwrap();
+        let delete_files = || directory.delete_unfinished_files().is_err();
+        assert!(directory.publish_file("log/2.parquet", b"second", false, &delete_files).unwrap());
+        directory.publish_file("log/2.parquet", b"cancelled", true, &|| true).unwrap_err();
+        assert_eq!(fs::read(parent.path().join("log/2.parquet")).unwrap(), b"second");
+        assert_eq!(fs::read_dir(parent.path().join("log")).unwrap().count(), 2);
+    }
+
+    #[test]
     fn other_users_cannot_read_a_backup() {
         let parent = tempfile::tempdir().unwrap();
         let get_mode = |name: &str| parent.path().join(name).metadata().unwrap().permissions().mode() & 0o777;
@@ -148,7 +195,7 @@ mod tests {
 
         fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
         create_directories(&directory).unwrap();
-        assert!(publish_file(&directory.join("records/0.parquet"), b"payments", false).unwrap());
+        assert!(publish_file(&directory.join("records/0.parquet"), b"payments", false, &|| false).unwrap());
         assert_eq!(get_mode("backups/ledger"), 0o755);
         for name in ["backups/ledger/records", "backups/ledger/records/0.parquet"] {
             assert_eq!(get_mode(name) & 0o007, 0, "{name}");

@@ -3,6 +3,7 @@
 mod directory;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +12,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
 use object_store::local::LocalFileSystem;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, path::Path};
+use object_store::{
+    ClientConfigKey, Error, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutOptions, path::Path,
+};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use twinlog_witness::{CheckedConnector, ContentDigest, RedactingConnector};
 use url::Url;
 
@@ -25,6 +30,7 @@ const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const RESERVE_NAME: &str = ".reserve";
 const RESERVE_BYTES: usize = 256 << 10;
 const MIN_BYTES_PER_SECOND: u64 = 500_000;
+const MAX_WRITE_COUNT: usize = 4096;
 
 /// How a store is opened.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +50,8 @@ pub struct BackupStore {
     /// Set for a `file://` URL.
     directory: Option<Arc<BackupDirectory>>,
     is_s3: bool,
+    /// Each running write holds a permit.
+    writes: Arc<Semaphore>,
 }
 
 impl BackupStore {
@@ -73,13 +81,21 @@ impl BackupStore {
             prefix,
             is_s3: directory.is_none(),
             directory,
+            writes: Arc::new(Semaphore::new(MAX_WRITE_COUNT)),
             url: url_text.trim_end_matches('/').to_owned(),
         })
     }
 
     /// Uses all of `objects`. Messages name it `url`.
     pub fn from_object_store(objects: Arc<dyn ObjectStore>, url: &str) -> Self {
-        Self { objects, prefix: Path::default(), url: url.to_owned(), directory: None, is_s3: false }
+        Self {
+            objects,
+            prefix: Path::default(),
+            url: url.to_owned(),
+            directory: None,
+            is_s3: false,
+            writes: Arc::new(Semaphore::new(MAX_WRITE_COUNT)),
+        }
     }
 
     pub(crate) fn get_url(&self, name: &str) -> String {
@@ -93,10 +109,10 @@ impl BackupStore {
     /// Returns the contents of `name`, or `None` if it does not exist.
     pub(crate) async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
         let read = async {
-            match limit_duration(0, self.objects.get(&self.get_path(name))).await? {
+            match limit_duration(self.objects.get(&self.get_path(name))).await? {
                 Err(Error::NotFound { .. }) => anyhow::Ok(None),
                 Err(error) => Err(error.into()),
-                Ok(object) => Ok(Some(limit_duration(object.meta.size, object.bytes()).await??)),
+                Ok(object) => Ok(Some(read_body(object).await?)),
             }
         };
         let result = read.await;
@@ -108,7 +124,7 @@ impl BackupStore {
     pub(crate) async fn list_objects(&self, directory_name: &str) -> Result<BTreeSet<String>> {
         let list = async {
             let (mut objects, mut names) = (self.objects.list(Some(&self.get_path(directory_name))), BTreeSet::new());
-            while let Some(object) = limit_duration(0, objects.try_next()).await?? {
+            while let Some(object) = limit_duration(objects.try_next()).await?? {
                 names.extend(object.location.filename().map(str::to_owned));
             }
             self.use_directory(|_| Ok(())).await.map(|_| names)
@@ -116,8 +132,16 @@ impl BackupStore {
         list.await.with_context(|| format!("cannot list {}", self.get_url(directory_name)))
     }
 
-    /// Runs `operation` for a `file://` URL, and then fails if that names another directory than at the start.
+    /// Like [`Self::run_in_directory`], with the timeout of a small request.
     async fn use_directory<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&BackupDirectory) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        limit_duration(self.run_in_directory(operation)).await?
+    }
+
+    /// Runs `operation` for a `file://` URL, and then fails if that names another directory than at the start.
+    async fn run_in_directory<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&BackupDirectory) -> std::io::Result<T> + Send + 'static,
     ) -> Result<Option<T>> {
@@ -139,6 +163,13 @@ impl BackupStore {
         let is_written = self.put_object(name, contents, PutMode::Overwrite).await?;
         ensure!(is_written, "cannot write {}: another request conflicts with this one", self.get_url(name));
         Ok(())
+    }
+
+    /// Deletes the files that killed processes have left in a directory.
+    pub(crate) async fn delete_unfinished_files(&self) {
+        if let Err(error) = self.use_directory(BackupDirectory::delete_unfinished_files).await {
+            tracing::warn!(problem = format!("{error:#}"), "cannot delete the unfinished files of the backup");
+        }
     }
 
     /// Creates the reserve of a directory unless it exists. A failure only costs [`Self::replace_with_reserve`] its space.
@@ -169,7 +200,7 @@ impl BackupStore {
             if self.use_directory(move |directory| directory.delete_file(&file_name)).await?.is_some() {
                 return Ok(());
             }
-            match limit_duration(0, self.objects.delete(&self.get_path(name))).await? {
+            match limit_duration(self.objects.delete(&self.get_path(name))).await? {
                 Err(Error::NotFound { .. }) => anyhow::Ok(()),
                 result => Ok(result?),
             }
@@ -188,27 +219,61 @@ impl BackupStore {
         let (path, byte_count) = (self.get_path(name), contents.len() as u64);
         let write = async {
             let (file_name, bytes, replaces) = (name.to_owned(), contents.clone(), mode == PutMode::Overwrite);
-            let publication = self.use_directory(move |directory| directory.publish_file(&file_name, &bytes, replaces));
-            if let Some(is_written) = publication.await? {
+            // After a timeout, the thread must not replace what a later write has stored.
+            let (sender, _receiver) = oneshot::channel::<()>();
+            let publication = self.run_in_directory(move |directory| {
+                directory.publish_file(&file_name, &bytes, replaces, &|| sender.is_closed())
+            });
+            if let Some(is_written) = self.limit_write(byte_count, publication).await?? {
                 return Ok(is_written);
             }
             let (mut options, bytes) = (PutOptions::from(mode), contents.clone());
             if self.is_s3 {
                 options.extensions.insert(spawn_blocking(move || ContentDigest::new(&bytes)).await?);
             }
-            match limit_duration(byte_count, self.objects.put_opts(&path, contents.into(), options)).await? {
+            match self.limit_write(byte_count, self.objects.put_opts(&path, contents.into(), options)).await? {
                 Err(Error::AlreadyExists { .. }) => anyhow::Ok(false),
                 result => Ok(result.map(|_| true)?),
             }
         };
         write.await.with_context(|| format!("cannot write {}", self.get_url(name)))
     }
+
+    /// Bounds a write of `byte_count` bytes, whose progress is unknown. Concurrent ones share [`MIN_BYTES_PER_SECOND`].
+    async fn limit_write<T>(&self, mut byte_count: u64, request: impl Future<Output = T>) -> Result<T> {
+        let (_permit, mut request) = (self.writes.acquire().await?, pin!(request));
+        while byte_count >= MIN_BYTES_PER_SECOND {
+            if let Ok(result) = timeout(Duration::from_secs(1), &mut request).await {
+                return Ok(result);
+            }
+            byte_count -= MIN_BYTES_PER_SECOND / (MAX_WRITE_COUNT - self.writes.available_permits()) as u64;
+        }
+        limit_duration(request).await
+    }
 }
 
-/// Bounds `request`, with its retries, by a timeout that grows with the `byte_count` that it transfers.
-async fn limit_duration<T>(byte_count: u64, request: impl Future<Output = T>) -> Result<T> {
-    let timeout = SMALL_REQUEST_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
-    tokio::time::timeout(timeout, request).await.ok().with_context(|| format!("no success within {timeout:?}"))
+/// Reads the contents of `object`. Concurrent reads share the link, so only a lack of progress is a failure.
+async fn read_body(object: GetResult) -> Result<Bytes> {
+    if matches!(object.payload, GetResultPayload::File(..)) {
+        // The stream of a file has chunks of 8 KiB, each from another thread.
+        let duration = SMALL_REQUEST_TIMEOUT + Duration::from_secs(object.meta.size / MIN_BYTES_PER_SECOND);
+        return Ok(timeout(duration, object.bytes())
+            .await
+            .with_context(|| format!("no success within {duration:?}"))??);
+    }
+    let (mut contents, mut chunks) = (Vec::new(), object.into_stream());
+    while let Some(chunk) = limit_duration(chunks.try_next()).await?? {
+        contents.extend_from_slice(&chunk);
+    }
+    Ok(contents.into())
+}
+
+/// Bounds a small `request`, with its retries.
+async fn limit_duration<T>(request: impl Future<Output = T>) -> Result<T> {
+    timeout(SMALL_REQUEST_TIMEOUT, request)
+        .await
+        .ok()
+        .with_context(|| format!("no success within {SMALL_REQUEST_TIMEOUT:?}"))
 }
 
 fn open_directory(path: &std::path::Path, options: StoreOptions) -> Result<(Arc<dyn ObjectStore>, BackupDirectory)> {
@@ -235,4 +300,47 @@ fn open_bucket(bucket: &str, options: StoreOptions) -> Result<Arc<dyn ObjectStor
     twinlog_witness::install_tls_provider();
     let builder = builder.with_bucket_name(bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
     Ok(Arc::new(builder.with_http_connector(RedactingConnector(CheckedConnector)).build()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, future::try_join_all, stream};
+    use object_store::{PutPayload, memory::InMemory};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn read_fails_only_if_it_makes_no_progress() {
+        let (objects, path) = (InMemory::new(), Path::from("file"));
+        objects.put(&path, PutPayload::from("ab")).await.unwrap();
+        for (pause_s, expected) in [(19, Some(Bytes::from("ab"))), (21, None)] {
+            let chunks = stream::iter(["a", "b"]).then(move |chunk| async move {
+                sleep(Duration::from_secs(pause_s)).await;
+                Ok(Bytes::from(chunk))
+            });
+            let object =
+                GetResult { payload: GetResultPayload::Stream(chunks.boxed()), ..objects.get(&path).await.unwrap() };
+            assert_eq!(read_body(object).await.ok(), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_writes_share_the_minimum_rate() {
+        let store = BackupStore::from_object_store(Arc::new(InMemory::new()), "memory");
+        let write = || store.limit_write(100 * MIN_BYTES_PER_SECOND, sleep(Duration::from_secs(700)));
+        assert!(try_join_all([(); 8].map(|()| write())).await.is_ok());
+        assert!(write().await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn blocked_operation_in_a_directory_times_out() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BackupStore::open(directory.path().to_str().unwrap(), StoreOptions::default()).unwrap();
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        let mut operation = pin!(store.use_directory(move |_| Ok(receiver.recv_timeout(Duration::from_secs(5)))));
+        assert!(futures::poll!(&mut operation).is_pending());
+        tokio::time::advance(2 * SMALL_REQUEST_TIMEOUT).await;
+        assert!(operation.await.is_err());
+    }
 }

@@ -12,12 +12,10 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{NodeId, StorageId};
 
-use super::atomic_file::{
-    TEMPORARY_SUFFIX, has_complete_size, read_atomic_file, read_numbered_file, write_atomic_file,
-};
+use super::MANIFEST_FILE_NAME;
+use super::atomic_file::{has_complete_size, read_atomic_file, read_numbered_file, write_atomic_file};
 use super::pacing::{StepMeter, run_unpaced};
 use super::reserve_file;
-use super::{MANIFEST_FILE_NAME, is_orphan};
 use crate::PAGE_BYTES;
 use crate::codec::{decode_value, encode_value};
 use crate::file_system::is_disk_full_error;
@@ -91,10 +89,11 @@ struct SharedState {
 }
 
 impl NodeFile {
-    /// Reads the file, and formats the directory if it is empty. Also returns whether it did.
+    /// Reads the file, and formats the directory if all its files meet `is_leftover`. Also returns whether it did.
     pub(crate) fn open_or_format(
         file_system: SharedFileSystem,
         options: &OpenOptions,
+        is_leftover: impl Fn(&str) -> bool,
     ) -> Result<(Self, bool), OpenError> {
         if let Some(node_file) = Self::read(file_system.clone())? {
             node_file.check_node_id(options.node_id)?;
@@ -103,9 +102,6 @@ impl NodeFile {
             return Ok((node_file, false));
         }
         let mut file_names = file_system.list_files()?.into_iter().map(|(name, _)| name);
-        let is_leftover = |name: &str| {
-            is_orphan(name) || matches!(name.strip_suffix(TEMPORARY_SUFFIX), Some(FILE_NAME | MANIFEST_FILE_NAME))
-        };
         if let Some(file_name) = file_names.find(|name| !is_leftover(name)) {
             return Err(OpenError::NotEmpty { file_name });
         }

@@ -36,8 +36,7 @@ pub(crate) fn rename_unrecoverable_files(
     options: &OpenOptions,
 ) -> Result<(), OpenError> {
     let mut names: Vec<String> = file_system.list_files()?.into_iter().map(|(name, _)| name).collect();
-    let is_temporary = |name: &str| name.strip_suffix(TEMPORARY_SUFFIX).is_some_and(|name| FIXED_NAMES.contains(&name));
-    names.retain(|name| !is_orphan(name) && !is_temporary(name));
+    names.retain(|name| !is_leftover(name));
     let Some(lost_name) = find_lost_file(file_system, &names, options)? else { return Ok(()) };
     if !names.iter().all(|name| is_numbered(name) || FIXED_NAMES.contains(&name.as_str())) {
         return Ok(());
@@ -61,6 +60,11 @@ pub(crate) fn rename_unrecoverable_files(
     Ok(())
 }
 
+/// Returns whether a directory with only such files counts as empty.
+pub(crate) fn is_leftover(name: &str) -> bool {
+    is_orphan(name) || name.strip_suffix(TEMPORARY_SUFFIX).is_some_and(|name| FIXED_NAMES.contains(&name))
+}
+
 fn is_numbered(name: &str) -> bool {
     [data_file::FILE_EXTENSION, wal::FILE_EXTENSION]
         .iter()
@@ -81,7 +85,7 @@ fn find_lost_file(
             && NodeFile::restore_from_manifest(file_system, options)?;
         return Ok((!is_restored).then_some(node_file::FILE_NAME));
     }
-    let (node_file, _) = NodeFile::open_or_format(file_system.clone(), options)?;
+    let (node_file, _) = NodeFile::open_or_format(file_system.clone(), options, is_leftover)?;
     let is_manifest_lost = match manifest::inspect_files(&**file_system, Some(&node_file))? {
         FileCondition::Readable => false,
         FileCondition::Unreadable => true,

@@ -47,7 +47,7 @@ impl Storage {
         // The previous process may have died between a rename and its flush.
         file_system.sync_directory()?;
         orphans::rename_unrecoverable_files(&file_system, &options)?;
-        let (node_file, is_new) = NodeFile::open_or_format(file_system.clone(), &options)?;
+        let (node_file, is_new) = NodeFile::open_or_format(file_system.clone(), &options, orphans::is_leftover)?;
         let identity = node_file.get_identity();
         let marker_bytes = file_system.read_restart_marker()?;
         let marker = RestartMarker::decode(&marker_bytes);

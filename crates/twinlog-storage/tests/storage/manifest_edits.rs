@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_storage::{FileSystem, SimulatedFileSystem, StorageConfig};
+use twinlog_storage::{FileSystem, OpenMode, SimulatedFileSystem, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode};
@@ -37,6 +37,18 @@ fn manifest_stays_small_and_its_base_ends_with_the_segments() {
     node.trim_group(GROUP, &mut log, 4000);
     assert_eq!(list_base_names(&disk), [""; 0]);
     TestNode::open_with_config(&disk, create_config(), 0).verify_group(GROUP, &log);
+}
+
+#[test]
+fn temporary_file_of_a_crash_does_not_block_the_start_without_a_manifest() {
+    for name in ["metadata-delta.tmp", "manifest-base-0.tmp", "manifest.tmp"] {
+        let disk = SimulatedFileSystem::default();
+        write_segments(&mut TestNode::open_with_config(&disk, create_config(), 0));
+        disk.open_file(name, OpenMode::Create).unwrap();
+        disk.remove_file("manifest").unwrap();
+        let node = TestNode::open_with_config(&disk, create_config(), 0);
+        assert!(node.recovery.replicas.is_empty() && node.storage.has_orphaned_files(), "{name}");
+    }
 }
 
 #[test]

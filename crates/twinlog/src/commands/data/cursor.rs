@@ -9,6 +9,7 @@ use twinlog_client::{
 use twinlog_cluster::{CursorLag, CursorLags};
 
 use super::{CommonArguments, select_groups};
+use crate::arguments::UsageError;
 use crate::output::{print_json, print_line, print_table};
 
 const MAX_CONCURRENT_CALLS: usize = 512;
@@ -206,7 +207,10 @@ async fn print_offsets(client: &Client, groups: &GroupArguments, name: &str) -> 
 
 async fn set_cursor(client: &Client, cursor: &CursorArguments, position: Position) -> anyhow::Result<()> {
     let CursorArguments { name, holding, groups } = cursor;
-    ensure!(groups.group.is_some() || !matches!(position, Position::Offset(_)), "--to with an offset needs --group");
+    ensure!(
+        groups.group.is_some() || !matches!(position, Position::Offset(_)),
+        UsageError::new("--to with an offset needs --group")
+    );
     let commit = async |client: Client, group| {
         let state = list_cursors(&client, group, name).await?;
         let generation = state.header.unwrap_or_default().generation;

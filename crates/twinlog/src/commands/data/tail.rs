@@ -9,6 +9,7 @@ use twinlog_net::{LogOptions, initialize_logging};
 
 use super::consume::{PagePrinter, print_consumed_records};
 use super::{CommonArguments, parse_time_ms, retry_after_trims};
+use crate::arguments::UsageError;
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
 /// Print the records of groups as they are committed, across failovers
@@ -99,11 +100,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn create_consume_request(arguments: &Arguments) -> anyhow::Result<ConsumeRequest> {
     let Arguments { from, generation, two_copies, .. } = *arguments;
-    ensure!(arguments.from_time.is_none(), "--from-time needs exactly one group");
-    ensure!(from.is_none() || arguments.group.len() == 1, "--from needs exactly one group");
+    ensure!(arguments.from_time.is_none(), UsageError::new("--from-time needs exactly one group"));
+    ensure!(from.is_none() || arguments.group.len() == 1, UsageError::new("--from needs exactly one group"));
     ensure!(
         generation.is_none() || from.is_some(),
-        "--generation needs --from, unless it is the only option of one group"
+        UsageError::new("--generation needs --from, unless it is the only option of one group")
     );
     let create_position =
         |offset| GroupPosition { group: arguments.group[0], offset, generation: generation.unwrap_or(0) };

@@ -62,6 +62,19 @@ async fn cursors_move_forward_unless_rewound_and_survive_a_restart_and_a_rebuild
 }
 
 #[tokio::test]
+async fn invalid_combinations_of_consumer_arguments_exit_with_2() {
+    let cluster = TestCluster::start(2, 2).await;
+    for command in [
+        "cursor set billing --to 5",
+        "tail --all --from 5",
+        "tail --all --from-time 2027-01-01",
+        "tail --all --generation 1",
+    ] {
+        assert_eq!(cluster.run_command(&Vec::from_iter(command.split(' '))).status.code(), Some(2), "{command}");
+    }
+}
+
+#[tokio::test]
 async fn plain_cursors_cannot_exclude_move_or_delete_a_holding_one() {
     let cluster = TestCluster::start(2, 2).await;
     let client = cluster.connect_client().await;
