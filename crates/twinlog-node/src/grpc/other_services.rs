@@ -24,8 +24,8 @@ use crate::{
 };
 
 const READ_REPLICA_PATH: &str = "/twinlog.v1.Admin/ReadReplica";
-/// The records of the largest page, and their encoding.
-const REPLICA_PAGE_BYTES: usize = 2 * MAX_REPLY_BYTES;
+/// About what a large page takes. It fits into the part of the smallest buffer that subscriptions cannot take.
+const REPLICA_PAGE_BYTES: usize = MAX_REPLY_BYTES / 2 * 3;
 const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
@@ -93,7 +93,7 @@ async fn read_replica(
     mut response: SendResponse<Bytes>,
 ) -> Result<(), StreamClosed> {
     loop {
-        if let Ok(_charge) = budget.reserve_bytes(Priority::NewSubscription, REPLICA_PAGE_BYTES) {
+        if let Ok(_charge) = budget.reserve_bytes(Priority::ReadReply, REPLICA_PAGE_BYTES) {
             return call_service(services, Some(StreamReservation::Charge { _charge }.into()), request, response).await;
         }
         tokio::select! {

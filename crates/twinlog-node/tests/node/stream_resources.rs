@@ -173,27 +173,27 @@ async fn graceful_stop_answers_a_waiting_read_and_ends_its_stream_as_not_applied
     assert_eq!((batch.replies.len(), status.message()), (1, "not applied: the node is stopping (UNAVAILABLE)"));
 }
 
-/// Leaves less of the address's share for the results of reads than the smallest page, and enough for a call.
-async fn fill_share_of_readers(cluster: &TestCluster) -> Vec<(SendStream<Bytes>, RecvStream)> {
-    const TARGET_BYTES: usize = 60 * MEBIBYTE / 8 * 7 - (14 << 10);
+/// Fills `eighths` of the address's buffer, apart from less than the smallest page and enough for a call.
+async fn fill_buffer(cluster: &TestCluster, eighths: usize) -> Vec<(SendStream<Bytes>, RecvStream)> {
+    let target_bytes = 60 * MEBIBYTE / 8 * eighths - (14 << 10);
     let (sender, mut streams) = (connect_to_first_node(cluster).await, Vec::new());
-    for _ in 0..TARGET_BYTES.div_ceil(MAX_MESSAGE_BYTES) {
+    for _ in 0..target_bytes.div_ceil(MAX_MESSAGE_BYTES) {
         streams.push(open_stream(&sender, BATCH_PATH).await.unwrap());
     }
-    let mut remaining_bytes = TARGET_BYTES - cluster.get_gauge("client_buffer_bytes").await as usize;
+    let mut remaining_bytes = target_bytes - cluster.get_gauge("client_buffer_bytes").await as usize;
     for (requests, _) in &mut streams {
         let message_bytes = remaining_bytes.min(MAX_MESSAGE_BYTES);
         requests.send_data(frame_bytes(message_bytes, &[]), false).unwrap();
         remaining_bytes -= message_bytes;
     }
-    wait_until_buffered(cluster, TARGET_BYTES..TARGET_BYTES + 1024).await;
+    wait_until_buffered(cluster, target_bytes..target_bytes + 1024).await;
     streams
 }
 
 #[tokio::test]
 async fn history_and_list_of_credits_reserve_their_page_before_it_is_built() {
     let cluster = TestCluster::start(2, false).await;
-    let (mut client, _streams) = (cluster.nodes[0].create_client(), fill_share_of_readers(&cluster).await);
+    let (mut client, _streams) = (cluster.nodes[0].create_client(), fill_buffer(&cluster, 7).await);
     let history = HistoryRequest { group: Some(0), ..HistoryRequest::new("key") };
     for result in
         [client.history(history).await.map(drop), client.list_credits(ListCreditsRequest::default()).await.map(drop)]
@@ -206,7 +206,7 @@ async fn history_and_list_of_credits_reserve_their_page_before_it_is_built() {
 #[tokio::test]
 async fn read_of_a_replica_waits_for_buffer_space() {
     let cluster = TestCluster::start(2, false).await;
-    let streams = fill_share_of_readers(&cluster).await;
+    let streams = fill_buffer(&cluster, 7).await;
     let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Default::default()));
     let mut read = std::pin::pin!(admin.read_replica(ReadRequest::default()));
     assert!(timeout(Duration::from_secs(1), &mut read).await.is_err(), "the read has not waited");
@@ -234,4 +234,12 @@ async fn consumer_of_all_groups_fits_into_the_smallest_memory_budget() {
     client.append(create_append("value")).await.unwrap();
     let mut replies = client.consume(ConsumeRequest::default()).await.unwrap().into_inner();
     while replies.message().await.unwrap().unwrap().pages.iter().all(|page| page.records.is_empty()) {}
+}
+
+#[tokio::test]
+async fn read_of_a_replica_does_not_wait_for_the_share_of_subscriptions() {
+    let cluster = TestCluster::start(2, false).await;
+    let _streams = fill_buffer(&cluster, 5).await;
+    let mut admin = AdminClient::new(cluster.nodes[0].create_channel(&Default::default()));
+    timeout(RELEASE_TIMEOUT, admin.read_replica(ReadRequest::default())).await.expect("the read ends").unwrap();
 }
