@@ -150,6 +150,10 @@ impl RackClaim {
         }
         let is_undecided = self.state == ClaimState::Undecided;
         self.next_call_at = if is_undecided { now } else { now + get_renewal_interval(config, self.round_trip) };
+        if self.state == ClaimState::Lost {
+            // A reading that jitter has put just before the expiry must not cost a further interval.
+            self.next_call_at = self.next_call_at.min(self.active_at + get_claim_timeout(config, self.round_trip));
+        }
     }
 
     /// Handles a failed call. `has_answered_since` returns whether the store has answered another call from after a time.
