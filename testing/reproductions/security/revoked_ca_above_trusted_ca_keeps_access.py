@@ -47,6 +47,8 @@ with TlsCluster() as cluster:
     time.sleep(5)
     warnings = [line for line in cluster.list_warnings(0) if "TLS" in line]
     result = append_payment()
+    # The command that stops the cluster would reject the file with the list.
+    replace_file(ca_path, ca_text)
 report_result(
     "the append is rejected",
     f"exit status {result.returncode}, {summarize_output(result, 120)!r}, warnings: {warnings}",
