@@ -63,14 +63,14 @@ pub fn get_stdout_pipe_state() -> io::Result<PipeState> {
         let is_closed = poll_events()?.contains(PollFlags::ERR);
         Ok(PipeState { unread_bytes: rustix::io::ioctl_fionread(&file)?, is_closed })
     } else if file_type.is_socket() {
-        // A peer that closes with unread data sets the socket's error and then empties its queue, so the poll is last.
-        let (queued_bytes, events) = (get_send_queue_bytes(&file)?, poll_events()?);
-        Ok(if events.contains(PollFlags::ERR) {
+        let is_closed = poll_events()?.contains(PollFlags::HUP);
+        let unread_bytes = get_send_queue_bytes(&file)?;
+        // A peer that closes with unread data sets the socket's error, and then empties its queue.
+        let has_discarded_bytes = poll_events()?.contains(PollFlags::ERR);
+        Ok(if has_discarded_bytes {
             PipeState { unread_bytes: u64::MAX, is_closed: true }
-        } else if events.contains(PollFlags::HUP) {
-            PipeState { unread_bytes: 0, is_closed: true }
         } else {
-            PipeState { unread_bytes: queued_bytes, is_closed: false }
+            PipeState { unread_bytes, is_closed }
         })
     } else {
         Ok(PipeState::default())

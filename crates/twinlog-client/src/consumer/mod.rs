@@ -66,7 +66,11 @@ enum InitialEnd {
     #[default]
     Unknown,
     /// It is the offset of the first record from this Unix time in ms on, or else the group's position.
-    AtTime(u64),
+    AtTime {
+        from_time: u64,
+        /// The group had reached this offset, whatever the timestamps say.
+        min_offset: u64,
+    },
     Known(GroupPosition),
 }
 
@@ -185,7 +189,7 @@ impl ConsumerState {
             // Neither this limit nor the default of `max_bytes` cuts an append.
             let max_records = MAX_READ_RECORDS as u32 / 4;
             let mut request = ReadRequest { group, from_offset, generation, max_records, ..Default::default() };
-            if let InitialEnd::AtTime(from_time) = self.groups[&group].initial_end {
+            if let InitialEnd::AtTime { from_time, .. } = self.groups[&group].initial_end {
                 request = ReadRequest { from_offset: 0, from_time, max_records: 1, ..request };
             }
             let (id, timeout) = (CallId::Page { group }, self.read_timeout);
@@ -234,8 +238,14 @@ impl ConsumerState {
             self.failures.remove(&group);
             return Ok(());
         };
-        let is_time_search = matches!(state.initial_end, InitialEnd::AtTime(_));
-        if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) && !is_time_search {
+        let is_time_search = matches!(state.initial_end, InitialEnd::AtTime { .. });
+        if let InitialEnd::AtTime { min_offset: offset @ 1.., .. } = state.initial_end
+            && error.code() == ErrorCode::OffsetOutOfRange
+        {
+            // Records with timestamps in the future can be trimmed, although they precede the start.
+            state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
+            self.request_status(group, Duration::ZERO);
+        } else if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) && !is_time_search {
             // The status decides whether the trim has passed a position, or only a tentative start.
             self.request_status(group, Duration::ZERO);
         } else if is_transient(&error) {
@@ -322,7 +332,7 @@ impl ConsumerState {
         let ListCursorsReply { header, start_offset, end_offset, two_copy_offset, .. } = status;
         let position = required_position.unwrap_or_else(|| self.choose_start(group, &status));
         self.groups.entry(group).or_default().position = position;
-        let is_time_search = matches!(self.groups[&group].initial_end, InitialEnd::AtTime(_));
+        let is_time_search = matches!(self.groups[&group].initial_end, InitialEnd::AtTime { .. });
         if required_position.is_none() && (position.offset < end_offset || is_time_search) {
             self.read_queue.queue_read(group, header.unwrap_or_default().leader_node_id);
             return Ok(());
@@ -346,7 +356,14 @@ impl ConsumerState {
             // The leader's time is from before the result's arrival, so `start_ms` is too early rather than too late.
             let delay_ms = self.result_age.saturating_sub(START_TOLERANCE).as_millis() as u64;
             let start_ms = status.unix_ms.checked_sub(delay_ms).filter(|_| delay_ms > 0);
-            *initial_end = start_ms.map_or(InitialEnd::Known(end), InitialEnd::AtTime);
+            let sample = status.end_samples.iter().rfind(|sample| sample.age_ms >= delay_ms);
+            // The clocks may have stepped before or after the start, so the earlier of the two times applies.
+            let sample_start_ms = sample.map_or(u64::MAX, |sample| sample.unix_ms + (sample.age_ms - delay_ms));
+            let min_offset = sample.map_or(0, |sample| sample.end_offset);
+            *initial_end = start_ms.map_or(InitialEnd::Known(end), |start_ms| InitialEnd::AtTime {
+                from_time: start_ms.min(sample_start_ms),
+                min_offset,
+            });
         }
         match *initial_end {
             InitialEnd::Known(end) => {
@@ -358,9 +375,9 @@ impl ConsumerState {
 
     fn handle_read_page(&mut self, group: u32, page: ReadReply) {
         let state = self.groups.entry(group).or_default();
-        if let InitialEnd::AtTime(_) = state.initial_end {
+        if let InitialEnd::AtTime { min_offset, .. } = state.initial_end {
             let offset = page.records.first().map_or(page.end_offset, |record| record.offset);
-            let offset = offset.min(state.position.offset);
+            let offset = offset.max(min_offset).min(state.position.offset);
             state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
             return self.request_status(group, Duration::ZERO);
         }

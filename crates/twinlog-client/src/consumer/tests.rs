@@ -72,6 +72,38 @@ fn late_status_does_not_skip_the_records_since_the_start() {
 }
 
 #[test]
+fn late_status_finds_the_end_of_its_start_across_a_step_of_the_clocks() {
+    let create_page = |offset| {
+        let records = vec![crate::Record { offset, ..Default::default() }];
+        CallResult::Read(ReadReply { records, ..Default::default() })
+    };
+    let trim_error = CallResult::Error(Error::not_applied(ErrorCode::OffsetOutOfRange, ""));
+    // The time of the sample, the time that is searched, its result, and the end at the start.
+    let cases = [
+        (33_000, 35_000, create_page(55), 55),
+        (993_000, 95_000, create_page(3), 50),
+        (93_000, 95_000, trim_error, 50),
+    ];
+    for (unix_ms, expected_time, result, expected_end) in cases {
+        let mut state = start_consumer_at_last_records(10);
+        state.set_result_age(START_TOLERANCE + Duration::from_secs(5));
+        let create_sample = |age_ms, end_offset| twinlog_proto::v1::EndSample { age_ms, unix_ms, end_offset };
+        let status = ListCursorsReply {
+            header: Some(ReplyHeader { generation: 1, ..Default::default() }),
+            end_offset: 1050,
+            unix_ms: 100_000,
+            end_samples: vec![create_sample(9000, 20), create_sample(7000, 50), create_sample(4000, 900)],
+            ..Default::default()
+        };
+        state.handle_result(CallId::Status { group: 0 }, CallResult::ListCursors(status.into())).unwrap();
+        let request = state.take_calls().pop().unwrap().request;
+        assert!(matches!(&request, Request::Read(read) if read.from_time == expected_time), "{request:?}");
+        state.handle_result(CallId::Page { group: 0 }, result).unwrap();
+        assert_eq!(report_offsets(&mut state, 0..2000).unwrap().from_offset, expected_end - 10);
+    }
+}
+
+#[test]
 fn failed_first_read_keeps_the_start_until_a_trim_passes_new_records() {
     let mut state = start_consumer_at_last_records(10);
     for (offsets, expected_offset) in [(0..50, 40), (0..1050, 40), (45..1050, 45)] {

@@ -15,6 +15,7 @@ impl Group {
         self.calls.release_unused_memory();
         self.check_invariants(context);
         self.observe_time(context);
+        self.sample_end_offset(context);
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
             self.log_due_time_mark(context);
             apply_retention(self, context);

@@ -41,7 +41,7 @@ use crate::hard_state::encode_hard_state;
 use crate::peers::frame::Item;
 use crate::replica_handle::ReplicaHandle;
 use crate::scheduler::UnflushedWrite;
-use crate::time::GroupClock;
+use crate::time::{EndSamples, GroupClock};
 use crate::witness::RegisterCaller;
 
 /// This node's replica of one group.
@@ -62,6 +62,7 @@ pub(crate) struct Group {
     pub commit_monitor: CommitMonitor,
     pub status_observer: StatusObserver,
     pub clock: GroupClock,
+    pub end_samples: EndSamples,
     /// The last entry for which a write of the node's record was requested (R9).
     pub record_requested_position: LogPosition,
     /// The last entry for which a probe was requested (T2).
@@ -100,6 +101,7 @@ impl Group {
             commit_monitor: CommitMonitor::default(),
             status_observer: StatusObserver::default(),
             clock: GroupClock::default(),
+            end_samples: EndSamples::default(),
             record_requested_position: LogPosition::default(),
             probe_requested_position: LogPosition::default(),
             tail: TailStream::default(),
@@ -283,6 +285,7 @@ impl Group {
     fn apply_commit(&mut self, context: &mut ShardContext, commit_index: LogIndex, two_copy_index: LogIndex) {
         let result = context.storage.commit(self.id, commit_index);
         context.require_success(self.id, result);
+        self.sample_end_offset(context);
         if let Some(leader) = &mut self.leader_state {
             leader.handle_commit(commit_index);
             self.release_committed_replies(context, commit_index, two_copy_index);

@@ -6,7 +6,7 @@ use super::NodeClock;
 use crate::interface::Now;
 
 /// A smaller difference is the noise of synchronized clocks. Each step makes the leader log all open holds again.
-const MAX_IGNORED_STEP_MS: u64 = 50;
+pub(super) const MAX_IGNORED_STEP_MS: u64 = 50;
 
 /// The time by which a leader stamps entries, expires holds and measures ages.
 #[derive(Clone, Copy)]

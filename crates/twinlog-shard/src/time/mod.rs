@@ -3,12 +3,14 @@
 //! [`NodeClock`] knows whether the other rack confirms the time. A leader writes that into its log as time marks, from
 //! which any later leader derives ages. docs/reference/guarantees.md has the resulting bounds.
 
+mod end_samples;
 mod group_clock;
 mod group_time;
 mod node_clock;
 
 use twinlog_storage::{RecoveredReplica, Storage};
 
+pub(crate) use self::end_samples::{EndSample, EndSamples};
 pub(crate) use self::group_clock::GroupClock;
 pub(crate) use self::group_time::GroupTime;
 pub(crate) use self::node_clock::NodeClock;

@@ -44,3 +44,21 @@ fn replaced_leader_answers_no_read() {
     pair.run_for(CALL_TIMEOUT + FAILOVER_TIME);
     assert_eq!(pair.get_error(call_id).code(), api::ErrorCode::Unavailable);
 }
+
+#[test]
+fn cursor_list_has_the_earlier_ends_of_the_log_after_a_step_of_the_clocks() {
+    let mut pair = ShardPair::start(1);
+    let list_samples = |pair: &mut ShardPair| {
+        let call_id = pair.start_call(LEADER, api::ListCursorsRequest::default());
+        let Some(Reply::ListCursors(reply)) = pair.find_reply(call_id) else { panic!("the call has failed") };
+        Vec::from_iter(reply.end_samples.iter().map(|sample| (sample.end_offset, sample.age_ms / 1000)))
+    };
+    for idempotency_key in ["first", "second"] {
+        pair.start_call(LEADER, create_payment(idempotency_key, 1));
+        pair.run_for(Duration::from_secs(2));
+    }
+    assert_eq!(list_samples(&mut pair), []);
+    pair.clock_error_ms = 60_000;
+    pair.run_for(Duration::from_secs(3));
+    assert!(list_samples(&mut pair).ends_with(&[(2, 7), (4, 5)]), "{:?}", list_samples(&mut pair));
+}

@@ -10,6 +10,7 @@ use crate::calls::{Call, Caller, EntryLocation};
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::group::admission::WriteClass;
+use crate::time::EndSample;
 
 /// The most creations and rewinds of plain cursors between two records of a group that has a holding cursor.
 const MAX_RESTARTS_PER_RECORD: u32 = 10_000;
@@ -128,15 +129,27 @@ impl Group {
         let mut cursors = self.describe_cursors(context);
         cursors.retain(|cursor| call.request.name.is_empty() || cursor.name == call.request.name);
         let state = context.get_log(self.id).get_state();
+        let (monotonic_ms, unix_ms) =
+            (context.now.monotonic.0 / 1_000_000, context.clock.estimate_unix_ms(context.now));
         let reply = api::ListCursorsReply {
             header: Some(self.create_header(context)),
             cursors,
             start_offset: state.get_start_offset(),
             end_offset: state.get_next_offset(),
             two_copy_offset: self.get_two_copy_offset(context),
-            unix_ms: context.clock.estimate_unix_ms(context.now),
+            unix_ms,
+            end_samples: self.end_samples.describe_samples(monotonic_ms, unix_ms, state.get_last_timestamp_ms()),
         };
         context.send_reply(call.caller, Reply::ListCursors(reply.into()));
+    }
+
+    /// Notes the applied end of the log, for the consumers that start now.
+    pub(crate) fn sample_end_offset(&mut self, context: &ShardContext) {
+        self.end_samples.record_sample(EndSample {
+            monotonic_ms: context.now.monotonic.0 / 1_000_000,
+            unix_ms: context.clock.estimate_unix_ms(context.now),
+            end_offset: context.get_log(self.id).get_state().get_next_offset(),
+        });
     }
 
     /// Returns the applied cursors with their lag.

@@ -243,11 +243,17 @@ async fn tail_commits_no_record_that_remains_in_its_socket() {
         let mut command = shell.create_command("tail --group 0 --cursor billing --timeout 2m --count 10");
         (reader, command.stdout(OwnedFd::from(writer)).spawn().unwrap())
     };
-    let (mut reader, mut child) = start_tail();
-    reader.read_exact(&mut [0]).unwrap();
-    drop(reader);
-    assert_eq!(child.wait().unwrap().code(), Some(1));
-    assert_eq!(describe_cursors(&client).await, [""; 0]);
+    for is_closed in [true, false] {
+        let (mut reader, mut child) = start_tail();
+        reader.read_exact(&mut [0]).unwrap();
+        if is_closed {
+            drop(reader);
+        } else {
+            reader.shutdown(std::net::Shutdown::Both).unwrap();
+        }
+        assert_eq!(child.wait().unwrap().code(), Some(1));
+        assert_eq!(describe_cursors(&client).await, [""; 0]);
+    }
 
     let (reader, mut child) = start_tail();
     assert_eq!(BufReader::new(reader).lines().take(10).count(), 10);
