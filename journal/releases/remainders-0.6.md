@@ -20,8 +20,9 @@ All but the last are from reading the code.
 - A client without a call or a consumer finds no node after all nodes are replaced. A fix broke `only_a_lasting_stall_requests_metadata`.
 - A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during a jump that the copier's clock shares,
   and during one of up to 2.5 s.
-- A successor that restarts, and then leads without a clock reading of the former leader, counts the difference of their times as age. Saving the lowest estimate of a peer would fix that.
-  One that receives the last time mark late extends holds by that delay.
+- A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.
+  One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
+- A step back of over 1 s withdraws the times of `--until` since any earlier step forward. A restore to a time before a backup's first run requires every removed access list.
 - `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
@@ -52,7 +53,7 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - A leader ignores the tail budgets of the two candidates in its own rack, although `--safe-to-stop` needs only one of them to have space.
-- A solo leader that reboots repeatedly in an idle group may restart the timeout of a hold each time. More than 16 clock steps share the largest shift.
+- More than 16 clock steps share the largest shift.
 - With `disk_full` on both replicas of an unrelated group, a repair failed once with "can still commit credits".
 - While a dead peer is being replaced, its holder counts as safe to stop, although credits rely on that tail.
 - A restore can fail with "Cancel is not allowed in the phase Open" instead of "the cluster has data".

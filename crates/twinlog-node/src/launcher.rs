@@ -92,7 +92,7 @@ impl ShardLauncher {
             storage: self.storage,
             replicas: self.replicas,
             disk_status: self.disk_status,
-            saved_unix_ms: time_file.read_unix_ms(),
+            saved_time: time_file.read_time(),
         };
         let shard = Shard::new(setup, clock.read_time());
 

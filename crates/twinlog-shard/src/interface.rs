@@ -171,11 +171,9 @@ pub enum Output {
     /// The driver pings each client that has just sent a call. One that waits for its reply sends nothing else.
     PingClients,
     Probe(ProbeId),
-    /// The time is confirmed. The driver continues it with a clock that runs until the next reboot, and passes the
-    /// result as [`crate::ShardSetup::saved_unix_ms`] to the node's next process.
-    SaveTime {
-        unix_ms: u64,
-    },
+    /// The driver continues the time with a clock that runs until the next reboot, and passes the result as
+    /// [`crate::ShardSetup::saved_time`] to the node's next process.
+    SaveTime(SavedTime),
     /// There may be newer metadata, so the driver fetches it now.
     RefreshMetadata,
     /// The driver tries to raise the generations of these groups in the stored metadata (R12).
@@ -231,4 +229,13 @@ pub enum UnreadyReason {
     StoreLost,
     #[error("the node reaches no peer in the other rack, which leads all its groups")]
     TakenOver,
+}
+
+/// What a process knows about the time, for the next process of the same boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavedTime {
+    /// It is a confirmed time, or continues one.
+    pub unix_ms: u64,
+    /// By how much the slowest clock that may have logged a time mark is behind `unix_ms`.
+    pub lag_ms: u64,
 }

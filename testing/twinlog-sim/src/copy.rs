@@ -42,7 +42,7 @@ impl Simulation {
             Storage::open(file_system, self.config.storage.clone(), options).expect("a backup can be opened");
         let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: recovery.storage_id };
         let setup = ShardSetup {
-            saved_unix_ms: None,
+            saved_time: None,
             config: self.config.shard.clone(),
             scheduler_config: Default::default(),
             probe_config: Default::default(),

@@ -67,8 +67,8 @@ pub(crate) struct Node {
     pub is_undetectably_old: bool,
     /// The groups that may have lost entries on this node, until they have caught up again.
     pub damaged_groups: BTreeSet<GroupId>,
-    /// How far the last [`Output::SaveTime`] since the boot was ahead of the true time.
-    saved_time_error_ms: Option<i64>,
+    /// How far the last [`Output::SaveTime`] since the boot was ahead of the true time, and its lag.
+    saved_time_error_ms: Option<(i64, u64)>,
     start_count: u32,
 }
 
@@ -216,7 +216,10 @@ impl Simulation {
         let process_id = ProcessId { replica_id: ReplicaId { node_id: NodeId(node_id), storage_id }, boot_id };
         let start_count = node.start_count;
         let time_error_ms = self.nodes[node_id as usize].saved_time_error_ms;
-        let saved_unix_ms = time_error_ms.map(|error_ms| convert_to_unix_ms(self.now).saturating_add_signed(error_ms));
+        let saved_time = time_error_ms.map(|(error_ms, lag_ms)| twinlog_shard::SavedTime {
+            unix_ms: convert_to_unix_ms(self.now).saturating_add_signed(error_ms),
+            lag_ms,
+        });
         let setup = ShardSetup {
             config: self.config.shard.clone(),
             scheduler_config: SchedulerConfig::default(),
@@ -228,7 +231,7 @@ impl Simulation {
             storage,
             replicas,
             disk_status,
-            saved_unix_ms,
+            saved_time,
         };
         let shard = Shard::new(setup, self.read_clocks(node_id, self.now));
         Ok(Some(Process {
@@ -440,9 +443,9 @@ impl Simulation {
             // The simulated clients repeat their calls instead.
             Output::PingClients => {}
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
-            Output::SaveTime { unix_ms } => {
+            Output::SaveTime(twinlog_shard::SavedTime { unix_ms, lag_ms }) => {
                 let error_ms = unix_ms as i64 - convert_to_unix_ms(self.now) as i64;
-                self.nodes[node_id as usize].saved_time_error_ms = Some(error_ms);
+                self.nodes[node_id as usize].saved_time_error_ms = Some((error_ms, lag_ms));
             }
             Output::RefreshMetadata => self.refresh_metadata(key),
             Output::RecordGenerations(generations) => self.record_generations(node_id, &generations),

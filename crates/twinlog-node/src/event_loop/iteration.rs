@@ -193,7 +193,7 @@ impl EventLoop {
             Output::CloseLink { link_id } => drop(self.io.peers.close_link(link_id, "this node closed it")),
             Output::OpenLinks => self.io.peers.open_links(),
             Output::SetUnreadyReason(reason) => _ = self.io.channels.unready_reason.send_replace(reason),
-            Output::SaveTime { unix_ms } => self.io.time_file.start_save(unix_ms),
+            Output::SaveTime(time) => self.io.time_file.start_save(time),
             Output::RefreshMetadata => {
                 if self.shard.has_unrecorded_restore() {
                     self.io.metadata.set_restore_finished();

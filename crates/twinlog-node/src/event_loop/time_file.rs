@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 use std::{fs, io, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
+use twinlog_shard::SavedTime;
 
 use crate::disk::BOOT_ID_PATH;
 
-/// A file beside the restart marker. It holds the confirmed Unix time of the boot in ms, and the kernel's boot ID.
+/// A file beside the restart marker. It holds the confirmed Unix time of the boot in ms, `-` and its lag unless
+/// that is 0, and the kernel's boot ID.
 #[derive(Clone)]
 pub(crate) struct TimeFile {
     path: PathBuf,
@@ -21,28 +23,31 @@ impl TimeFile {
     }
 
     /// Returns the saved time plus the time since, if it was saved in this boot.
-    pub fn read_unix_ms(&self) -> Option<u64> {
+    pub fn read_time(&self) -> Option<SavedTime> {
         let text = fs::read_to_string(&self.path).ok()?;
-        let (boot_unix_ms, boot_id) = text.split_once(' ')?;
+        let (times, boot_id) = text.split_once(' ')?;
         if boot_id != fs::read_to_string(BOOT_ID_PATH).ok()? {
             return None;
         }
-        read_time_since_boot_ms().checked_add(boot_unix_ms.parse().ok()?)
+        let (boot_unix_ms, lag_ms) = times.split_once('-').unwrap_or((times, "0"));
+        let unix_ms = read_time_since_boot_ms().checked_add(boot_unix_ms.parse().ok()?)?;
+        Some(SavedTime { unix_ms, lag_ms: lag_ms.parse().ok()? })
     }
 
     /// Saves that the time is now `unix_ms`, without waiting for the file system.
-    pub fn start_save(&self, unix_ms: u64) {
+    pub fn start_save(&self, SavedTime { unix_ms, lag_ms }: SavedTime) {
         let (file, boot_unix_ms) = (self.clone(), unix_ms.saturating_sub(read_time_since_boot_ms()));
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = file.write_boot_time(boot_unix_ms) {
+            if let Err(error) = file.write_boot_time(boot_unix_ms, lag_ms) {
                 tracing::warn!(path = %file.path.display(), %error, "cannot save the confirmed time for a restart");
             }
         });
     }
 
-    fn write_boot_time(&self, boot_unix_ms: u64) -> io::Result<()> {
+    fn write_boot_time(&self, boot_unix_ms: u64, lag_ms: u64) -> io::Result<()> {
+        let lag = if lag_ms > 0 { format!("-{lag_ms}") } else { String::new() };
         // The boot ID is last, so a truncated file does not match.
-        fs::write(&self.path, format!("{boot_unix_ms} {}", fs::read_to_string(BOOT_ID_PATH)?))
+        fs::write(&self.path, format!("{boot_unix_ms}{lag} {}", fs::read_to_string(BOOT_ID_PATH)?))
     }
 }
 
@@ -58,12 +63,15 @@ mod tests {
     fn saved_time_counts_only_in_its_own_boot() {
         let directory = tempfile::tempdir().unwrap();
         let file = TimeFile::new(&directory.path().join("marker"));
-        assert_eq!(file.read_unix_ms(), None);
-        file.write_boot_time(5000).unwrap();
-        let earliest_ms = 5000 + read_time_since_boot_ms();
-        let unix_ms = file.read_unix_ms().unwrap();
-        assert!((earliest_ms..=5000 + read_time_since_boot_ms()).contains(&unix_ms));
+        assert_eq!(file.read_time(), None);
+        for expected_lag_ms in [0, 700] {
+            file.write_boot_time(5000, expected_lag_ms).unwrap();
+            let earliest_ms = 5000 + read_time_since_boot_ms();
+            let SavedTime { unix_ms, lag_ms } = file.read_time().unwrap();
+            assert!((earliest_ms..=5000 + read_time_since_boot_ms()).contains(&unix_ms));
+            assert_eq!(lag_ms, expected_lag_ms);
+        }
         fs::write(&file.path, "5000 another-boot\n").unwrap();
-        assert_eq!(file.read_unix_ms(), None);
+        assert_eq!(file.read_time(), None);
     }
 }

@@ -128,7 +128,7 @@ impl Shard {
             }
             // A report can confirm the time between two ticks, and the wall clock can step before the next.
             let unsaved_time = self.context.clock.take_unsaved_time(self.context.now);
-            self.context.outputs.extend(unsaved_time.map(|unix_ms| Output::SaveTime { unix_ms }));
+            self.context.outputs.extend(unsaved_time.map(Output::SaveTime));
         }
         if self.context.lifecycle == Lifecycle::Failed {
             self.context.outputs.retain(|output| matches!(output, Output::Fatal(_)));

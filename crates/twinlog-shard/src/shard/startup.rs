@@ -44,7 +44,7 @@ pub struct ShardSetup {
     /// The status that [`Storage::open`] reported for the node, or `RolledBack` if the operator says so (R10.1).
     pub disk_status: DiskStatus,
     /// The current time by the clock that continues the last [`crate::Output::SaveTime`] of an earlier process.
-    pub saved_unix_ms: Option<u64>,
+    pub saved_time: Option<crate::SavedTime>,
 }
 
 impl Shard {
@@ -120,8 +120,9 @@ impl Shard {
         }
         shard.create_initial_replicas(setup.disk_status);
         shard.update_needed_peers(shard.context.config.startup_grace.saturating_mul(grace_factor));
-        if let Some(unix_ms) = setup.saved_unix_ms {
-            shard.context.clock.restore_saved_time(now, unix_ms);
+        if let Some(saved_time) = setup.saved_time {
+            shard.context.clock.restore_saved_time(now, saved_time.unix_ms);
+            shard.context.clock.restore_saved_lag(saved_time.lag_ms);
         }
         shard
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use twinlog_consensus::NodeId;
 use twinlog_proto::v1::ClusterMetadata;
 
-use crate::interface::Now;
+use crate::interface::{Now, SavedTime};
 use crate::peers::report::LinkReport;
 
 /// A peer's clock counts for this long after its last reading.
@@ -24,6 +24,8 @@ const MAX_CONFIRMATION_WAIT_MS: u64 = 2000;
 /// After a reboot, an unconfirmed clock may move the timestamps forward by this much: the age of the last time mark of
 /// an idle group, and an hour of downtime. Timestamps never decrease, so a larger error would stay in them.
 const MAX_UNCONFIRMED_ADVANCE_MS: i64 = 2 * super::ACCURATE_MARK_INTERVAL_MS as i64;
+/// A smaller lag is the noise of synchronized clocks, and no step of a group's time.
+const MAX_UNSAVED_LAG_MS: i64 = 50;
 /// Later readings count as this one, in the year 10889, so that no sum overflows.
 const MAX_UNIX_MS: u64 = 1 << 48;
 
@@ -77,6 +79,8 @@ pub(crate) struct NodeClock {
     is_store_time_missing: bool,
     /// The last origin for which [`Self::take_unsaved_time`] has returned a time.
     saved_origin_ms: Option<i64>,
+    /// The lowest origin that the saved time implies.
+    saved_min_origin_ms: i64,
     /// How far this node's wall clock is ahead of the other evidence.
     own_offset_ms: i64,
 }
@@ -104,6 +108,7 @@ impl NodeClock {
             has_plausible_clock: false,
             is_store_time_missing: false,
             saved_origin_ms: None,
+            saved_min_origin_ms: i64::MIN,
             own_offset_ms: 0,
         };
         clock.own_origin_ms = clock.compute_origin_ms(now, now.unix_ms);
@@ -126,15 +131,26 @@ impl NodeClock {
         self.other_rack_node_ids = other_rack_nodes.map(|node| NodeId(node.node_id)).collect();
     }
 
-    /// Returns the confirmed Unix time in ms, unless the last result, continued by the monotonic clock, still gives it.
-    pub fn take_unsaved_time(&mut self, now: Now) -> Option<u64> {
-        let unix_ms = self.get_confirmed_unix_ms(now)?;
+    /// Returns the time to save, unless the last result, continued by the monotonic clock, still gives it. An unconfirmed
+    /// one is saved only for a slower clock of a peer.
+    pub fn take_unsaved_time(&mut self, now: Now) -> Option<SavedTime> {
+        let min_origin_ms = self.find_min_origin_ms()?.min(self.estimated_origin_ms);
         let drift_ms = self.saved_origin_ms.map(|origin_ms| (origin_ms - self.estimated_origin_ms).abs());
-        if drift_ms.is_some_and(|drift_ms| drift_ms <= self.max_offset_ms / 4) {
+        let has_drifted = self.is_confirmed && drift_ms.is_none_or(|drift_ms| drift_ms > self.max_offset_ms / 4);
+        if !has_drifted && min_origin_ms + MAX_UNSAVED_LAG_MS >= self.saved_min_origin_ms {
             return None;
         }
-        self.saved_origin_ms = Some(self.estimated_origin_ms);
-        Some(unix_ms)
+        let lag_ms =
+            Some(self.estimated_origin_ms - min_origin_ms).filter(|lag_ms| *lag_ms > MAX_UNSAVED_LAG_MS).unwrap_or(0);
+        (self.saved_origin_ms, self.saved_min_origin_ms) =
+            (self.is_confirmed.then_some(self.estimated_origin_ms), self.estimated_origin_ms - lag_ms);
+        Some(SavedTime { unix_ms: self.estimate_unix_ms(now), lag_ms: lag_ms as u64 })
+    }
+
+    /// Restores the slowest clock of an earlier process, which is `lag_ms` behind the time of [`Self::restore_saved_time`].
+    pub fn restore_saved_lag(&mut self, lag_ms: u64) {
+        self.saved_min_origin_ms = self.estimated_origin_ms - lag_ms.min(MAX_UNIX_MS) as i64;
+        self.min_confirmed_origin_ms = Some(self.saved_min_origin_ms);
     }
 
     /// Continues from `unix_ms`, the confirmed time of an earlier process plus the monotonic time since.
@@ -171,9 +187,11 @@ impl NodeClock {
     /// Returns the time of the slowest clock that this node has seen confirmed or in use by a peer, without any later
     /// step forward.
     pub fn get_min_unix_ms(&self, now: Now) -> Option<u64> {
-        let origin_ms = self.min_confirmed_origin_ms?.min(self.own_origin_ms);
-        let origin_ms = origin_ms.min(self.min_peer_estimate_origin_ms.unwrap_or(i64::MAX));
-        Some(self.get_uptime_ms(now).saturating_add_signed(origin_ms))
+        Some(self.get_uptime_ms(now).saturating_add_signed(self.find_min_origin_ms()?.min(self.own_origin_ms)))
+    }
+
+    fn find_min_origin_ms(&self) -> Option<i64> {
+        Some(self.min_confirmed_origin_ms?.min(self.min_peer_estimate_origin_ms.unwrap_or(i64::MAX)))
     }
 
     /// Returns whether the confirmed time has stepped forward since this node's boot.
@@ -532,11 +550,12 @@ mod tests {
         for step_ms in STEPS_MS {
             let now = read_clocks(0, step_ms);
             let mut clock = create_clock(now, Some(600_000));
-            clock.restore_saved_time(now, START_MS as u64);
+            let saved_time = SavedTime { unix_ms: START_MS as u64, lag_ms: 0 };
+            clock.restore_saved_time(now, saved_time.unix_ms);
             assert_eq!(set_offsets(&mut clock, step_ms, &[]), (0, false));
             assert_eq!(clock.take_unsaved_time(now), None);
             set_offsets(&mut clock, 0, &[0]);
-            assert_eq!([clock.take_unsaved_time(now), clock.take_unsaved_time(now)], [Some(START_MS as u64), None]);
+            assert_eq!([clock.take_unsaved_time(now), clock.take_unsaved_time(now)], [Some(saved_time), None]);
         }
     }
 

@@ -261,7 +261,7 @@ fn start_node(
         storage,
         replicas: recovery.replicas,
         disk_status: recovery.disk_status,
-        saved_unix_ms: None,
+        saved_time: None,
     };
     TestNode {
         shard: Shard::new(setup, now),

@@ -13,7 +13,7 @@ fn time_is_saved_before_the_tick_that_follows_its_confirmation() {
         pair.advance_time(Duration::from_micros(100));
         pair.run_iteration(node_index);
         is_saved[node_index] |=
-            pair.nodes[node_index].outputs.iter().any(|output| matches!(output, Output::SaveTime { .. }));
+            pair.nodes[node_index].outputs.iter().any(|output| matches!(output, Output::SaveTime(_)));
         pair.perform_outputs(node_index);
         pair.run_jobs(node_index, |_| true);
     }

@@ -303,7 +303,6 @@ fn hold_expires_although_its_solo_leader_keeps_rebooting() -> TestResult {
 }
 
 #[test]
-#[ignore = "expected failure: the saved time includes a step that the log lacks"]
 fn restart_of_both_processes_right_after_a_step_expires_no_hold() -> TestResult {
     let mut config = SimulationConfig { request_rate: 0.0, transfer_share: 1.0, ..SimulationConfig::new(1, 2, 1) };
     config.shard.maintenance_interval = SECOND * 20;
