@@ -5,7 +5,7 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 ## Open bugs whose fix is designed
 
 - `repair_cursor_blocks_catch_up` is an outage that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
-  [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. It would be sound if a holder in the other rack kept its tail until the pairing.
+  [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. Its [journal file](../bugs/repair-cursor-blocks-catch-up.md) has the remaining options.
 - No shard calls `Replica::prepare_campaign` since [the claim](../protocol/takeover-claim.md). It remains to be removed from the consensus core and the model.
 
 ## Open bugs without a test
@@ -23,7 +23,7 @@ All but the last are from reading the code.
 - A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.
   One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward. A restore to a time before a backup's first run requires every removed access list.
-- `Seal` ignores known corruption of one replica. A timed hold that is made from a rejected credit drops its headers.
+- A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
   the overload, so a change of the machine's load is the likely cause. That is not shown.

@@ -3,6 +3,7 @@
 use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup, find_needed_holder};
 use twinlog_consensus::{GroupState, LogPosition, Replica};
 use twinlog_proto::format::ClusterVersion;
+use twinlog_proto::v1::{SealRequest, call_reply::Result as CallResult};
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
@@ -285,6 +286,27 @@ fn restarted_leader_reports_a_silent_former_holder_whose_epoch_it_has_compacted(
     assert!(!get_solo_group(&mut simulation)?.is_tail_protected);
     let reports = simulation.collect_reports()?;
     assert!(find_needed_holder(simulation.get_metadata(), &reports, &[HOLDER].into()).is_some());
+    Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: Seal counts a replica with known corruption, so that snapshots and backups can still copy the rest"]
+fn seal_waits_while_corruption_leaves_a_record_on_one_copy() -> TestResult {
+    let (mut simulation, peer_kill, _) = start_protected_group(0)?;
+    simulation.end_fault(peer_kill);
+    wait_until_tails_are_deleted(&mut simulation)?;
+    let [leader, follower] = simulation.find_pair(0).expect("the group is paired");
+    simulation.start_fault(Fault::SlowJobs { node_id: follower, delay: SECOND * 300 });
+    flip_data_bits(&mut simulation, leader);
+    let has_single_copy_record = |simulation: &mut Simulation| {
+        let reports = simulation.collect_reports()?;
+        let mut replicas = reports[&leader].iter().flat_map(|status| &status.replicas);
+        Ok(replicas.any(|replica| replica.two_copy_offset < replica.end_offset))
+    };
+    simulation.run_until("the leader finds the corruption", SECOND * 60, has_single_copy_record)?;
+    let request = SealRequest { group: 0, logical_time: 1, ..Default::default() };
+    let is_sealed = matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Seal(_)));
+    assert!(!(is_sealed && has_single_copy_record(&mut simulation)?), "Seal has succeeded with one intact copy");
     Ok(())
 }
 
