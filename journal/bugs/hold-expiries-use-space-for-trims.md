@@ -6,7 +6,7 @@
   space, with the trim behind it.
 - **Fix:** Both pass the [admission rule](../storage/space-admission.md), and each node reports when only a quarter of
   `min_free_disk_mb` is left.
-- **Cost:** From then on, holds expire late, or on one copy if the other disk has space. After 64 seals of a group, snapshots and
+- **Cost:** From then on, holds expire late, or on one copy if the other disk has space. Once only `reserve` is left, snapshots and
   backups wait too, or fence the full replica.
 - **Tests:** `expiries_of_holds_leave_the_space_for_a_trim`, `last_space_of_both_disks_takes_a_bounded_number_of_seals`, and the
   reproduction `hold_expiries_use_space_for_trims`.

@@ -5,7 +5,7 @@
   after a trim and a restart.
 - **Cause:** A candidate stored the parts of a tail without a check of free space.
 - **Fix:** It drops a part that would leave less than a quarter of `min_free_disk_mb`, says so in its tail check, and continues
-  once the part fits. The last 2 KiB of a tail are always stored, so an idle group still gets a leader for its trim.
+  once the part fits. A short last part is always stored, so an idle group still gets a leader for its trim.
 - **Cost:** The group stays unavailable until the disk has space or the survivor returns. The plan of `recover` does not predict
   that.
 - **Tests:** `takeover_from_a_tail_waits_for_space_and_keeps_the_wal_writable`, and the reproduction

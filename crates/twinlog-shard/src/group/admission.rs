@@ -3,8 +3,9 @@
 //! | Free space of a replica | Who may take it |
 //! |---|---|
 //! | Above `min_free_disk_mb` | Every write |
-//! | Down to a quarter of that | The writes that finish accepted work: deliveries, expiries, seals and commits of cursors |
-//! | The rest, and the reserve file | The writes that free space, whose number the log's contents bound, and a few seals |
+//! | Down to a quarter of that | The writes that finish accepted work: deliveries, expiries and commits of cursors |
+//! | All that is outside the reserve file | Seals |
+//! | The reserve file | The writes that free space, whose number the log's contents bound, and a few seals |
 //!
 //! Trims, settlements, the expiries of producers and idempotency keys, the deletions of cursors and the marks of a repair
 //! are in the last row, and ask for no admission.
@@ -15,11 +16,12 @@ use twinlog_proto::v1 as api;
 use super::Group;
 use super::reconcile::full_disk::Capacity;
 use crate::context::ShardContext;
+use crate::peers::report::ReportExtension;
 
-/// The seals of all groups of a node that may take the last of the space, so that snapshots and backups can still read.
-const MAX_RESERVE_SEAL_COUNT: usize = 4096;
-/// The bounds of each group's share of those.
-const GROUP_RESERVE_SEAL_COUNTS: (usize, usize) = (4, 64);
+/// The space of a seal, with the framing of its own flush.
+const SEAL_BYTES: u64 = 128;
+/// Each group may log this many seals with the space of the reserve file, however many replicas share that.
+const MIN_RESERVE_SEAL_COUNT: u64 = 4;
 
 /// What a write does, which determines the space that it may take.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,9 @@ pub(crate) enum WriteClass {
         min_copies: u32,
     },
     /// Credits, which their source keeps in its manifest until they are applied.
-    Delivery,
+    Delivery {
+        byte_count: u64,
+    },
     HoldExpiry,
     Seal,
     /// The next offset of a plain cursor.
@@ -46,15 +50,16 @@ impl Group {
             WriteClass::Release => return Ok(()),
             WriteClass::Seal if self.take_space_for_seal(context) => return Ok(()),
             WriteClass::HoldExpiry | WriteClass::CursorAdvance if self.can_borrow_space(context) => return Ok(()),
-            WriteClass::Delivery | WriteClass::HoldExpiry | WriteClass::Seal => 1,
-            WriteClass::CursorAdvance => 2,
+            WriteClass::Delivery { .. } | WriteClass::HoldExpiry | WriteClass::Seal | WriteClass::CursorAdvance => 1,
         };
         let capacity = self.get_capacity(context, min_copies);
         // Transfers from other groups have no bound, so their deliveries borrow only if no replica has space.
-        if matches!(class, WriteClass::Delivery)
+        if let WriteClass::Delivery { byte_count } = class
             && matches!(capacity, Capacity::LeaderDiskFull { has_successor: false, .. } | Capacity::PeerDiskFull { .. })
             && !context.storage.get_pressure().is_memory_full
             && self.can_borrow_space(context)
+            // Until the entry is applied, a checkpoint can put it into two manifests with two copies each.
+            && context.storage.can_borrow_space(3 * byte_count)
         {
             return Ok(());
         }
@@ -63,23 +68,26 @@ impl Group {
 
     /// Returns whether each replica that a commit needs has more than a quarter of `min_free_disk_mb`.
     fn can_borrow_space(&self, context: &ShardContext) -> bool {
-        let peer = self.replica.get_peer().filter(|_| self.replica.get_commit_mode() != Some(CommitMode::Solo));
-        let report =
-            peer.and_then(|peer| context.peers.nodes.get(&peer.node_id)).map(|peer| peer.detector.get_report());
         !context.storage.is_free_space_nearly_used()
-            && report.is_none_or(|report| !report.extension.is_free_space_nearly_used)
+            && !self.get_required_peer_report(context).is_free_space_nearly_used
     }
 
+    /// Returns the last report of the peer, or the default if commits do not need that.
+    fn get_required_peer_report(&self, context: &ShardContext) -> ReportExtension {
+        let peer = self.replica.get_peer().filter(|_| self.replica.get_commit_mode() != Some(CommitMode::Solo));
+        let peer = peer.and_then(|peer| context.peers.nodes.get(&peer.node_id));
+        peer.map(|peer| peer.detector.get_report().extension).unwrap_or_default()
+    }
+
+    /// One group that rejects seals stops the snapshots and the backup of all groups, so they get the space that others leave.
     fn take_space_for_seal(&mut self, context: &ShardContext) -> bool {
-        if self.can_borrow_space(context) {
+        if !context.storage.is_free_space_used_up() && !self.get_required_peer_report(context).is_free_space_used_up {
             self.reserve_seal_count = 0;
             return true;
         }
-        let replica_count = context.storage.get_producer_memory().replica_count.max(1) as usize;
-        let (min_count, max_count) = GROUP_RESERVE_SEAL_COUNTS;
-        let max_count = (MAX_RESERVE_SEAL_COUNT / replica_count).clamp(min_count, max_count);
-        let is_admitted = usize::from(self.reserve_seal_count) < max_count;
-        self.reserve_seal_count += u16::from(is_admitted);
+        let max_count = (context.storage.get_reserve_bytes_per_replica() / SEAL_BYTES).max(MIN_RESERVE_SEAL_COUNT);
+        let is_admitted = u64::from(self.reserve_seal_count) < max_count;
+        self.reserve_seal_count = self.reserve_seal_count.saturating_add(is_admitted.into());
         is_admitted
     }
 }

@@ -29,12 +29,29 @@ pub(super) struct SealWait {
     deadline: MonotonicTime,
     retry_at: MonotonicTime,
     /// The size of the part after `log_end`, once that was dropped for lack of space.
-    dropped_bytes: Option<u64>,
+    dropped_size: Option<PartSize>,
+}
+
+/// What a part of a tail adds to the log.
+#[derive(Clone, Copy)]
+struct PartSize {
+    byte_count: u64,
+    is_last: bool,
+}
+
+impl PartSize {
+    /// The last part may take more of the space, since it gives the group the leader that a trim needs.
+    fn fits_on_disk(self, ShardContext { storage, .. }: &ShardContext) -> bool {
+        let reserve_bytes = storage.get_reserve_bytes_per_replica().max(MAX_FULL_PEER_BACKLOG_BYTES);
+        self.byte_count == 0
+            || storage.can_borrow_space(self.byte_count)
+            || (self.is_last && (storage.has_free_space(self.byte_count) || self.byte_count <= reserve_bytes))
+    }
 }
 
 impl SealWait {
     fn is_waiting_for_space(&self, context: &ShardContext) -> bool {
-        self.dropped_bytes.is_some_and(|byte_count| !context.storage.can_borrow_space(byte_count))
+        self.dropped_size.is_some_and(|size| !size.fits_on_disk(context))
     }
 }
 
@@ -55,7 +72,7 @@ impl Group {
         }
         let mut wait = wait.filter(|wait| (wait.holder, wait.log_end) == (holder, log_end)).unwrap_or_else(|| {
             let (deadline, retry_at) = (now + SEAL_TIMEOUT, now + SEAL_RETRY_INTERVAL);
-            Box::new(SealWait { holder, log_end, deadline, retry_at, dropped_bytes: None })
+            Box::new(SealWait { holder, log_end, deadline, retry_at, dropped_size: None })
         });
         if !can_store_tail_part(context) || wait.is_waiting_for_space(context) {
             (wait.retry_at, wait.deadline) = (now, now + SEAL_TIMEOUT);
@@ -85,15 +102,17 @@ impl Group {
         }
     }
 
-    /// Returns whether the disk has space for `part`. The space for trims takes only the short rest of a tail, since the
-    /// group cannot trim without a leader.
+    /// Returns whether the disk has space for the entries of `part` that the log lacks.
     pub(crate) fn admit_tail_part(&mut self, context: &ShardContext, part: &SealedTail) -> bool {
-        let is_last_part = part.entries.last().is_none_or(|entry| entry.index == part.last.index);
-        let byte_count = part.entries.iter().filter_map(get_command_bytes).map(|command| command.len() as u64).sum();
-        let is_admitted =
-            context.storage.can_borrow_space(byte_count) || (is_last_part && byte_count <= MAX_FULL_PEER_BACKLOG_BYTES);
+        let log = self.replica.get_log();
+        let new_entries = part.entries.iter().filter(|entry| log.get_epoch(entry.index) != Some(entry.epoch));
+        let size = PartSize {
+            byte_count: new_entries.filter_map(get_command_bytes).map(|command| command.len() as u64).sum(),
+            is_last: part.entries.last().is_none_or(|entry| entry.index == part.last.index),
+        };
+        let is_admitted = size.fits_on_disk(context);
         if let Some(wait) = self.seal_wait.as_mut().filter(|_| !is_admitted) {
-            wait.dropped_bytes = Some(byte_count);
+            wait.dropped_size = Some(size);
         }
         is_admitted
     }

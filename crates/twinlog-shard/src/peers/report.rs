@@ -73,6 +73,9 @@ pub(crate) struct ReportExtension {
     /// The sender's disk is so full that only the writes that free space may take any.
     #[prost(bool, tag = "32")]
     pub is_free_space_nearly_used: bool,
+    /// The sender has only the space of its reserve file.
+    #[prost(bool, tag = "36")]
+    pub is_free_space_used_up: bool,
     /// How much the sender's tails can grow before it retains no further one, unless that exceeds the type. Version 6.
     #[prost(uint32, optional, tag = "33")]
     pub spare_tail_kib: Option<u32>,

@@ -297,6 +297,7 @@ impl Shard {
             let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
             report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
         }
+        report.extension.is_free_space_used_up = context.storage.is_free_space_used_up();
         report.extension.is_free_space_nearly_used = context.storage.is_free_space_nearly_used();
         report.extension.has_fragmented_key_index =
             context.storage.has_fragmented_key_index() || context.peers.slow_reads_until.is_some();

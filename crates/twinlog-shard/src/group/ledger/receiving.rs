@@ -157,10 +157,11 @@ impl Group {
 
     /// Logs or rejects the first deliveries of the inbox, or starts a disk read for them.
     fn apply_delivery_batch(&mut self, context: &mut ShardContext) -> Poll<()> {
+        let byte_count = self.ledger.as_ref().map_or(0, |ledger| ledger.inbox.byte_count as u64);
         let can_log = self.can_serve_calls(context)
             && !context.clock.is_time_unknown()
             && self.check_record_progress(context)
-            && self.admit_write(context, WriteClass::Delivery).is_ok();
+            && self.admit_write(context, WriteClass::Delivery { byte_count }).is_ok();
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else {
             self.end_ledger(context);
             return Poll::Ready(());

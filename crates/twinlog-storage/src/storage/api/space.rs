@@ -61,6 +61,21 @@ impl Storage {
         !self.context.space.is_nearly_used_after(2 * byte_count) && !self.wal.is_waiting_for_space()
     }
 
+    /// Returns whether only the reserve file is left, which has the space that a trim needs.
+    pub fn is_free_space_used_up(&self) -> bool {
+        !self.has_free_space(0)
+    }
+
+    /// Returns whether entries of `byte_count` bytes fit without the space of the reserve file.
+    pub fn has_free_space(&self, byte_count: u64) -> bool {
+        !self.context.space.is_used_up_after(2 * byte_count) && !self.wal.is_waiting_for_space()
+    }
+
+    /// Returns each replica's share of the part of the reserve file that small entries may take before a trim.
+    pub fn get_reserve_bytes_per_replica(&self) -> u64 {
+        2 * self.context.disk.config.min_wal_file_bytes / self.context.replicas.get_logs().len().max(1) as u64
+    }
+
     /// Returns whether further pending credits could make the disk full, which would stop their own delivery.
     pub fn lacks_space_for_outboxes(&self) -> bool {
         self.context.space.lacks_space_for_outboxes()

@@ -226,6 +226,12 @@ impl SpaceManager {
         self.trial_write_at.is_some() || spare_bytes <= -clamp_to_signed(self.min_free_bytes - self.min_free_bytes / 4)
     }
 
+    /// Returns whether `byte_count` bytes would leave only the space of the reserve file, the memtable and the next manifest.
+    pub fn is_used_up_after(&self, byte_count: u64) -> bool {
+        let spare_bytes = self.get_spare_bytes_after(self.measurement.borrowed_bytes + byte_count);
+        self.trial_write_at.is_some() || spare_bytes <= -clamp_to_signed(self.min_free_bytes)
+    }
+
     /// Returns whether the outboxes have all that they may borrow, and as much again would make the disk full.
     pub fn lacks_space_for_outboxes(&self) -> bool {
         2 * self.applied_outbox_bytes > self.min_free_bytes / 2

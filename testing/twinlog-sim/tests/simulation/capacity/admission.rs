@@ -176,20 +176,36 @@ fn expiries_of_holds_leave_the_space_for_a_trim() -> TestResult {
     })
 }
 
+/// Sends `seal_count` seals, each of which needs an entry, and returns their errors.
+fn list_seal_errors(simulation: &mut Simulation, group: u32, seal_count: u64) -> Result<Vec<ErrorCode>, Violation> {
+    let mut errors = Vec::new();
+    for number in 0..seal_count {
+        let request = SealRequest { group, logical_time: (1 << 41) + 10 * number, generation: 1, no_forward: true };
+        if let Some(CallResult::Error(error)) = simulation.execute_request(group, Request::Seal(request))? {
+            errors.push(error.code());
+        }
+    }
+    Ok(errors)
+}
+
+#[test]
+fn seals_continue_after_deliveries_have_taken_their_space() -> TestResult {
+    let mut simulation = start_cluster(create_config(2, &[None; 4]))?;
+    let node_ids = simulation.find_pair(1).unwrap();
+    fill_disks(&mut simulation, &node_ids, MIN_FREE_BYTES / 2)?;
+    while simulation.count_credits_in_transit() < 20 {
+        assert_eq!(try_transfer(&mut simulation)?, None);
+    }
+    assert_eq!(list_seal_errors(&mut simulation, 1, 300)?, []);
+    Ok(())
+}
+
 #[test]
 fn last_space_of_both_disks_takes_a_bounded_number_of_seals() -> TestResult {
     let mut simulation = start_cluster(create_config(1, &[None; 2]))?;
     append_bytes(&mut simulation, 0, 100)?;
     fill_disks(&mut simulation, &[NODE_A, NODE_B], 0)?;
-    let mut errors = Vec::new();
-    for number in 0..70 {
-        let logical_time = (1 << 41) + 10 * number;
-        let request = SealRequest { group: 0, logical_time, generation: 1, no_forward: true };
-        if let Some(CallResult::Error(error)) = simulation.execute_request(0, Request::Seal(request))? {
-            errors.push(error.code());
-        }
-    }
-    assert_eq!(errors, [ErrorCode::DiskFull; 6]);
+    assert_eq!(list_seal_errors(&mut simulation, 0, 70)?, [ErrorCode::DiskFull; 6]);
     Ok(())
 }
 
@@ -213,6 +229,33 @@ fn takeover_from_a_tail_waits_for_space_and_keeps_the_wal_writable() -> TestResu
     wait_until_solo(&mut simulation, NODE_B)?;
     simulation.finish()?;
     assert_eq!(simulation.take_statistics().get_count("forced_recoveries"), 0);
+    Ok(())
+}
+
+#[test]
+fn survivor_leads_again_after_a_restart_on_a_nearly_full_disk() -> TestResult {
+    let mut config = create_config(1, &[None; 4]);
+    config.storage.checkpoint_bytes = 1 << 20;
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    wait_until_solo(&mut simulation, NODE_A)?;
+    assert_eq!(try_append(&mut simulation, 0, AppendRequest::new([NewRecord::put("", vec![0; 12 << 10])]))?, None);
+    simulation.inject_fault(Fault::Kill { node_id: NODE_A }, SECOND);
+    simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes: MIN_FREE_BYTES / 8 });
+    simulation.run_for(SECOND * 10)?;
+    assert!(simulation.get_replica(NODE_A, 0).is_some_and(Replica::is_leader));
+    Ok(())
+}
+
+#[test]
+fn cursor_advances_on_one_copy_beside_a_nearly_full_follower() -> TestResult {
+    let mut simulation = start_cluster(create_config(1, &[None; 2]))?;
+    append_bytes(&mut simulation, 0, 1)?;
+    assert!(try_rewind(&mut simulation, 0)?);
+    fill_disks(&mut simulation, &[NODE_B], MIN_FREE_BYTES / 8)?;
+    let request = CommitCursorRequest { name: "x".repeat(64), offset: 1, generation: 1, ..Default::default() };
+    let result = simulation.execute_request(0, request.into())?;
+    assert!(matches!(result, Some(CallResult::CommitCursor(_))), "{result:?}");
     Ok(())
 }
 
