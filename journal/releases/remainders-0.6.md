@@ -68,5 +68,4 @@ These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, 
   in a witness outage; parity in the WAL; the bounds of each key run. The status does not name the wait for a second node.
 - The model has neither that wait nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
 - Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.
-- `twinlog-model walk --tails --first-seed 377015 --count 1` violated leader completeness at d2090a13, after a new store beside a solo epoch. Its cause is not known.
 - By reading: a name with `write` can put text into `ACCOUNT/suspense`, which fails the whole correction of a channel that needs that key. `cluster retention` ignores an operator's access list.

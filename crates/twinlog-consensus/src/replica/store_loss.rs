@@ -31,7 +31,13 @@ impl Replica {
         let store_id = self.get_new_store_id()?;
         // A register that names the replica in an epoch that a crash removes would make it old (R10.1).
         let is_epoch_durable = self.log.get_runs().last().is_none_or(|run| run.first_index <= self.disk.durable_index);
-        if !is_epoch_durable || self.is_suspended() || self.hard_state.verification == Verification::RolledBack {
+        // A register names the longer log alone. After a crash, that of a follower could lack committed entries.
+        let is_end_durable = self.is_leader() || self.log.get_last_index() <= self.disk.durable_index;
+        if !is_epoch_durable
+            || !is_end_durable
+            || self.is_suspended()
+            || self.hard_state.verification == Verification::RolledBack
+        {
             return None;
         }
         Some(LogReport {

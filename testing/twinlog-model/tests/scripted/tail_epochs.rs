@@ -173,6 +173,21 @@ fn rebuilt_register_names_the_holder_of_a_verified_pair() {
 }
 
 #[test]
+fn follower_reports_no_unflushed_entry_for_a_rebuilt_register() {
+    let mut group = TestGroup::start_solo();
+    group.run(Action::Connect(A, B));
+    group.run(Action::StartNewStore);
+    [A, B].into_iter().for_each(|node| group.run(Action::SwitchStore(node)));
+    group.hold(Hold::Flushes(B));
+    group.run(Action::Append(A));
+    let last_position = group.get_replica(A).get_log().get_last_position();
+    assert_eq!(group.get_replica(B).get_log().get_last_position(), last_position);
+    assert_eq!(group.get_replica(B).create_log_report(), None);
+    group.release(Hold::Flushes(B));
+    assert_eq!(group.get_replica(B).create_log_report().unwrap().last_position, last_position);
+}
+
+#[test]
 fn survivor_without_a_register_keeps_committing_instead_of_promoting_its_learner() {
     let mut group = TestGroup::start_tail_epoch(Repair);
     group.run(Action::SetLearner { leader: A, learner: Some(C) });

@@ -20,7 +20,7 @@ use crate::support::CONDITION_TIMEOUT;
 use crate::upgrade::cluster::Release::{self, Current};
 use crate::upgrade::cluster::{FIXTURE_WRITER_VARIABLE, MixedCluster};
 use crate::upgrade::load::Ledger;
-use crate::upgrade::producers::{Producers, create_request};
+use crate::upgrade::producers::{Producers, assert_applied_without_result, create_request};
 use crate::upgrade::{FINALIZE_COMMAND, read_files, wait_for_new_files};
 
 /// Group 0 has the producers, and group 2 is trimmed.
@@ -220,7 +220,7 @@ async fn check_ledger_fixture(format_version: u32) {
     }
     let verify_contents = async || {
         ledger.verify_cluster().await;
-        Producers::expect_first("fixture").verify_results(&endpoints).await;
+        Producers::expect_first("fixture", format_version).verify_results(&endpoints).await;
         for (request, other_requests) in list_conflicting_requests() {
             for other_request in other_requests {
                 let error = ledger.client.append(other_request).await.unwrap_err();
@@ -313,7 +313,7 @@ async fn group_of_format_1_whose_producer_state_exceeds_a_frame_gets_its_second_
     fixture.cluster.abandon_storage(1).await;
     fixture.finalize_upgrade().await;
     let client = fixture.connect_client().await;
-    assert!(client.append(small_request).await.unwrap().deduplicated);
+    assert_applied_without_result(&client.append(small_request).await.unwrap_err(), 0);
     assert_eq!(client.append(create_batch(1)).await.unwrap_err().code(), ErrorCode::ProducerExpired);
     assert_backup_is_exact(&fixture);
 }

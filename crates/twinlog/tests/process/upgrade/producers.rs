@@ -3,7 +3,7 @@
 use twinlog_client::Client;
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::log_client::LogClient;
-use twinlog_proto::v1::{AppendRequest, Error, ErrorCode, NewRecord, TrimRequest};
+use twinlog_proto::v1::{AppendRequest, Error, ErrorCode, NewRecord, Outcome, TrimRequest};
 
 /// Equals the nodes' `shard.max_producers_per_group`.
 const MAX_PRODUCER_COUNT: u64 = 8;
@@ -12,16 +12,24 @@ const MAX_PRODUCER_COUNT: u64 = 8;
 pub struct Producers {
     name: String,
     payment_offset: u64,
+    /// Format version 1 stores no fingerprint, so a repeat of the trimmed payment cannot be compared.
+    has_fingerprints: bool,
 }
 
 pub fn create_request(producer_id: String, sequence: u64, record: NewRecord) -> AppendRequest {
     AppendRequest { group: Some(0), producer_id, sequence, generation: 1, ..AppendRequest::new([record]) }
 }
 
+/// Asserts that `error` refuses a repeat, and names the `offset` at which its sequence was applied.
+pub fn assert_applied_without_result(error: &Error, offset: u64) {
+    assert_eq!((error.code(), error.outcome()), (ErrorCode::ResultDiscarded, Outcome::Unknown), "{error}");
+    assert!(error.message.contains(&format!("was applied at offset {offset} ")), "{error}");
+}
+
 impl Producers {
     /// Writes the producers' requests and trims their records. This expires all earlier producers of the group.
     pub async fn create(client: &Client, name: &str) -> Self {
-        let mut producers = Self { name: name.to_owned(), payment_offset: 0 };
+        let mut producers = Self { name: name.to_owned(), payment_offset: 0, has_fingerprints: true };
         client.append(producers.create_expired_request()).await.unwrap();
         for number in 0..MAX_PRODUCER_COUNT {
             client.append(create_request(format!("{name}-{number}"), 1, NewRecord::put("key", "value"))).await.unwrap();
@@ -32,9 +40,9 @@ impl Producers {
         producers
     }
 
-    /// Returns the result of [`Self::create`] on an empty group.
-    pub fn expect_first(name: &str) -> Self {
-        Self { name: name.to_owned(), payment_offset: 1 + MAX_PRODUCER_COUNT }
+    /// Returns the result of [`Self::create`] on an empty group of `format_version`.
+    pub fn expect_first(name: &str, format_version: u32) -> Self {
+        Self { name: name.to_owned(), payment_offset: 1 + MAX_PRODUCER_COUNT, has_fingerprints: format_version > 1 }
     }
 
     fn create_expired_request(&self) -> AppendRequest {
@@ -54,11 +62,16 @@ impl Producers {
     pub async fn verify_results(&self, endpoints: &[String]) {
         for address in endpoints {
             let mut stub = LogClient::new(Network::default().create_channel(address, ServerIdentity::Node).unwrap());
-            let reply = stub.append(self.create_payment()).await.unwrap().into_inner();
-            assert_eq!(
-                (reply.first_offset, reply.deduplicated, reply.balances),
-                (self.payment_offset, true, vec![100])
-            );
+            let result = stub.append(self.create_payment()).await;
+            if self.has_fingerprints {
+                let reply = result.unwrap().into_inner();
+                assert_eq!(
+                    (reply.first_offset, reply.deduplicated, reply.balances),
+                    (self.payment_offset, true, vec![100])
+                );
+            } else {
+                assert_applied_without_result(&result.unwrap_err().into(), self.payment_offset);
+            }
             let refusal = Error::from(stub.append(self.create_overdraft()).await.unwrap_err());
             assert_eq!((refusal.code(), refusal.logged), (ErrorCode::Overdraft, true), "{refusal}");
             let expiry = Error::from(stub.append(self.create_expired_request()).await.unwrap_err());
