@@ -62,6 +62,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Pacing background I/O](storage/background-io.md)
 - [A damaged block on the only copy](storage/damaged-only-copy.md)
 - [Full disks](storage/full-disks.md)
+- [One admission rule for space](storage/space-admission.md)
 - [One scheduler for a disk's background I/O](storage/io-scheduler.md)
 - [Filters, inline balances and the key cache](storage/key-filters.md)
 - [The key index](storage/key-index.md)
@@ -92,6 +93,8 @@ One file for each design decision, with the options that were tried and their fi
 - [Group time](ledger/group-time.md)
 - [A holder in the other rack](ledger/holder-in-the-other-rack.md)
 - [Keeping the records that a repair needs](ledger/records-for-a-repair.md)
+- [Copies of debits](ledger/copies-of-debits.md)
+- [Overdue holds after a restore](ledger/overdue-holds.md)
 
 ## Witness
 

@@ -63,14 +63,12 @@ A proof is two executions that no process can tell apart.
 
 | Bug | Harm | State |
 |---|---|---|
-| `restored_store_elects_fenced_replica`, `cas_service_accepts_two_restored_directories`, `reverted_wal_sectors_look_torn`, `late_mount_after_outdated_rebuild` | Loss | Proofs, with a second reader. |
-| `reverted_follower_wins_alone`, `pair_reboots_onto_unrecorded_copies`, `survivor_reverted_after_unrecorded_rejoin` (and its forgotten vote*), `reverted_pair_resumes_without_store` | Loss | Proofs, with a second reader. The third no longer occurs after a tail epoch. |
-| `store_and_survivor_restored_together` | Loss | No detection is known while no other node runs. |
-| `unique_wal_damage_archives_later_records` | Loss | Proof for keys. Serving the later records is not built. |
+| `pair_reboots_onto_unrecorded_copies`, `reverted_wal_sectors_look_torn`, `memory_image_of_follower_wins_alone` | Loss | Proofs that hold only if a pair commits without the witness, says a second reader. |
+| `cas_service_accepts_two_restored_directories` | Loss | Proof, with a second reader, given that a power loss of the site heals by itself. |
+| The forgotten vote of `survivor_reverted_after_unrecorded_rejoin`* | Loss | The window is now 1 s, unless neither node reaches the store. |
+| `unique_wal_damage_archives_later_records` | Loss | No proof and no attempt. |
 | A write that counts twice on MinIO* | Loss | Proof. |
-| `recovery_applies_refused_fallback`, `trimmed_old_result_hides_other_amount`, `import_applies_partial_transfer`* for exports of 0.3.0, `restart_forgets_damage`* during a manifest write | Wrong answer | Proofs. |
-| `distant_old_result_hides_other_amount` | Wrong answer | A search without a bound failed every correct retry. |
-| `client_network_lost_with_two_nodes` | Outage | An attempt caused `local_client_attracts_leaders`. |
+| `restart_forgets_damage`* during a manifest write | Wrong answer | Proof. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`* | Refusal | Proofs, the first for a part only. |
 
 ## New in 0.5.0, without a failing test
@@ -82,13 +80,11 @@ A proof is two executions that no process can tell apart.
 - A silent leader stalls a consumer for about 1 s.
 - All names share idempotency keys and hold IDs.
   A name that may debit can find a balance from overdrafts. A capture is no row of a statement if the payer's key has a value that is no balance.
-- **Loss windows of tails**, as in a pair: a survivor that is reverted with its memory and does not reach its holder, and a takeover of writes from a holder that is reverted with its marker.
+- **Loss windows of tails**, as in a pair: a survivor that is reverted with its memory and does not reach its holder, and a takeover of writes from a holder that is reverted with its memory.
 - `tail_protected` is revoked when the holder fails, until the backfill ends. Retained tails keep their space on a full holder. A recovery from several tails needs `--accept-data-loss`.
 - A lost survivor whose holder loses power before it seals the tail needs `--accept-data-loss`. A clone that wins the node record blocks
   its group until it stops. `outside-check-of-tails.md` has more.
-- 2 of 120 simulated cuts at a low load left leaders in both racks, and so does `many-nodes`.
 - A client whose clock is behind by more than `producer_idle_timeout` got unknown outcomes for 56 of 320 appends during failovers. None was applied.
-- `/readyz` succeeds after 30 s if a leader stays unreachable. A wrong volume in place of an unmounted disk looks like a replaced disk.
 - An etcd user without `root` cannot compact. That is reported, and its script was changed to expect the report. `etcd-versions.md` and `metadata-merge.md` have further remainders.
 - `move-rebuild`, `move-withdrawal-old-disk` and `solo-memory-copies` finish only with smaller bounds. `move-reboots` did not finish in 60 s. The long scenarios of tails
   passed before the prepared campaigns, and most other long ones were not run again. The model has no transfers, so only the simulator checks their rules.
