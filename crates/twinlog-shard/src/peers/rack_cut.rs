@@ -44,6 +44,10 @@ impl Cut {
             claim: RackClaim::new(now),
         }
     }
+
+    pub fn are_idle_groups_delayed(&self, now: MonotonicTime) -> bool {
+        now < self.detected_at + self.properties.idle_group_delay
+    }
 }
 
 #[derive(Default)]
@@ -131,6 +135,7 @@ impl RackCutMonitor {
                 }
                 ClaimState::Undecided | ClaimState::Unused => TakeoverStage::PerGroup,
                 ClaimState::Lost => TakeoverStage::Yielding,
+                _ if cut.are_idle_groups_delayed(now) => TakeoverStage::PerGroup,
                 _ if cut.claim.has_other_rack_acted(now, config) => TakeoverStage::Completing,
                 ClaimState::Won | ClaimState::Expired => TakeoverStage::TakingOver,
             },

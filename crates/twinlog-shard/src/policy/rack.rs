@@ -39,6 +39,8 @@ pub(crate) struct CutProperties {
     pub is_flapping: bool,
     /// The only peer in the other rack refuses connections, which is nearly always the exit of its process.
     pub is_process_exit: bool,
+    /// The time from the detection until the winner takes idle groups too. One silent peer may only be paused.
+    pub idle_group_delay: Duration,
 }
 
 /// Returns whether `racks[0]` goes before `racks[1]`. Groups that commit alone cannot change their rack, so a rack goes first if only it
@@ -68,7 +70,9 @@ pub(crate) fn get_claim_delay(
     let rack_delay = if cut.is_preferred { Duration::ZERO } else { rank_interval };
     match contact {
         _ if !reaches_own_rack => timeouts.idle_campaign.saturating_add(config.campaign_timeout) + rack_delay,
-        _ if cut.is_process_exit || !config.fail_over_to_one_rack => Duration::ZERO,
+        _ if !config.fail_over_to_one_rack => Duration::ZERO,
+        ClientContact::Writer if cut.is_process_exit => Duration::ZERO,
+        _ if cut.is_process_exit => config.heartbeat_interval * 3 / 2,
         ClientContact::Writer => rack_delay,
         ClientContact::Reader => rank_interval * 2 + rack_delay,
         // A cluster without clients gains nothing from following each flap.
@@ -100,12 +104,13 @@ mod tests {
             (Reader, true, false, false, [150, 225]),
             (ClientContact::None, true, false, false, [300, 375]),
             (ClientContact::None, true, true, false, [4600, 5000]),
-            (ClientContact::None, true, false, true, [0, 0]),
+            (Writer, true, false, true, [0, 0]),
+            (ClientContact::None, true, true, true, [75, 75]),
             (Writer, false, false, true, [1200, 1275]),
             (Writer, false, true, false, [5200, 5600]),
         ] {
             let delays_ms = [true, false].map(|is_preferred| {
-                let cut = CutProperties { is_preferred, is_flapping, is_process_exit };
+                let cut = CutProperties { is_preferred, is_flapping, is_process_exit, ..Default::default() };
                 get_claim_delay(&ShardConfig::default(), cut, contact, reaches_own_rack).as_millis()
             });
             assert_eq!(delays_ms, expected_ms, "{case:?}");

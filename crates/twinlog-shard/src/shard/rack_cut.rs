@@ -139,7 +139,12 @@ impl ShardContext {
         let has_refusal = recent_peers
             .clone()
             .any(|peer| peer.detector.get_failure().is_some_and(|failure| failure.cause == FailureCause::ProcessExit));
+        let single_failure = recent_peers.clone().next().and_then(|peer| peer.detector.get_failure());
+        let single_failure = single_failure.filter(|_| recent_peers.clone().count() < MIN_SILENT_PEER_COUNT);
         let properties = CutProperties {
+            idle_group_delay: single_failure.map_or(Duration::ZERO, |failure| {
+                failure.get_timeouts(config).idle_fence.saturating_sub(failure.duration)
+            }),
             is_preferred: is_rack_preferred(config, racks, [has_solo_leader, has_remote_solo_leader]),
             is_flapping: recent_peers.clone().all(|peer| peer.detector.is_flapping(now, config)),
             is_process_exit: has_refusal && recent_peers.count() == 1,

@@ -43,9 +43,11 @@ impl ShardContext {
         if claim.rack == self.get_rack(self.get_node_id()) {
             return Claimant::OwnRack;
         }
-        let writer = self.peers.nodes.get(&claim.writer);
-        let writer_frame_ms = writer.map_or(0, |peer| peer.detector.get_report().extension.unix_ms);
-        if writer_frame_ms > claim.unix_ms && self.peers.rack_cut.is_cut() {
+        // In a one-way cut, the writer's frames still arrive after its claim.
+        let writer_report = self.peers.nodes.get(&claim.writer).map(|peer| peer.detector.get_report());
+        let last_exchange_ms = writer_report
+            .map_or(0, |report| report.extension.unix_ms.saturating_sub(report.silence.as_millis() as u64));
+        if last_exchange_ms > claim.unix_ms && self.peers.rack_cut.is_cut() {
             return Claimant::OtherRack { is_recent: false };
         }
         let now = self.now.monotonic;
@@ -88,7 +90,9 @@ impl ShardContext {
         cut.claim.set_state(now, state);
         // A batch of register calls can take far longer than a call on the key, by which the losers time the claim.
         let registers = self.witness.get_registers();
-        if !registers.get_busy_duration(now).is_zero() && registers.is_store_answering(now, MAX_REGISTER_SILENCE) {
+        let has_calls =
+            !registers.get_busy_duration(now).is_zero() && registers.is_store_answering(now, MAX_REGISTER_SILENCE);
+        if has_calls || (cut.healed_at.is_none() && cut.are_idle_groups_delayed(now)) {
             cut.claim.record_progress(now);
         }
         self.peers.rack_cut.lost_at.take_if(|_| state == ClaimState::Won);

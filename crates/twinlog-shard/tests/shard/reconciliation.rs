@@ -6,9 +6,7 @@ use crate::*;
 
 #[test]
 fn idle_group_is_fenced_later_than_a_busy_one() {
-    let config = twinlog_shard::ShardConfig { fail_over_to_one_rack: false, ..Default::default() };
-    let mut pair = ShardPair::with_shard_config(2, Duration::ZERO, &Default::default(), &config, |_| {});
-    pair.run_for(Duration::from_secs(2));
+    let mut pair = ShardPair::start(2);
     pair.fail_over_to(LEADER);
     assert_eq!(pair.get_commit_mode(LEADER, GroupId(1)), Some(CommitMode::Paired));
     pair.run_for(FAILOVER_TIME);

@@ -160,6 +160,37 @@ fn preferred_rack_takes_over_if_the_cut_resets_connections() -> TestResult {
 }
 
 #[test]
+fn one_rack_takes_over_in_a_one_way_cut() -> TestResult {
+    for (seed, [from, to]) in (0..8).zip([[1, 0], [0, 1]].into_iter().cycle()) {
+        let mut simulation = start_cluster(create_config(seed, 4, 1000.0))?;
+        // The takeover of the rack that hears nothing still runs when the other detects the cut.
+        for node_id in [to, to + 2] {
+            simulation.start_fault(Fault::SlowDisk { node_id, delay: SECOND / 6 });
+        }
+        simulation.start_fault(Fault::OneWayCut { from: Target::Rack(from), to: Target::Rack(to) });
+        simulation
+            .run_until("a rack has the claim", SECOND, |simulation| Ok(simulation.get_takeover_claim().is_some()))?;
+        let winner = simulation.get_takeover_claim().unwrap().rack.clone();
+        simulation.run_for(SECOND * 3)?;
+        assert_eq!(simulation.get_takeover_claim().unwrap().rack, winner, "seed {seed}");
+        assert!(measure_solo_percentages(&simulation).contains(&100), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn node_with_the_writers_wins_if_the_cut_of_two_nodes_resets_connections() -> TestResult {
+    for (seed, rack) in (0..8).zip([0, 1].into_iter().cycle()) {
+        let mut simulation = start_cluster(create_config(seed, 2, 1000.0))?;
+        simulation.start_fault(Fault::Cut { from: Target::Rack(1 - rack), to: Target::Clients });
+        simulation.start_fault(Fault::RejectingCut { from: Target::Rack(0), to: Target::Rack(1) });
+        simulation.run_for(SECOND)?;
+        assert_eq!(measure_solo_percentages(&simulation)[rack as usize], 100, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn one_rack_takes_over_after_a_flap() -> TestResult {
     for heal_ms in [100, 400, 2000, 3500] {
         let mut simulation = start_cluster(create_config(heal_ms, 6, 300.0))?;
@@ -214,6 +245,32 @@ fn rack_with_the_writers_wins_against_the_preferred_one_with_readers() -> TestRe
         let append =
             AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
         let writer_node_id = simulation.get_metadata().groups[1].list_node_ids().find(|id| id % 2 == 1).unwrap();
+        simulation.submit_call(writer_node_id, 1, Request::Append(append));
+        simulation.submit_call(0, 0, Request::Get(GetRequest { group: Some(0), ..GetRequest::new(["key-0"]) }));
+        simulation.run_for(SECOND / 100)?;
+    }
+    assert_eq!(measure_solo_percentages(&simulation), [0, 100]);
+    Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: each rack counts the delay of its claim from its own detection of the cut"]
+fn rack_with_the_writers_wins_although_jitter_delays_its_detection() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 0.0))?;
+    let writer_node_id = simulation.get_metadata().groups[1].list_node_ids().find(|id| id % 2 == 1).unwrap();
+    for _ in 0..4 {
+        for node_id in [1, 3] {
+            simulation.inject_fault(Fault::Pause { node_id }, Duration::from_millis(70));
+        }
+        simulation.run_for(SECOND / 7)?;
+    }
+    // A new connection of each pair ends the jitter that rack 0 has measured.
+    [0, 2].into_iter().for_each(|node_id| simulation.inject_fault(Fault::Kill { node_id }, Duration::ZERO));
+    wait_until_paired(&mut simulation)?;
+    simulation.start_fault(RACK_CUT);
+    for _ in 0..100 {
+        let append =
+            AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
         simulation.submit_call(writer_node_id, 1, Request::Append(append));
         simulation.submit_call(0, 0, Request::Get(GetRequest { group: Some(0), ..GetRequest::new(["key-0"]) }));
         simulation.run_for(SECOND / 100)?;
