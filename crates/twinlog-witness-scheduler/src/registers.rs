@@ -46,6 +46,9 @@ pub struct SchedulerConfig {
     /// A batch is given up after the store has answered nothing for this long, or for four round
     /// trips if that is longer. Further batches wait four times as long.
     pub silence_timeout: Duration,
+    /// A claim to take over in a cut lasts at least this long without a renewal, for a store whose reads do not show the
+    /// latency of its writes.
+    pub min_claim_timeout: Duration,
 }
 
 impl Default for SchedulerConfig {
@@ -56,6 +59,7 @@ impl Default for SchedulerConfig {
             max_window_calls: 16_384,
             min_timeout: Duration::from_millis(150),
             silence_timeout: Duration::from_secs(10),
+            min_claim_timeout: Duration::ZERO,
         }
     }
 }
@@ -168,6 +172,10 @@ impl RegisterScheduler {
             random: SmallRng::seed_from_u64(seed),
             statistics: SchedulerStatistics::default(),
         }
+    }
+
+    pub fn get_config(&self) -> &SchedulerConfig {
+        &self.config
     }
 
     /// Queues a call. It waits for the replies to all earlier calls of `group_id`.

@@ -193,6 +193,7 @@ impl WitnessConfig {
                 initial_window_calls: 32,
                 max_window_calls: 256,
                 min_timeout: Duration::from_secs(2),
+                min_claim_timeout: Duration::from_secs(8),
                 ..SchedulerConfig::default()
             },
         }

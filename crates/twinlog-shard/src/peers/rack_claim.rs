@@ -52,6 +52,7 @@ pub(crate) struct RackClaim {
     /// When the last answered call was sent. It starts with the cut, so that no reply from an earlier one counts.
     answered_call_time: MonotonicTime,
     round_trip: Duration,
+    min_timeout: Duration,
     call_timeout: Backoff,
     retry_delay: Backoff,
     /// When a call last failed, and how many have failed since the last reading while the store was answering.
@@ -59,7 +60,7 @@ pub(crate) struct RackClaim {
 }
 
 impl RackClaim {
-    pub fn new(now: MonotonicTime) -> Self {
+    pub fn new(now: MonotonicTime, min_timeout: Duration) -> Self {
         Self {
             state: ClaimState::Undecided,
             active_at: now,
@@ -68,6 +69,7 @@ impl RackClaim {
             next_call_at: now,
             answered_call_time: now,
             round_trip: Duration::ZERO,
+            min_timeout,
             call_timeout: CALL_TIMEOUT,
             retry_delay: RETRY_DELAY,
             last_failure: None,
@@ -85,10 +87,13 @@ impl RackClaim {
         }
     }
 
+    fn get_timeout(&self, config: &ShardConfig) -> Duration {
+        get_claim_timeout(config, self.round_trip).max(self.min_timeout)
+    }
+
     /// Returns whether the losers have seen the claim expire by now, and have fenced for the groups that are left.
     pub fn has_other_rack_acted(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
-        self.state != ClaimState::Won
-            || now >= self.active_at + config.campaign_timeout + get_claim_timeout(config, self.round_trip) * 2
+        self.state != ClaimState::Won || now >= self.active_at + config.campaign_timeout + self.get_timeout(config) * 2
     }
 
     /// Reports that the node has written a register, or waits for a register call.
@@ -135,7 +140,7 @@ impl RackClaim {
         (self.answered_call_time, self.round_trip) = (sent_at, now.duration_since(sent_at));
         (self.call_timeout, self.retry_delay, self.last_failure) = (CALL_TIMEOUT, RETRY_DELAY, None);
         let has_changed = self.version.replace(reading.version.clone()).is_some_and(|known| known != reading.version);
-        let is_overdue = sent_at >= self.active_at + get_claim_timeout(config, self.round_trip);
+        let is_overdue = sent_at >= self.active_at + self.get_timeout(config);
         match (self.state, claimant) {
             // An unchanged claim of this rack is written again, because the other rack may count it as expired.
             (ClaimState::Undecided | ClaimState::Lost, Claimant::OwnRack) if has_changed => {
@@ -148,11 +153,12 @@ impl RackClaim {
             (ClaimState::Lost, _) if is_overdue => self.set_state(now, ClaimState::Expired),
             _ => {}
         }
+        let interval = get_renewal_interval(config, self.round_trip).max(self.min_timeout / 8);
         let is_undecided = self.state == ClaimState::Undecided;
-        self.next_call_at = if is_undecided { now } else { now + get_renewal_interval(config, self.round_trip) };
+        self.next_call_at = if is_undecided { now } else { now + interval };
         if self.state == ClaimState::Lost {
             // A reading that jitter has put just before the expiry must not cost a further interval.
-            self.next_call_at = self.next_call_at.min(self.active_at + get_claim_timeout(config, self.round_trip));
+            self.next_call_at = self.next_call_at.min(self.active_at + self.get_timeout(config));
         }
     }
 
@@ -181,8 +187,8 @@ mod tests {
     }
 
     /// Returns the state after `replies`, each with the times of its call and its arrival, and the key's version.
-    fn apply_replies(replies: &[(u64, u64, u8, Claimant)]) -> ClaimState {
-        let mut claim = RackClaim::new(create_time(100));
+    fn apply_replies(min_timeout: Duration, replies: &[(u64, u64, u8, Claimant)]) -> ClaimState {
+        let mut claim = RackClaim::new(create_time(100), min_timeout);
         for &(sent_ms, arrival_ms, version, claimant) in replies {
             let reading = TakeoverReading { version: Some(RegisterVersion(vec![version].into())), claim: None };
             let config = ShardConfig::default();
@@ -201,7 +207,7 @@ mod tests {
             (&[(100, 101, 1, OLD), (101, 102, 2, OLD)], Lost),
             (&[(100, 101, 1, OLD), (101, 102, 2, Claimant::OwnRack)], Won),
         ] {
-            assert_eq!(apply_replies(replies), expected, "{replies:?}");
+            assert_eq!(apply_replies(Duration::ZERO, replies), expected, "{replies:?}");
         }
     }
 
@@ -215,14 +221,26 @@ mod tests {
             (&[(400, 400, 2, RECENT), (799, 799, 2, RECENT)], Lost),
             (&[(400, 400, 2, RECENT), (800, 800, 2, RECENT)], Expired),
         ] {
-            assert_eq!(apply_replies(&[&[(100, 100, 1, RECENT)], replies].concat()), expected, "{replies:?}");
+            assert_eq!(
+                apply_replies(Duration::ZERO, &[&[(100, 100, 1, RECENT)], replies].concat()),
+                expected,
+                "{replies:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn fast_reads_do_not_end_a_claim_before_the_minimum_of_its_store() {
+        for (time_ms, expected) in [(8099, Lost), (8100, Expired)] {
+            let replies = [(100, 100, 1, RECENT), (time_ms, time_ms, 1, RECENT)];
+            assert_eq!(apply_replies(Duration::from_secs(8), &replies), expected);
         }
     }
 
     #[test]
     fn failures_end_the_wait_only_if_the_store_answers_other_calls() {
         for (is_answering, expected) in [(false, Undecided), (true, Unused)] {
-            let mut claim = RackClaim::new(create_time(0));
+            let mut claim = RackClaim::new(create_time(0), Duration::ZERO);
             (0..=MAX_FAILURE_COUNT).for_each(|index| claim.handle_failure(create_time(index.into()), |_| is_answering));
             assert_eq!(claim.get_state(), expected);
         }

@@ -41,7 +41,7 @@ impl Cut {
             started_by,
             reaches_own_rack: false,
             healed_at: None,
-            claim: RackClaim::new(now),
+            claim: RackClaim::new(now, properties.min_claim_timeout),
         }
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct CutProperties {
     pub is_process_exit: bool,
     /// The time from the detection until the winner takes idle groups too. One silent peer may only be paused.
     pub idle_group_delay: Duration,
+    /// That of the store.
+    pub min_claim_timeout: Duration,
 }
 
 /// Returns whether `racks[0]` goes before `racks[1]`. Groups that commit alone cannot change their rack, so a rack goes first if only it

@@ -142,6 +142,7 @@ impl ShardContext {
         let single_failure = recent_peers.clone().next().and_then(|peer| peer.detector.get_failure());
         let single_failure = single_failure.filter(|_| recent_peers.clone().count() < MIN_SILENT_PEER_COUNT);
         let properties = CutProperties {
+            min_claim_timeout: self.witness.get_registers().get_config().min_claim_timeout,
             idle_group_delay: single_failure.map_or(Duration::ZERO, |failure| {
                 failure.get_timeouts(config).idle_fence.saturating_sub(failure.duration)
             }),
