@@ -205,12 +205,15 @@ fn one_rack_takes_over_after_a_flap() -> TestResult {
 
 #[test]
 fn one_of_two_nodes_takes_over() -> TestResult {
-    assert_winner(|seed| create_config(seed, 2, 1000.0), &[], 0)?;
-    assert_winner(
-        |seed| create_config(seed, 2, 1000.0),
-        &[Fault::Cut { from: Target::Rack(0), to: Target::Clients }],
-        1,
-    )
+    for seed in 0..3 {
+        let mut simulation = run_cut(create_config(seed, 2, 1000.0), &[])?;
+        assert_eq!(measure_solo_percentages(&simulation), [100, 0], "seed {seed}");
+        // The winner renews its claim until it has taken the idle groups too, after 600 ms.
+        simulation.run_for(SECOND / 2)?;
+        assert_eq!([0, 1].map(|id| simulation.get_unready_reason(id)), [None, Some(UnreadyReason::TakenOver)]);
+    }
+    let client_cut = Fault::Cut { from: Target::Rack(0), to: Target::Clients };
+    assert_winner(|seed| create_config(seed, 2, 1000.0), &[client_cut], 1)
 }
 
 #[test]
