@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: fast_reads_do_not_end_a_claim_before_the_minimum_of_its_store
 """With MinIO as the witness, the claim of a healthy winner expires during its takeover, so both racks lead groups.
 
 Steps, on 4 nodes with default settings and MinIO, up to 3 times because the split is a race:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: one_rack_takes_over_in_a_one_way_cut
 """In a one-way rack cut, the rack that still receives frames discards the other rack's claim as outdated, so both take over.
 
 Steps, on 4 nodes with 12 groups and default settings, up to 4 times because the split is a race:

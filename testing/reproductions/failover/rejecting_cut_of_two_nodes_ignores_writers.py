@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: node_with_the_writers_wins_if_the_cut_of_two_nodes_resets_connections
 """With two nodes, a cut that resets connections can give all groups to the node that no client reaches.
 
 Steps, on 2 nodes with 8 groups and default settings, in a network namespace. It needs root. For up to 6 rounds:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: idle_group_is_fenced_later_than_a_busy_one
 """In a cluster of two nodes, a pause of 400 ms fails over every idle group, whose documented timeouts are 600 and 800 ms.
 
 Steps, on 2 nodes with 200 groups and default settings:

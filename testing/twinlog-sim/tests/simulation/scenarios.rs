@@ -147,15 +147,19 @@ fn rack_that_was_down_for_ten_minutes_catches_up_without_an_election() -> TestRe
             simulation.start_fault(Fault::PowerLoss { node_id });
         }
         simulation.run_for(SECOND * 600)?;
+        // A request from the outage can go to a dead node twice, and would count although no catch-up has delayed it.
+        simulation.set_request_rate(0.0);
+        simulation.run_for(SECOND * 6)?;
         let election_count = simulation.sum_metric("elections_won")?;
         simulation.take_statistics();
         simulation.end_all_faults();
+        simulation.set_request_rate(30.0);
         wait_until_paired(&mut simulation)?;
         assert!(simulation.sum_metric("storage_installed_snapshots")? >= 4);
         assert_eq!(simulation.sum_metric("elections_won")?, election_count);
         let statistics = simulation.take_statistics();
         // A request that first goes to a node which is still down costs one hedge of 300 ms.
-        assert!(statistics.max_append_latency < SECOND / 2, "{statistics:?}");
+        assert!(statistics.get_count("appends") > 0 && statistics.max_append_latency < SECOND / 2, "{statistics:?}");
     }
     simulation.finish()
 }
