@@ -223,7 +223,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "No trim passes {{ $labels.cursor }}, which is {{ $value }} s behind, so the disks will fill. Run its consumer, or delete it."
+          summary: "No trim passes {{ $labels.cursor }}, which is {{ $value }} s behind, so the disks will fill. `twinlog cluster status` says how to release it."
 
       # Raise the limit if backups run on a schedule with --once.
       - alert: TwinlogBackupStalled

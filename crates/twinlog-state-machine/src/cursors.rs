@@ -24,6 +24,14 @@ impl Cursor {
     /// The holding cursor with which a leader keeps the records that a repair of its channels may need (X20).
     pub const REPAIR_NAME: &str = "credits-repair";
 
+    /// Tells an operator how the holding cursor `name` releases its records.
+    pub fn describe_release(name: &str) -> String {
+        if name == Self::REPAIR_NAME {
+            return "the nodes delete it once all groups are paired and repaired, and until then a repair of credits may need its records".into();
+        }
+        format!("run its consumer, or `twinlog cursor delete {name} --holding`")
+    }
+
     pub(crate) fn encode(self, output: &mut Vec<u8>) {
         put_varint(output, self.offset);
         put_varint(output, self.generation);

@@ -108,9 +108,18 @@ impl Simulation {
     /// there was one.
     fn enlarge_disks_for_tails(&mut self) -> Result<bool, Violation> {
         let mut reports = self.collect_reports()?;
-        reports.retain(|_, status| {
-            let replicas = status.iter().flat_map(|status| &status.replicas);
-            replicas.flat_map(|replica| &replica.tail_check).any(|check| check.description.contains("does not fit"))
+        reports.retain(|node_id, status| {
+            // A survivor has every committed entry, and must lead without more space.
+            let lacks_committed_entries = |group: u32| {
+                let committed_count = self.checker.get_history(group as usize).1.entry_ids.len() as u64;
+                self.get_replica(*node_id, group)
+                    .is_some_and(|replica| replica.get_log().get_last_index().0 < committed_count)
+            };
+            let mut replicas = status.iter().flat_map(|status| &status.replicas);
+            replicas.any(|replica| {
+                replica.tail_check.as_ref().is_some_and(|check| check.description.contains("does not fit"))
+                    && lacks_committed_entries(replica.group)
+            })
         });
         for node_id in reports.keys() {
             self.statistics.add_count("disks_enlarged_for_tails", 1);

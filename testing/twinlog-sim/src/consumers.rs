@@ -112,7 +112,11 @@ impl Simulation {
         let mut next_disk_check_at = self.now + CATCH_UP_TIMEOUT / 4;
         self.run_until("the consumers receive and commit every record", CATCH_UP_TIMEOUT, |simulation| {
             // A disk that fills after the convergence rejects the first commit of a cursor.
-            if simulation.now >= next_disk_check_at {
+            let awaits_first_commit = |consumer: &Consumer| {
+                let has_commit = |group| consumer.acknowledged_offsets.keys().any(|(other, _)| *other == group);
+                !(0..simulation.config.group_count).all(has_commit)
+            };
+            if simulation.now >= next_disk_check_at && simulation.consumers.consumers.iter().any(awaits_first_commit) {
                 simulation.free_full_disks()?;
                 next_disk_check_at = simulation.now + CATCH_UP_TIMEOUT / 4;
             }

@@ -10,6 +10,7 @@
 
 use twinlog_consensus::{CommitMode, GroupState, MonotonicTime, NodeId, ReplicaId};
 use twinlog_proto::v1::{self as api, ErrorCode};
+use twinlog_state_machine::Cursor;
 
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -138,9 +139,9 @@ impl Group {
         let (name, offset) = state.get_cursors().find_lowest_holding_cursor()?;
         let record_count = state.get_next_offset().checked_sub(offset).filter(|count| *count > 0)?;
         Some(format!(
-            "; no trim passes the holding cursor {name}, which keeps {record_count} records of group {}: run its consumer, \
-             or `twinlog cursor delete {name} --holding`",
-            self.id
+            "; no trim passes the holding cursor {name}, which keeps {record_count} records of group {}: {}",
+            self.id,
+            Cursor::describe_release(name)
         ))
     }
 

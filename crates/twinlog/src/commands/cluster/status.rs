@@ -185,7 +185,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         cursor.is_holding && cursor.lag_records > 0 && (has_full_disk || cursor.lag_ms >= STALLED_CURSOR_LAG_MS)
     });
     let blocking_rows = blocking_cursors
-        .map(|cursor| format!("{0}: run its consumer, or `twinlog cursor delete {0} --holding`", cursor.name));
+        .map(|cursor| format!("{}: {}", cursor.name, twinlog_state_machine::Cursor::describe_release(&cursor.name)));
     let header = "HOLDING CURSORS that stop retention and trims, even on a full disk";
     print_table(header, Vec::from_iter(blocking_rows).into_iter(), row_limit)?;
 
