@@ -192,13 +192,13 @@ fn jitter_on_sparsely_used_links_fences_few_groups_and_changes_no_leader() -> Te
 #[test]
 fn peer_that_returns_during_the_fence_causes_no_single_copy_append() -> TestResult {
     // The fences of a takeover follow the two round trips of its claim.
-    for (fail_over_to_one_rack, pause_ms) in [(false, 80), (true, 900)] {
+    for (fail_over_to_one_rack, pause_ms, has_fence) in [(false, 80, true), (true, 80, false), (true, 900, true)] {
         let mut config = create_config(0);
         config.shard.fail_over_to_one_rack = fail_over_to_one_rack;
         let mut simulation = start_cluster(config)?;
         simulation.start_fault(SLOW_WITNESS);
         let statistics = run_faults(&mut simulation, &RACK_PAUSE, pause_ms)?;
-        assert!(statistics.get_count("witness_cas") > 0, "{statistics:?}");
+        assert_eq!(statistics.get_count("witness_cas") > 0, has_fence, "{statistics:?}");
         assert_eq!(statistics.get_count("single_copy_appends"), 0, "{statistics:?}");
     }
     Ok(())

@@ -423,6 +423,14 @@ fn campaign_reads_do_not_double_the_queue_of_a_limited_store() -> TestResult {
 }
 
 #[test]
+#[ignore = "expected failure: a takeover needs two register calls per group, which alone take 3 s"]
+fn takeover_on_a_limited_store_stalls_for_less_than_3_s() -> TestResult {
+    let stall = measure_stall_on_limited_store(true)?;
+    assert!((SECOND..SECOND * 3).contains(&stall), "{stall:?}");
+    Ok(())
+}
+
+#[test]
 fn calls_of_the_losing_rack_do_not_delay_the_takeover_on_a_limited_store() -> TestResult {
     // The fences, reads and votes of the winners take 3 s. One call of the losers per group would add 1.5 s.
     let stall = measure_stall_on_limited_store(true)?;

@@ -15,12 +15,20 @@ use crate::support::{CONDITION_TIMEOUT, TestCluster};
 async fn rack_cut_settles_without_growth_of_terms_or_cas_traffic() {
     let cluster = TestCluster::start_pair().await;
     let script = cluster.run_scenario(async |driver| {
+        let (initial_terms, initial_cas_count) = (cluster.get_terms().await, cluster.sum_counter("witness_cas").await);
         driver.inject_fault(RACK_CUT).await?;
         cluster.wait_for_solo_commits().await?;
         // The other node learns of the takeover from its own register calls, once the winner's claim has expired.
         let has_one_ready_node = async || cluster.is_node_ready(0).await != cluster.is_node_ready(1).await;
         wait_until("the losing node to be not ready", CONDITION_TIMEOUT, has_one_ready_node).await?;
         let converged_state = (cluster.get_terms().await, cluster.sum_counter("witness_cas").await);
+        let winner_id = u32::from(cluster.is_node_ready(1).await);
+        let groups = cluster.get_status().await?.single_copy_groups;
+        assert!(groups.iter().all(|group| group.leader_node_id == winner_id), "{groups:?}");
+        // A group costs at most one election, with its vote, its fence and the loser's rejected fence.
+        let (terms, cas_count) = &converged_state;
+        assert!(terms.iter().zip(&initial_terms).all(|(term, initial)| *term <= initial + 1), "{terms:?}");
+        assert!(((cas_count - initial_cas_count) as usize) <= 3 * terms.len(), "{cas_count} CAS calls");
         observe_load(driver).await;
         assert_eq!((cluster.get_terms().await, cluster.sum_counter("witness_cas").await), converged_state);
         Ok(())
