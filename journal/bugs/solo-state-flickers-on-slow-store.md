@@ -4,4 +4,5 @@
 - **Symptom:** Of 4,000 solo groups, up to 40 at a time were reported as unavailable for a moment.
 - **Cause:** The time in which entries waited for the node's record counted as a stalled commit as soon as the replica had a write in progress.
 - **Fix:** That wait resets the timer.
-- **Test:** The last step of that script.
+- **Test:** The last step of that script. Since [a solo group without the witness is unavailable](solo-group-without-witness-counts-as-available.md), it requires `solo` only for
+  the first 3 s and after the outage, with the same leaders and no further CAS. `witness_outage_status_blames_disk` checks that the wait is no stall of a disk.

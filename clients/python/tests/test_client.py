@@ -1,6 +1,7 @@
 """Tests of the installed package on a local cluster with TLS. $TWINLOG names the server binary."""
 
 import asyncio
+import contextlib
 import ctypes
 import gc
 import json
@@ -218,6 +219,27 @@ class ClientTest(unittest.TestCase):
 
         self.addCleanup(gc.enable)
         gc.disable()
+        asyncio.run(check_subscription())
+
+    def test_step_directly_after_a_timeout_around_gather_repeats_the_discarded_reply(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
+                subscription, offsets = client.subscribe(11, start_offset), list[int]()
+                for _ in range(20):
+                    await client.append([NewRecord.put("", "")], group=11)
+                    await asyncio.sleep(0.05)
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(0.1):
+                            await asyncio.gather(anext(subscription), asyncio.sleep(60))
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(0.001):
+                            offsets += [record.offset for record in (await anext(subscription)).records]
+                last_offset = (await client.append([NewRecord.put("", "")], group=11)).first_offset
+                while last_offset not in offsets:
+                    offsets += [record.offset for record in (await anext(subscription)).records]
+                self.assertEqual(offsets, list(range(start_offset, last_offset + 1)))
+
         asyncio.run(check_subscription())
 
     def test_stored_reply_of_a_task_is_not_repeated(self) -> None:

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from backup_support import BackupCluster, CallError, create_restore_target
 from support import IS_CONTROL, log_pb2, report_result, wait_until
 
-GROUP_COUNT, LATER_DEPOSIT_COUNT = 8, 600
+GROUP_COUNT, LATER_DEPOSIT_COUNT = 8, 7
 
 
 def create_transfer(idempotency_key, payer_group, payer, payee):
@@ -71,6 +71,7 @@ with BackupCluster(group_count=GROUP_COUNT) as source, create_restore_target(GRO
     source.run_backup_once(url)
 
     target.wait_until_paired()
+    target.inject_fault("slow_disk", "--target", "nodes", "--delay-ms", 100)
     target.restore_backup(url, "--until", snapshot_time)
     for later_request in later_requests:
         if IS_CONTROL:

@@ -6,7 +6,8 @@ Steps:
 3. Cut the rack link. The store needs about 5 s for the 4,000 fences.
 4. Once they are done, lose every reply for 12 s.
 
-Expected: all 4,000 groups commit on one copy within 60 s, and their state stays `solo`.
+Expected: all 4,000 groups commit on one copy within 60 s, and keep their leaders and fences while the replies are lost.
+Their state stays `solo` for the first 3 s of that, and is `solo` again afterwards. In between it is `unavailable`, since calls fail.
 With --control the replies are delayed, but there is no rate limit.
 Duration: about 70 s.
 """
@@ -81,13 +82,20 @@ with WitnessFaultCluster() as cluster, contextlib.ExitStack() as loads:
     cas_count, unknown_count = cluster.sum_metric("witness_cas_total"), cluster.sum_metric("witness_unknown_total")
     read_count = cluster.sum_metric("witness_reads_total") - initial_read_count
     cluster.set_witness_faults({"reply_loss": 1})
-    end_time = time.monotonic() + 12
-    while time.monotonic() < end_time:
-        solo_count = min(solo_count, cluster.sum_metric('led_groups{state="solo"}'))
+    loss_time = time.monotonic()
+    while time.monotonic() < loss_time + 12:
+        samples = [cluster.get_metrics(node_id) for node_id in NODE_IDS]
+        states = ["solo"] if time.monotonic() < loss_time + 3 else ["solo", "unavailable"]
+        led_count = sum(metrics[f'led_groups{{state="{state}"}}'] for metrics in samples for state in states)
+        solo_count = min(solo_count, int(led_count))
+    cluster.set_witness_faults({})
+    wait_until(lambda: cluster.sum_metric('led_groups{state="solo"}') == GROUP_COUNT, 10)
+    solo_count = min(solo_count, cluster.sum_metric('led_groups{state="solo"}'))
+    later_cas_count = cluster.sum_metric("witness_cas_total") - cas_count
 
 report_result(
     f"{GROUP_COUNT} of {GROUP_COUNT} groups commit within {TIMEOUT_S} s of the cut",
     f"{solo_count} of {GROUP_COUNT} groups commit after {duration_s:.0f} s; the nodes sent {cas_count} CAS calls and "
-    f"{read_count} reads, and counted {unknown_count} outcomes as unknown",
-    solo_count == GROUP_COUNT,
+    f"{read_count} reads, and counted {unknown_count} outcomes as unknown. {later_cas_count} CAS calls followed",
+    solo_count == GROUP_COUNT and later_cas_count == 0,
 )

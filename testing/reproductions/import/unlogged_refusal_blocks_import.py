@@ -1,3 +1,4 @@
+# Expected failure: since 0.6.0, that refusal is not final until the group has two copies again.
 """After a failover, an import that began with --min-copies 2 cannot continue with --min-copies 1.
 
 Steps:

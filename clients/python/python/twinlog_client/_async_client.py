@@ -219,6 +219,9 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
     async def __anext__(self) -> Reply:
         task_reference = weakref.ref(asyncio.current_task())
         if task_reference() is not self._task_reference():
+            if _find_unclaimed_reply(self._task_reference()) is not None:
+                # A cancelled future that has woken the caller refers to its tasks until the caller yields.
+                await asyncio.sleep(0)
             self._recover_unclaimed_reply()
             self._task_reference, self._has_runner_task = task_reference, _is_runner_task(task_reference())
         try:

@@ -356,12 +356,13 @@ impl ConsumerState {
             // The leader's time is from before the result's arrival, so `start_ms` is too early rather than too late.
             let delay_ms = self.result_age.saturating_sub(START_TOLERANCE).as_millis() as u64;
             let start_ms = status.unix_ms.checked_sub(delay_ms).filter(|_| delay_ms > 0);
-            let sample = status.end_samples.iter().rfind(|sample| sample.age_ms >= delay_ms);
-            // The clocks may have stepped before or after the start, so the earlier of the two times applies.
-            let sample_start_ms = sample.map_or(u64::MAX, |sample| sample.unix_ms + (sample.age_ms - delay_ms));
-            let min_offset = sample.map_or(0, |sample| sample.end_offset);
+            let older_count = status.end_samples.partition_point(|sample| sample.age_ms >= delay_ms);
+            let min_offset = status.end_samples[..older_count].last().map_or(0, |sample| sample.end_offset);
+            // The clocks may have stepped before or after the start, so the earliest of their times applies.
+            let samples = status.end_samples[older_count.saturating_sub(1)..].iter();
+            let sample_times_ms = samples.map(|sample| (sample.unix_ms + sample.age_ms).saturating_sub(delay_ms));
             *initial_end = start_ms.map_or(InitialEnd::Known(end), |start_ms| InitialEnd::AtTime {
-                from_time: start_ms.min(sample_start_ms),
+                from_time: sample_times_ms.fold(start_ms, u64::min),
                 min_offset,
             });
         }

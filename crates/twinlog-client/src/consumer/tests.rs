@@ -78,21 +78,26 @@ fn late_status_finds_the_end_of_its_start_across_a_step_of_the_clocks() {
         CallResult::Read(ReadReply { records, ..Default::default() })
     };
     let trim_error = CallResult::Error(Error::not_applied(ErrorCode::OffsetOutOfRange, ""));
-    // The time of the sample, the time that is searched, its result, and the end at the start.
+    // The times of the samples before and after the start, the time that is searched, its result, and the initial end.
     let cases = [
-        (33_000, 35_000, create_page(55), 55),
-        (993_000, 95_000, create_page(3), 50),
-        (93_000, 95_000, trim_error, 50),
+        ([33_000, 36_000], 35_000, create_page(55), 55),
+        ([93_000, 36_000], 35_000, create_page(55), 55),
+        ([993_000, 96_000], 95_000, create_page(3), 50),
+        ([93_000, 96_000], 95_000, trim_error, 50),
     ];
-    for (unix_ms, expected_time, result, expected_end) in cases {
+    for ([earlier_ms, later_ms], expected_time, result, expected_end) in cases {
         let mut state = start_consumer_at_last_records(10);
         state.set_result_age(START_TOLERANCE + Duration::from_secs(5));
-        let create_sample = |age_ms, end_offset| twinlog_proto::v1::EndSample { age_ms, unix_ms, end_offset };
+        let create_sample = |age_ms, unix_ms, end_offset| twinlog_proto::v1::EndSample { age_ms, unix_ms, end_offset };
         let status = ListCursorsReply {
             header: Some(ReplyHeader { generation: 1, ..Default::default() }),
             end_offset: 1050,
             unix_ms: 100_000,
-            end_samples: vec![create_sample(9000, 20), create_sample(7000, 50), create_sample(4000, 900)],
+            end_samples: vec![
+                create_sample(9000, 1, 20),
+                create_sample(7000, earlier_ms, 50),
+                create_sample(4000, later_ms, 900),
+            ],
             ..Default::default()
         };
         state.handle_result(CallId::Status { group: 0 }, CallResult::ListCursors(status.into())).unwrap();

@@ -61,7 +61,7 @@ impl Shard {
                 boot_id: context.process_id.boot_id.0,
                 monotonic_ns: context.now.monotonic.0,
             }),
-            unix_ms: context.clock.estimate_unix_ms(context.now),
+            unix_ms: if context.clock.has_confirmed_origin() { context.clock.estimate_unix_ms(context.now) } else { 0 },
             retention: Some(context.metadata.retention.unwrap_or_default()),
             disk_stall_ms: context.peers.get_disk_stall().as_millis() as u64,
             disk_space: Some(api::DiskSpace {

@@ -297,3 +297,26 @@ async fn generation_of_a_recovery_is_the_time_of_the_nodes_and_not_of_the_comman
     let generation = test.client.append(create_put("later", 1)).await.unwrap().header.unwrap().generation;
     assert!(generation >= last_timestamp_ms, "generation {generation} precedes the record at {last_timestamp_ms}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generation_of_a_recovery_ignores_the_unconfirmed_clock_of_the_kept_node() {
+    let test = ClockCluster::start(&[0; 2], LONG_RETENTION).await;
+    test.wait_until_node_0_leads_a_pair().await;
+    test.client.append(create_put("paired", 1)).await.unwrap();
+    let reboot = test.cluster.inject("kill --target node:1 --reboot").await;
+    test.client.append(create_put("solo", 1)).await.unwrap();
+    test.cluster.inject("kill --target node:0").await;
+    test.set_clock(1, -600);
+    test.cluster.undo_fault(reboot).await.unwrap();
+    let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let command = "cluster recover --group 0 --keep-node 1 --stopped-node 0 --dry-run --json --timeout 2m";
+    let mut plan = None;
+    let has_plan = async || {
+        let output = test.cluster.run_command(&Vec::from_iter(command.split(' ')));
+        plan = serde_json::from_slice::<serde_json::Value>(&output.stdout).ok();
+        plan.is_some()
+    };
+    wait_until("the plan of the recovery", CONDITION_TIMEOUT, has_plan).await.unwrap();
+    let generation = plan.unwrap()["groups"][0]["new_generation"].as_u64().unwrap();
+    assert!(generation >= start_ms, "generation {generation} precedes the time {start_ms}");
+}
