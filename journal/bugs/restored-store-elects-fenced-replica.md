@@ -19,7 +19,8 @@
 ## What remains
 
 - A node that runs through the restore, paused or cut off, is admitted already.
-- The attesting node may have been down since the backup too.
+- The attesting node may have been down since the backup too, or [have had a full disk](full-node-never-attests-restarted-etcd.md).
+- A node with metadata from [before format version 6](upgraded-node-waits-for-old-nodes-after-etcd-restart.md) does not wait.
 - `etcdutl snapshot restore` starts at the first term again. With the same cluster ID, that hides the restore of an etcd that had never had a second election.
 - S3 has no term. The CAS service has one, but its replies do not carry it, and that was not built. It refuses one restored directory by itself, but
   [not two](cas-service-serves-after-rollback.md).

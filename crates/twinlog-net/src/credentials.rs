@@ -95,7 +95,8 @@ impl Credentials {
     /// Adopts a changed CA file alone, so that an unusable or revoked certificate does not keep a removed CA trusted.
     fn reload_ca_file(&self, options: &TlsOptions) {
         let (previous_context, Some(path)) = (self.get_context(), &options.ca) else { return };
-        for policy in [MissingIssuerPolicy::DistrustCa, MissingIssuerPolicy::TrustCa] {
+        for policy in [MissingIssuerPolicy::DistrustCa, MissingIssuerPolicy::TrustCa(previous_context.get_own_chain())]
+        {
             if let Ok(context) = previous_context.reload_authorities(path, policy)
                 && (context.authorities.certificates != previous_context.authorities.certificates
                     || context.authorities.revocation_lists != previous_context.authorities.revocation_lists)

@@ -37,12 +37,12 @@ pub(crate) struct Revocations {
 
 /// What a process does with a CA of the file whose missing issuer a list may revoke.
 #[derive(Clone, Copy)]
-pub(crate) enum MissingIssuerPolicy {
+pub(crate) enum MissingIssuerPolicy<'a> {
     RejectFile,
     /// For a running process, whose previous file would trust more.
     DistrustCa,
-    /// For a running process whose own certificate needs that CA. The lists still apply to all that they can.
-    TrustCa,
+    /// For a running process whose own certificate, which has this chain, needs such a CA. Only the lowest stays trusted.
+    TrustCa(&'a [CertificateDer<'static>]),
 }
 
 /// A certificate of the CA file. A CA is a subject with a key, and its ID is the index of its first certificate.
@@ -132,12 +132,24 @@ impl Revocations {
         }
     }
 
-    /// Applies `policy` to the CAs whose missing issuer a list may revoke.
-    pub fn apply_policy(&mut self, policy: MissingIssuerPolicy) -> Result<(), String> {
+    /// Applies `policy` to the CAs whose missing issuer a list may revoke. `certificates` are those of [`Self::new`].
+    pub fn apply_policy(
+        &mut self,
+        policy: MissingIssuerPolicy<'_>,
+        certificates: &[CertificateDer<'_>],
+    ) -> Result<(), String> {
         match policy {
             MissingIssuerPolicy::RejectFile => return self.missing_issuer_error.clone().map_or(Ok(()), Err),
             MissingIssuerPolicy::DistrustCa => {}
-            MissingIssuerPolicy::TrustCa => self.unlinked_ids.clear(),
+            MissingIssuerPolicy::TrustCa(own_chain) => {
+                let certificates = parse_certificates(certificates)?;
+                let find_issuer_id = |certificate| {
+                    let mut unlinked_ids = self.unlinked_ids.iter().copied();
+                    unlinked_ids.find(|id| is_issued_by(certificate, &certificates[*id]))
+                };
+                let issuer_id = parse_certificates(own_chain)?.iter().find_map(find_issuer_id);
+                self.unlinked_ids.retain(|id| Some(*id) != issuer_id);
+            }
         }
         Ok(())
     }

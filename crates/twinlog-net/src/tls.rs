@@ -142,8 +142,13 @@ impl TlsContext {
         Self::new(authorities, own_certificate.map(Arc::new)).map(Some)
     }
 
+    /// Returns the own certificate and its intermediates, or an empty chain without one.
+    pub fn get_own_chain(&self) -> &[CertificateDer<'static>] {
+        self.own_certificate.as_ref().map_or(&[], |certificate| &certificate.key.cert)
+    }
+
     /// Returns a context with the same own certificate, and the CAs of `ca_path`.
-    pub fn reload_authorities(&self, ca_path: &Path, policy: MissingIssuerPolicy) -> Result<Self, NetError> {
+    pub fn reload_authorities(&self, ca_path: &Path, policy: MissingIssuerPolicy<'_>) -> Result<Self, NetError> {
         let authorities = load_authorities(ca_path, policy)?;
         Self::new(authorities, self.own_certificate.clone())
     }
@@ -244,7 +249,7 @@ pub(crate) fn create_file_error(path: &Path, reason: impl ToString) -> NetError 
     NetError::InvalidFile { path: path.into(), reason: reason.to_string() }
 }
 
-fn load_authorities(path: &Path, policy: MissingIssuerPolicy) -> Result<TrustedAuthorities, NetError> {
+fn load_authorities(path: &Path, policy: MissingIssuerPolicy<'_>) -> Result<TrustedAuthorities, NetError> {
     TrustedAuthorities::parse_pem(&read_file(path)?, policy).map_err(|error| create_file_error(path, error))
 }
 

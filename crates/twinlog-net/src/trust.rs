@@ -31,7 +31,7 @@ impl TrustedAuthorities {
     pub fn new(
         certificates: Vec<CertificateDer<'static>>,
         revocation_lists: Vec<CertificateRevocationListDer<'static>>,
-        policy: MissingIssuerPolicy,
+        policy: MissingIssuerPolicy<'_>,
     ) -> io::Result<Self> {
         let (mut roots, mut expiry_time) = (RootCertStore::empty(), UnixTime::since_unix_epoch(Duration::ZERO));
         for certificate in &certificates {
@@ -39,7 +39,7 @@ impl TrustedAuthorities {
             roots.add(certificate.clone()).map_err(io::Error::other)?;
         }
         let mut revocations = Revocations::new(&certificates, &revocation_lists).map_err(io::Error::other)?;
-        revocations.apply_policy(policy).map_err(io::Error::other)?;
+        revocations.apply_policy(policy, &certificates).map_err(io::Error::other)?;
         Ok(Self {
             certificates,
             revocation_lists,
@@ -50,7 +50,7 @@ impl TrustedAuthorities {
     }
 
     /// Parses the `contents` of a CA file.
-    pub fn parse_pem(contents: &[u8], policy: MissingIssuerPolicy) -> Result<Self, String> {
+    pub fn parse_pem(contents: &[u8], policy: MissingIssuerPolicy<'_>) -> Result<Self, String> {
         Self::new(parse_pem_certificates(contents)?, parse_revocation_lists(contents)?, policy)
             .map_err(|error| error.to_string())
     }

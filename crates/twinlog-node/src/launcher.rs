@@ -109,6 +109,7 @@ impl ShardLauncher {
             guard.get_key().store_id,
             guard.get_confirmed_counter(),
         );
+        let confirmed_counter = store_check.share_confirmed_counter();
         let run_store_check = store_check.run_check(shard_metadata.clone(), config.witness.get_record_schedule());
         checks.spawn(async move {
             run_store_check.await;
@@ -131,8 +132,17 @@ impl ShardLauncher {
             clock,
         ));
         let witness = mount_check.create_checked_witness(admission);
-        let io =
-            ShardIo { clock, time_file, channels, channel_transport, metadata: sync.clone(), metrics, peers, witness };
+        let io = ShardIo {
+            clock,
+            time_file,
+            channels,
+            channel_transport,
+            metadata: sync.clone(),
+            metrics,
+            peers,
+            witness,
+            confirmed_counter,
+        };
         let (writer, report_mount) = (shard.get_rollback_guard().clone(), move |mount| sync.set_checked_mount(mount));
         checks.spawn(mount_check.run_check(shard_metadata, writer, is_empty, report_mount));
         let wait_for_failed_check = async {

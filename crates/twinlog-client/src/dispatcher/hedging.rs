@@ -8,6 +8,8 @@
 
 use std::collections::BTreeSet;
 
+use twinlog_core::ClusterVersion;
+
 use super::call::{CallId, CallKind, PendingCall};
 use super::group::{Group, Window};
 use super::link::Link;
@@ -179,7 +181,9 @@ impl Dispatcher {
         if let Request::GetLeader(request) = &mut query {
             let Group { attempted_calls, waiting_calls, .. } = &self.groups[group as usize];
             let mut call_ids = attempted_calls.iterate_from(CallId(0)).chain(waiting_calls.iterate_from(CallId(0)));
-            request.for_reads = !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
+            // A node of release 0.5 rejects the field.
+            request.for_reads = self.metadata.allows_format_version(ClusterVersion::V6)
+                && !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
             request.from_node = self.is_in_node;
         }
         let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);

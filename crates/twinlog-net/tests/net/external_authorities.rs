@@ -250,6 +250,21 @@ async fn list_of_a_sibling_ca_applies_and_leaves_the_other_one_trusted() {
 }
 
 #[tokio::test]
+async fn only_the_own_ca_stays_trusted_without_its_issuer() {
+    let root = create_root();
+    let [servers, clients] = [("servers", 2), ("clients", 3)].map(|(name, number)| {
+        let policy = create_authority(create_parameters(&format!("policy of {name}"), number), Some(&root));
+        create_authority(create_parameters(name, 4), Some(&policy))
+    });
+    let (certificates, list) = (root.pem() + &servers.pem() + &clients.pem(), create_list(&root, 3));
+    let own_identity = issue_certificate(&servers, 7);
+    for (issuer, expected) in [(&clients, "UnknownIssuer"), (&servers, "")] {
+        let identity = issue_certificate(issuer, 9);
+        assert_eq!(find_error_after_reload(&certificates, &list, &identity, Some(&own_identity)).await, expected);
+    }
+}
+
+#[tokio::test]
 async fn list_applies_although_the_own_certificate_needs_a_ca_whose_issuer_it_may_revoke() {
     let root = create_root();
     let policy = create_authority(create_parameters("policy", 2), Some(&root));

@@ -1,6 +1,12 @@
 //! One iteration of the event loop: feeds the shard events, and performs its outputs.
 
-use std::{cell::LazyCell, sync::Arc};
+use std::{
+    cell::LazyCell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use slab::Slab;
 use tokio::{
@@ -37,6 +43,8 @@ pub(crate) struct ShardIo {
     pub metrics: Arc<NodeMetrics>,
     pub peers: PeerTransport,
     pub witness: Witness,
+    /// The counter of the node's last confirmed record, or 0 while the process is inactive or has found the store lost.
+    pub confirmed_counter: Arc<AtomicU64>,
 }
 
 pub(super) struct EventLoop {
@@ -88,6 +96,9 @@ impl EventLoop {
         }
         self.serve_backlog(now, start_time);
         self.shard.poll_outputs(now, &mut outputs);
+        let guard = self.shard.get_rollback_guard();
+        let is_trusted = guard.get_store_loss().is_none() && guard.get_inactive_reason().is_none();
+        self.io.confirmed_counter.store(if is_trusted { guard.get_confirmed_counter() } else { 0 }, Ordering::Release);
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
 
         self.io.metrics.record_iteration(start_time.elapsed());

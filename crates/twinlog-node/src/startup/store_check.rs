@@ -3,7 +3,13 @@
 //! A store that was restored from a backup can still have this node's last record (R17), if the node was down since that
 //! backup or was restored with it. It then lacks what the other nodes have written, which only they can tell.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use rand::seq::IteratorRandom;
 use tokio::{
@@ -11,7 +17,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use twinlog_consensus::{Attestation, ProcessId, RecordKey, RecordRequest, StoreId};
-use twinlog_core::Backoff;
+use twinlog_core::{Backoff, ClusterVersion};
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::{RecordSchedule, StoreError, Witness};
 
@@ -35,6 +41,8 @@ pub(crate) struct StoreCheck {
     baseline: Option<(u64, u64)>,
     /// The counter that the disk had confirmed at the start, until the first step uses it.
     initial_counter: Option<u64>,
+    /// The counter of the last record that the shard has confirmed, or 0.
+    confirmed_counter: Arc<AtomicU64>,
 }
 
 impl StoreCheck {
@@ -54,7 +62,13 @@ impl StoreCheck {
             stored: None,
             baseline: None,
             initial_counter: Some(confirmed_counter),
+            confirmed_counter: Arc::default(),
         }
+    }
+
+    /// Returns the value that the event loop keeps current.
+    pub fn share_confirmed_counter(&self) -> Arc<AtomicU64> {
+        self.confirmed_counter.clone()
     }
 
     /// Admits the node, and then attests each later term of the store. Ends if the store has no terms.
@@ -100,8 +114,10 @@ impl StoreCheck {
                 .stored
                 .insert(self.witness.read_attestations(self.store_id, &[node_id]).await?.remove(0).unwrap_or_default()),
         };
+        // The other nodes may be of release 0.5, which attests nothing.
+        let is_upgrading = !metadata.allows_format_version(ClusterVersion::V6);
         if !self.admission.initialized()
-            && ([0, term].contains(&stored.admitted_term) || self.is_attested(metadata, term).await?)
+            && (is_upgrading || [0, term].contains(&stored.admitted_term) || self.is_attested(metadata, term).await?)
         {
             self.admit_node();
         }
@@ -138,6 +154,7 @@ impl StoreCheck {
     }
 
     /// Succeeds once this process has written its record in `term`, which it does only on a store that has its previous one.
+    /// It also succeeds if the store still has the last record of this process, because a full disk ends the writes.
     /// Returns whether it had a previous one.
     async fn find_new_record(&mut self, term: u64) -> Option<bool> {
         let key = RecordKey { store_id: self.store_id, replica_id: self.process_id.replica_id };
@@ -148,8 +165,8 @@ impl StoreCheck {
         let (_, baseline_counter) =
             *self.baseline.insert(baseline.unwrap_or_else(|| (term, self.initial_counter.take().unwrap_or(counter))));
         let is_rollback_mark = record.previous_counter > counter;
-        (record.boot_id == self.process_id.boot_id && counter > baseline_counter && !is_rollback_mark)
-            .then_some(baseline_counter > 0)
+        let is_current = counter > baseline_counter || counter == self.confirmed_counter.load(Ordering::Acquire);
+        (record.boot_id == self.process_id.boot_id && is_current && !is_rollback_mark).then_some(baseline_counter > 0)
     }
 }
 
@@ -176,7 +193,7 @@ mod tests {
             let metadata = ClusterMetadata {
                 store_id: STORE_ID.0,
                 version: 1,
-                format_version: 4,
+                format_version: 6,
                 nodes,
                 groups: vec![Default::default()],
                 ..Default::default()
@@ -252,6 +269,30 @@ mod tests {
                 is_expected,
                 "{node_count}, {counter}"
             );
+        }
+    }
+
+    #[tokio::test]
+    async fn node_needs_no_attestation_before_format_version_6() {
+        let mut cluster = TestCluster::create_after_store_restart().await;
+        for (format_version, expected) in [(5, true), (6, false)] {
+            cluster.metadata.format_version = format_version;
+            assert_eq!(cluster.is_admitted(&mut cluster.start_node(0, 2)).await, expected, "{format_version}");
+        }
+    }
+
+    #[tokio::test]
+    async fn node_without_further_writes_attests_only_a_store_with_its_last_record() {
+        for (confirmed_counter, expected) in [(3, true), (4, false), (0, false)] {
+            let cluster = TestCluster::create_after_store_restart().await;
+            cluster.store.set_term(1).await;
+            let mut check = cluster.start_node(1, 2);
+            cluster.write_record(&check, 3, 2).await;
+            assert!(cluster.is_admitted(&mut check).await);
+            check.share_confirmed_counter().store(confirmed_counter, Ordering::Release);
+            cluster.store.set_term(2).await;
+            cluster.is_admitted(&mut check).await;
+            assert_eq!(cluster.is_admitted(&mut cluster.start_node(0, 2)).await, expected, "{confirmed_counter}");
         }
     }
 

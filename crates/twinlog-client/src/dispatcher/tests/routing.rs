@@ -71,16 +71,18 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
 
 #[test]
 fn probe_says_whether_only_reads_wait() {
-    for has_append in [false, true] {
+    for (format_version, has_append, expected) in
+        [(6, false, true), (6, true, false), (5, false, false), (5, true, false)]
+    {
         let mut client = TestClient::new();
-        let metadata = ClusterMetadata { format_version: 5, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
+        let metadata = ClusterMetadata { format_version, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
         client.dispatcher.update_metadata(metadata.into());
         client.submit(crate::GetRequest { group: Some(0), ..crate::GetRequest::new(["key"]) });
         client.submit_appends(has_append.into());
         client.receive_calls(NODE_A);
         client.advance_time(80);
         let probe = client.receive_one_call(NODE_B).request;
-        assert!(matches!(&probe, Some(Request::GetLeader(query)) if query.for_reads != has_append), "{probe:?}");
+        assert!(matches!(&probe, Some(Request::GetLeader(query)) if query.for_reads == expected), "{probe:?}");
     }
 }
 
