@@ -107,6 +107,10 @@ impl StoreCheck {
             (self.store_id, self.stored, self.baseline, self.initial_counter) =
                 (StoreId(metadata.store_id), None, None, Some(0));
         }
+        // In a later term, a record above this counter can be one that a restore has brought back.
+        if let Some(counter) = self.initial_counter.take() {
+            self.baseline = Some((term, counter));
+        }
         let node_id = self.process_id.replica_id.node_id.0;
         let stored = match self.stored {
             Some(stored) => stored,
@@ -162,8 +166,7 @@ impl StoreCheck {
         let record = reading.stored.filter(|_| reading.identity_version.is_some())?.record;
         let counter = record.stamp.counter;
         let baseline = self.baseline.filter(|(baseline_term, _)| *baseline_term == term);
-        let (_, baseline_counter) =
-            *self.baseline.insert(baseline.unwrap_or_else(|| (term, self.initial_counter.take().unwrap_or(counter))));
+        let (_, baseline_counter) = *self.baseline.insert(baseline.unwrap_or((term, counter)));
         let is_rollback_mark = record.previous_counter > counter;
         let is_current = counter > baseline_counter || counter == self.confirmed_counter.load(Ordering::Acquire);
         (record.boot_id == self.process_id.boot_id && is_current && !is_rollback_mark).then_some(baseline_counter > 0)
