@@ -166,7 +166,10 @@ async fn read_debits(
             reader.get_groups()[&destination].recovery.is_none() && window.loss_logical_time > 0;
         window.has_all_debits = (is_destination_intact && window.acknowledged.is_some())
             || unread_time.is_none_or(|time| time < window.loss_logical_time && first_read_offset <= start_offset);
-        if !window.has_all_debits {
+        if window.has_all_debits {
+            // If a trim has taken the destination's earlier records, only this shows that its row precedes the first debit.
+            window.predecessor = window.find_copied_predecessor();
+        } else {
             window.add_copied_debits();
         }
     }
@@ -211,15 +214,20 @@ async fn read_outcomes(
 }
 
 impl ChannelWindow {
+    /// Returns the credit before the first debit from `start_sequence` on, if that debit has a copy.
+    fn find_copied_predecessor(&self) -> Option<Position> {
+        let (first_sequence, _) = self.debits.range(self.start_sequence..).next()?;
+        self.debit_copies.get(first_sequence).map(|(_, predecessor)| *predecessor)
+    }
+
     /// Lowers `start_sequence` past a trim, as far as the copies of debits continue `debits` without a gap.
     fn add_copied_debits(&mut self) {
         let Some(acknowledged) = self.acknowledged else { return };
         loop {
-            let first_sequence = self.debits.range(self.start_sequence..).next().map(|(sequence, _)| sequence);
             self.predecessor = if acknowledged.sequence < self.start_sequence {
                 Some(acknowledged)
             } else {
-                first_sequence.and_then(|sequence| self.debit_copies.get(sequence)).map(|(_, previous)| *previous)
+                self.find_copied_predecessor()
             };
             let Some(predecessor) = self.predecessor else { return };
             if predecessor == Position::default() {

@@ -54,8 +54,16 @@ pub struct RepairPlan {
     unchecked_groups: Vec<(u32, u64)>,
     /// No compared row is later.
     logical_time: u64,
-    /// Before format version 6, a node of release 0.5 may get a correction, and refuses `replay_logical_times`.
-    allows_replay_times: bool,
+    /// Before format version 6, a node of release 0.5 may get a correction, and refuses the fields of that version.
+    allows_version_6_fields: bool,
+}
+
+impl RepairPlan {
+    /// Returns the fields that a correction and a check of `group` have in common.
+    fn create_request(&self, group: u32, generation: u64) -> api::ReconcileRequest {
+        let has_read_debit_copies = self.allows_version_6_fields;
+        api::ReconcileRequest { group, generation, has_read_debit_copies, ..Default::default() }
+    }
 }
 
 /// Returns whether a new plan can succeed after `error`, because a channel, a log or a node has changed meanwhile.
@@ -90,7 +98,7 @@ pub async fn plan_repair(
         unavailable_groups: (0..group_count).filter(|group| !groups.contains_key(group)).collect(),
         unchecked_groups: unchecked_groups.map(|(group, view)| (*group, view.generation)).collect(),
         logical_time: comparison.logical_time,
-        allows_replay_times: groups.values().any(|view| view.min_generation_sum.is_some()),
+        allows_version_6_fields: groups.values().any(|view| view.min_generation_sum.is_some()),
     })
 }
 
@@ -161,7 +169,7 @@ pub async fn execute_repair(
     let skipped_groups: BTreeSet<_> =
         skipped_channels.iter().flat_map(|channel| [channel.source_group, channel.destination_group]).collect();
     let create_request =
-        |&(group, generation)| api::ReconcileRequest { group, generation, checked_logical_time, ..Default::default() };
+        |&(group, generation)| api::ReconcileRequest { checked_logical_time, ..plan.create_request(group, generation) };
     let groups = plan.unchecked_groups.iter().filter(|(group, _)| !skipped_groups.contains(group));
     send_reconcile_requests(caller, groups.map(create_request).collect()).await
 }
@@ -197,13 +205,13 @@ async fn correct_channel(
         };
         let debits: Vec<_> = replays.by_ref().take(MAX_CORRECTION_CREDITS - correction.reversals.len()).collect();
         correction.replays = debits.iter().map(|debit| debit.outbox.clone()).collect();
-        if plan.allows_replay_times {
+        if plan.allows_version_6_fields {
             correction.replay_logical_times = debits.iter().map(|debit| debit.logical_time).collect();
         }
         let is_last = reversals.len() + replays.len() == 0;
         correction.position = Some(if is_last { channel.position } else { channel.interim_position });
         let request =
-            api::ReconcileRequest { group, generation, correction: Some(correction.into()), ..Default::default() };
+            api::ReconcileRequest { correction: Some(correction.into()), ..plan.create_request(group, generation) };
         let reply = api::ReconcileReply::try_from(caller(group, request.into()).await)?;
         debits.iter().take(reply.in_doubt_count as usize).for_each(|debit| report_in_doubt(channel, debit));
         if is_last {
@@ -274,6 +282,9 @@ mod tests {
             let correction = requests.iter().find_map(|request| request.correction.as_ref()).unwrap();
             assert_eq!((correction.replays.len(), &correction.replay_logical_times), (1, &expected_times));
             assert_eq!(requests.iter().filter(|request| request.min_generation_sum > 0).count(), expected_fence_count);
+            for request in requests.iter().filter(|request| request.min_generation_sum == 0) {
+                assert_eq!(request.has_read_debit_copies, min_generation_sum.is_some());
+            }
         }
     }
 }

@@ -231,8 +231,12 @@ fn leader_with_outdated_metadata_changes_no_channel_behind_a_generation_fence() 
         if has_fence {
             let position = Some(api::ChannelPosition { group: 1, ..Default::default() });
             let correction = api::ChannelCorrection { position, source_generation: 1, ..Default::default() };
-            let request =
-                api::ReconcileRequest { generation: 1, correction: Some(correction.into()), ..Default::default() };
+            let request = api::ReconcileRequest {
+                generation: 1,
+                correction: Some(correction.into()),
+                has_read_debit_copies: true,
+                ..Default::default()
+            };
             assert!(is_refused(pair.execute_call(FOLLOWER, request)));
         }
     }
@@ -249,6 +253,23 @@ fn leader_with_outdated_metadata_logs_no_late_credit_before_the_finalization() {
     pair.start_call(FOLLOWER, create_delivery());
     pair.run_for(SECOND);
     assert_eq!(pair.get_balance(0, "bob"), None);
+}
+
+#[test]
+fn correction_of_release_0_5_is_refused_from_format_version_6() {
+    for (format_version, has_read_debit_copies, expected_code) in
+        [(5, false, None), (6, true, None), (6, false, Some(ErrorCode::InvalidArgument))]
+    {
+        let mut pair =
+            ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = format_version);
+        pair.report_recovery_of_source();
+        let position = Some(api::ChannelPosition { group: 1, ..Default::default() });
+        let correction = Some(api::ChannelCorrection { position, source_generation: 2, ..Default::default() }.into());
+        let request = api::ReconcileRequest { generation: 1, correction, has_read_debit_copies, ..Default::default() };
+        let reply = pair.execute_call(LEADER, request);
+        let code = if let Reply::Error(error) = &reply { Some(error.code()) } else { None };
+        assert_eq!(code, expected_code, "format_version {format_version}: {reply:?}");
+    }
 }
 
 #[test]

@@ -113,6 +113,35 @@ fn trim_after_the_approval_to_stop_a_holder_does_not_end_the_protection() -> Tes
 }
 
 #[test]
+#[ignore = "expected failure: the delay of compaction holds the whole log of the group"]
+fn trim_frees_the_entries_that_a_failed_peer_has_and_keeps_the_later_ones() -> TestResult {
+    let config = SimulationConfig {
+        has_two_copy_appends: false,
+        has_client_trims: false,
+        request_rate: 300.0,
+        ..SimulationConfig::new(0, 6, 1)
+    };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 30)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    simulation.run_for(SECOND * 2)?;
+    simulation.set_request_rate(0.0);
+    simulation.run_for(SECOND * 6)?;
+    let initial_bytes = simulation.get_cluster_status()?.available_groups[0].stored_bytes;
+    simulation.trim_all_groups()?;
+    simulation.run_for(SECOND * 20)?;
+    let stored_bytes = simulation.get_cluster_status()?.available_groups[0].stored_bytes;
+    assert!(stored_bytes < initial_bytes / 3, "stored_bytes is {stored_bytes}, and was {initial_bytes}");
+    simulation.start_fault(Fault::Kill { node_id: HOLDER });
+    simulation.run_for(SECOND)?;
+    assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(1));
+    simulation.run_for(SECOND * 10)?;
+    let group = get_solo_group(&mut simulation)?;
+    assert_eq!((group.holder_node_id, group.is_tail_protected), (Some(4), true));
+    simulation.finish()
+}
+
+#[test]
 fn holder_of_trimmed_entries_is_not_safe_to_stop_and_keeps_its_tail_in_a_drain() -> TestResult {
     let (mut simulation, _, _) = start_protected_group(0)?;
     assert!(simulation.get_cluster_status()?.nodes[HOLDER as usize].is_safe_to_stop);

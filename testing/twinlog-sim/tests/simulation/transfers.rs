@@ -13,7 +13,9 @@ use twinlog_proto::v1::{
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Statistics, Target, Violation, run_transfer_seed};
 
 use crate::lost_rack::{lose_rack, wait_for_colocated_groups};
-use crate::support::{NODE_A, RACK_CUT, SECOND, SETTLE_TIMEOUT, TestResult, start_cluster, wait_until_paired};
+use crate::support::{
+    NODE_A, RACK_CUT, SECOND, SETTLE_TIMEOUT, TestResult, append_on_node, start_cluster, wait_until_paired,
+};
 
 fn run_seeds(seeds: Range<u64>) {
     let mut totals = Statistics::default();
@@ -613,6 +615,24 @@ fn settled_credits_whose_debits_are_trimmed_are_replayed_after_the_loss_of_their
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn repair_is_complete_after_a_trim_of_the_destination_before_its_loss() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 4, 0.0))?;
+    let source = find_group_outside(&simulation, 4, [NODE_A, 1]);
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Applied));
+    simulation.run_for(2 * SECOND)?;
+    append_on_node(&mut simulation, NODE_A)?.unwrap();
+    assert_eq!(trim_group(&mut simulation, 0, None)?, None);
+    lose_rack_while_node_is_down(&mut simulation, |simulation| {
+        assert_eq!(execute_transfer(simulation, source, 0)?, Ok(CreditState::Applied));
+        simulation.run_for(2 * SECOND)
+    })?;
+    let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+    let [channel] = &plan.channels[..] else { panic!("the plan is {plan:?}") };
+    assert_eq!((channel.replays.len(), channel.is_complete), (1, true));
+    simulation.finish()
 }
 
 #[test]
