@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use twinlog_backup::{
     RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
@@ -20,7 +20,7 @@ use crate::time_arguments::parse_snapshot_time_ms;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_GROUP_COUNT: usize = 256;
-const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Fill a new, empty cluster from a backup, or continue an interrupted restore
@@ -104,7 +104,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     groups
         .try_for_each_concurrent(CONCURRENT_GROUP_COUNT, |group| wait_for_pending_credits(&client, group, deadline))
         .await
-        .context("the groups are restored. Repeat no payment until `twinlog credits pending` lists no restored credit")
+        .context(
+            "the groups are restored. Repeat no payment until `twinlog credits pending` lists no restored credit",
+        )?;
+    wait_for_recorded_end(&client, deadline).await
+}
+
+/// Waits until the metadata has lost `created_for_restore`. The time of the restored groups stands still until then.
+async fn wait_for_recorded_end(client: &Client, deadline: Instant) -> anyhow::Result<()> {
+    while !client.refresh_metadata().await.is_ok_and(|metadata| !metadata.created_for_restore) {
+        ensure!(
+            Instant::now() < deadline,
+            "the groups are restored, but no hold expires until the nodes have recorded that in the witness store. Keep the \
+             applications stopped until `twinlog cluster status` shows that the nodes reach the store again"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Waits until the credits that `group` has debited so far have arrived. The repeat of a payment can depend on them.
@@ -122,7 +138,7 @@ async fn wait_for_pending_credits(client: &Client, group: u32, deadline: Instant
         if Instant::now() >= deadline {
             return Err(error);
         }
-        tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -132,3 +132,15 @@ async fn restore_ends_after_the_pending_credits_of_its_snapshot_have_arrived() {
     let payment = AppendRequest { group: Some(0), ..create_payment() }.with_idempotency_key("order");
     assert_eq!(client.append(payment).await.unwrap().payer_balance, Some(0));
 }
+
+#[tokio::test]
+async fn restore_fails_until_the_store_has_recorded_its_end() {
+    let directory = TempDir::new().unwrap();
+    let (backup, target) = (create_backup(&directory).await, start_locked_cluster(1).await);
+    target.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    let outage = target.inject("cut --from nodes --to witness").await;
+    assert_failure(backup.start_restore(&target, &["--timeout", "20s"]), "no hold expires until").await;
+    target.undo_fault(outage).await.unwrap();
+    let is_recorded = async || !target.connect_client().await.get_metadata().created_for_restore;
+    wait_until("the store to record the end of the restore", CONDITION_TIMEOUT, is_recorded).await.unwrap();
+}
