@@ -10,6 +10,7 @@ use rustls::{
     pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime},
 };
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
+use x509_parser::oid_registry::OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER;
 use x509_parser::{
     certificate::X509Certificate,
     extensions::{ParsedExtension, X509Extension},
@@ -148,7 +149,9 @@ impl Revocations {
                     unlinked_ids.find(|id| is_issued_by(certificate, &certificates[*id]))
                 };
                 let issuer_id = parse_certificates(own_chain)?.iter().find_map(find_issuer_id);
-                self.unlinked_ids.retain(|id| Some(*id) != issuer_id);
+                // A list that revokes the missing issuer of a sibling revokes that of the own CA too.
+                let own_issuer = issuer_id.map(|id| identify_issuer(&certificates[id]));
+                self.unlinked_ids.retain(|id| Some(identify_issuer(&certificates[*id])) != own_issuer);
             }
         }
         Ok(())
@@ -402,4 +405,11 @@ pub(crate) fn is_list_signed_by(list: &CertificateRevocationList<'_>, public_key
 fn is_signature_valid(public_key: &[u8], message: &[u8], signature: &[u8]) -> bool {
     let algorithms = create_crypto_provider().signature_verification_algorithms.all;
     algorithms.iter().any(|algorithm| algorithm.verify_signature(public_key, message, signature).is_ok())
+}
+
+/// Returns the name of the issuer of `certificate`, and the identifier of that issuer's key if it has one.
+fn identify_issuer<'a>(certificate: &'a X509Certificate<'_>) -> (&'a [u8], Option<&'a [u8]>) {
+    let extension =
+        certificate.extensions().iter().find(|extension| extension.oid == OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER);
+    (certificate.issuer().as_raw(), extension.map(|extension| extension.value))
 }

@@ -265,6 +265,17 @@ async fn only_the_own_ca_stays_trusted_without_its_issuer() {
 }
 
 #[tokio::test]
+async fn cas_with_the_issuer_of_the_own_ca_stay_trusted_without_that_issuer() {
+    let root = create_root();
+    let policy = create_authority(create_parameters("policy", 2), Some(&root));
+    let [nodes, witnesses] = [("nodes", 4), ("witnesses", 5)]
+        .map(|(name, number)| create_authority(create_parameters(name, number), Some(&policy)));
+    let (certificates, list) = (root.pem() + &nodes.pem() + &witnesses.pem(), create_list(&root, 99));
+    let (own_identity, identity) = (issue_certificate(&nodes, 7), issue_certificate(&witnesses, 9));
+    assert_eq!(find_error_after_reload(&certificates, &list, &identity, Some(&own_identity)).await, "");
+}
+
+#[tokio::test]
 async fn list_applies_although_the_own_certificate_needs_a_ca_whose_issuer_it_may_revoke() {
     let root = create_root();
     let policy = create_authority(create_parameters("policy", 2), Some(&root));
