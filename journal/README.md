@@ -32,6 +32,7 @@ One file for each design decision, with the options that were tried and their fi
 
 ## The node and the commit path
 
+- [Where the time goes](node/where-the-time-goes.md)
 - [Taking calls once per flush](node/call-batching.md)
 - [Bounding what one client can occupy](node/client-limits.md)
 - [The cost of a payment on the commit path](node/commit-path.md)

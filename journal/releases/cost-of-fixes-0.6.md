@@ -27,3 +27,29 @@ Each cell has the three runs in their order. Latencies are p99 in ms.
 
 Payments without transfers show no cost beyond the spread of the runs. Transfers are slower on one copy and in the catch-up. The cause was not isolated.
 The candidates are the [holder in the other rack](../ledger/holder-in-the-other-rack.md) and the [cursor for a repair](../ledger/records-for-a-repair.md), both of which stay.
+
+## With the claim, the admission rule and the copies of debits
+
+33dc8fce and eb81a258 ran in the same way. No run had a violation or a failed call. The first run of 0.5.0 had 4.9% of CPU steal in its payments, and the others at most 0.3%.
+The payments ran under [the script that samples the nodes](../node/where-the-time-goes.md). The fixes after eb81a258 are not measured.
+
+| Payments | 0.5.0 | eb81a258 |
+|---|---|---|
+| Healthy | 8.3, 6.7, 6.7 | 7.0, 6.9, 7.7 |
+| One copy | 17.4, 8.2, 9.0 | **19.5, 12.4, 13.6** |
+| Catch-up | 54.2, 18.8, 20.7 | 31.5, 17.6, 32.5 |
+| Stall of the cut | 122, 96, 88 | **253, 232, 223** |
+| Paired after the cut, s | 2.6, 1.9, 1.7 | **2.8, 2.7, 2.6** |
+| Stall of the hung rack | 294, 283, 307 | 241, 209, 250 |
+| Node CPU per payment, µs | 68.0, 67.6, 66.9 | 64.6, 64.6, 64.6 |
+
+| Transfers at 50,000/s | 0.5.0 | eb81a258 |
+|---|---|---|
+| Healthy | 5.6, 5.6, 5.3 | 5.9, 6.0, 6.3 |
+| One copy | 19.5, 7.6, 6.9 | **15.9, 43.0, 24.9** |
+| Catch-up | 17.8, 12.9, 12.0 | **23.4, 20.7, 38.0** |
+| Stall of the cut | 325, 247, 225 | 264, 350, 278 |
+| Node CPU per call, µs | 175, 174, 172 | 180, 178, 186 |
+
+In a cut, 0.5.0 left busy nodes without transfers their leaders. With [the claim](../protocol/takeover-claim.md), four nodes lead all groups, which explains the longer stall and probably
+the p99 on one copy. That now misses 10 ms. The further cost of transfers was not isolated.

@@ -10,9 +10,13 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 
 ## Open bugs without a test
 
-- Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
-All but the last are from reading the code.
+Most are from reading the code.
 
+- A forced recovery can [withdraw times that a backup has offered](../bugs/recovery-withdraws-restorable-times.md). Only a simulator seed with the unmerged fix of `dead_peer_stops_compaction_of_whole_log` shows it.
+- Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
+- While a node waits for a second one after a restart of etcd, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
+- With 64 plain cursors in the destination, `--accept-incomplete` fails. The status does not say that deleting `credits-remainder` ends its alert.
+- `tail --cursor --count` waits without end after a reader's `shutdown(SHUT_RD)` with unread data.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
@@ -34,22 +38,37 @@ All but the last are from reading the code.
 |---|---|
 | The simulator's `delete_repair_cursors` | It runs only while a group is unpaired or unchecked, but so still hides `repair_cursor_blocks_catch_up`. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
+| `credits_*_on_a_nearly_full_disk` | Its disk no longer counts as nearly full. |
+| `settled_credits_whose_debits_are_trimmed_*` | It has lost the case of a rack cut. `check_credits_of_trimmed_group_in_cut` no longer shows a trim without an operator. |
+| Four scripts of `tails/` that throttle a backfill | They no longer cover a compacted log. The two `recovery_omits_*` should assert that the new holder does not protect yet. |
+| The model's generation check in `outputs.rs` | It exempts a replica with any tail check. Exempt only one that appends. |
+| `one_of_two_nodes_takes_over` | Both checks of the readiness moved from 1 s to 1.5 s. Keep the winner's at 1 s. |
+| The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
+| `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |
+| `high_logical_time_blocks_snapshots --reconcile` | It lacks `has_read_debit_copies`, so it is probably refused for another reason. |
 
-These have no second reader: `tail_commits_no_record_that_remains_in_its_pipe`, which expects the exit status 1; the two tests that replace `cluster_of_format_version_5_gets_no_cursor_version`;
-`check_credits_of_trimmed_group_in_cut`, which now deletes `credits-repair` before its trim; and the Python tests of dropped replies in e7c824aa.
+The changed step of `witness_outage_after_restore_stops_hold_expiry` has no second reader.
 
 ## Checks that did not run
 
-- No tester has tried the commits after fe44623a. `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
+- No tester has tried 985f7754, 9c2cc4bd or the trust in the siblings of the own CA. `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
   `client_with_metadata_from_before_the_finalization_uses_cursor_versions` did not run on the code before their fixes.
 - The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
   `tail-corruption`, `tail-memory-reverts`, `tail-rebuild-rejoin` and `tail-snapshot` did not run after the changes to the deletion of tails.
+- The claim, the copies of debits and the overdue holds are simulated, but not in the model. The long model scenarios did not run after the changes to R7 and R13.
+- Most Rust tests of restricted names and of memory reservations, and the unit tests of the claim and of the routes of credits, were never seen to fail. Their scripts were.
+  `pauses_of_all_nodes_count_for_retention` passes without its fix.
+- A healthy cluster at its peak rate was not checked for false failovers after the claim. One of two overloaded runs of a debug build failed over.
 - The new and the moved mutations ran only with `--dry-run`. No stored cluster of format version 6 exists yet.
 - Never seen to fail without their fix: the unit tests of `reports/copies.rs` and `time_arguments.rs`, the scripted model test of tails, the etcd test of the node's clock,
   and Java's assertions on `withTimeout`.
 
 ## Seeds and leads
 
+- At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
+  `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
+- A paused leader that was attested with `--stopped-node` once accepted a trim before it learned of the recovery. The repair was then incomplete.
+- A failure of a holder while a forced recovery waits for space may skip its tail. A move from an outdated copy may let a node accept its old disk after a loss of the store.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - A leader ignores the tail budgets of the two candidates in its own rack, although `--safe-to-stop` needs only one of them to have space.
