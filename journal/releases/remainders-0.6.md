@@ -47,7 +47,7 @@ Most are from reading the code.
 | `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |
 | `high_logical_time_blocks_snapshots --reconcile` | It lacks `has_read_debit_copies`, so it is probably refused for another reason. |
 
-The changed step of `witness_outage_after_restore_stops_hold_expiry` has no second reader.
+The changed step of `witness_outage_after_restore_stops_hold_expiry` and the last form of `storm_discards_successful_fences` have no second reader.
 
 ## Checks that did not run
 
@@ -65,6 +65,7 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` has no seco
 
 ## Seeds and leads
 
+- On S3, each register call of the winner renews the claim, so a replica that polls could keep the remaining groups of the loser down. On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
 - A paused leader that was attested with `--stopped-node` once accepted a trim before it learned of the recovery. The repair was then incomplete.
