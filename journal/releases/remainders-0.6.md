@@ -45,7 +45,6 @@ Most are from reading the code.
 | `one_of_two_nodes_takes_over` | Both checks of the readiness moved from 1 s to 1.5 s. Keep the winner's at 1 s. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 | `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |
-| `high_logical_time_blocks_snapshots --reconcile` | It lacks `has_read_debit_copies`, so it is probably refused for another reason. |
 
 The changed step of `witness_outage_after_restore_stops_hold_expiry` and the last form of `storm_discards_successful_fences` have no second reader.
 

@@ -175,6 +175,12 @@ fn validate_credit(index: usize, credit: &Credit) -> Result<(), Error> {
 }
 
 fn validate_reconcile(request: &ReconcileRequest, metadata: &ClusterMetadata) -> Result<(), Error> {
+    if let Some(offsets) = request.accepted_loss.map(|range| range.start_offset..range.end_offset) {
+        require!(!offsets.is_empty(), "accepted_loss is {offsets:?}, which has no offset");
+        let is_only_step = request.correction.is_none() && request.min_generation_sum == 0;
+        require!(is_only_step, "correction and min_generation_sum must be unset if accepted_loss is set");
+        return Ok(());
+    }
     let Some(correction) = &request.correction else {
         let generation = request.generation;
         require!(

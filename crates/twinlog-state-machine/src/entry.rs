@@ -111,6 +111,7 @@ pub fn compact_entry(
         | Command::RestoreBase { .. }
         | Command::RecoveryMark(_)
         | Command::GenerationFence { .. }
+        | Command::AcceptLoss { .. }
         | Command::Seal { .. } => None,
     }
 }

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: other_group_follows_the_highest_accepted_logical_time
 """One accepted call with a high logical time makes every later snapshot and backup of the cluster fail.
 
 Steps:
@@ -36,7 +36,8 @@ def raise_logical_time(stub):
         stub.Seal(log_pb2.SealRequest(group=0, logical_time=unix_ms), timeout=10)
     elif "--reconcile" in sys.argv:
         correction = log_pb2.ChannelCorrection(position={"group": 1}, logical_time=unix_ms * 1000, source_generation=1)
-        stub.Reconcile(log_pb2.ReconcileRequest(group=0, generation=1, correction=correction), timeout=10)
+        request = log_pb2.ReconcileRequest(group=0, generation=1, correction=correction, has_read_debit_copies=True)
+        stub.Reconcile(request, timeout=10)
     else:
         stub.Seal(log_pb2.SealRequest(group=0, logical_time=MAX_SEAL_LOGICAL_TIME), timeout=10)
 
@@ -58,7 +59,7 @@ with LocalCluster(2, 2) as cluster:
     try:
         raise_logical_time(stubs[0])
     except grpc.RpcError as error:
-        assert get_error_name(error) == "INVALID_ARGUMENT", error
+        assert get_error_name(error) == "INVALID_ARGUMENT" and "logical_time" in error.details(), error
         report_result(EXPECTED, f"rejected: {error.details()}", True)
     snapshot_error = get_command_error(cluster, "scan", "--all", "--summary")
     backup_directory = cluster.directory / "backup"

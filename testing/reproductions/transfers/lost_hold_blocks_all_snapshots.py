@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: accepted_loss_lets_scans_omit_only_its_keys
 """After the loss of a block with a hold, every snapshot and trial balance of the cluster fails, and no command ends that.
 
 Steps, with 2 nodes and 2 groups. storage.checkpoint_mb=4 only shortens the first step:
@@ -6,11 +6,13 @@ Steps, with 2 nodes and 2 groups. storage.checkpoint_mb=4 only shortens the firs
 2. Give node 1 an empty disk, and flip one bit of that block on node 0. Wait until the groups are paired.
 3. Follow docs/reference/operations.md#damaged-data: put each account that fails again.
 4. After the hold's deadline, also try to void it and to create it again, trim the log to its end, and run the repair.
+   None of them may decide on the lost hold. Then accept the loss, as that section says.
 5. Repeat `scan --all`, `hold list` and `credits rejected` for 40 s.
 
 Expected: the commands succeed, as they do once the lost accounts are put again. Duration: about 80 s.
 """
 
+import json
 import os
 import shutil
 import time
@@ -87,9 +89,16 @@ with FaultCluster(2, ["--set", "storage.checkpoint_mb=4"]) as cluster:
         run_step("hold create order-17 --from alice --group 0 --amount 30 --expires-in 1s --idempotency-key create-17")
     run_step(f"trim --group 0 --before {append_filler()}")
     run_step("credits repair --all --accept-incomplete")
+    if not IS_CONTROL:
+        assert list_failing_commands(), "the commands omit the lost hold without an operator's consent"
+        for lost in json.loads(cluster.run_command("cluster", "status", "--json").stdout)["lost_records"]:
+            run_step(
+                f"accept-loss --group {lost['group']} --offsets {lost['offsets']['start']}..{lost['offsets']['end']}"
+            )
     wait_until(lambda: not list_failing_commands(), 40, 2)
     run_step("scan --all --summary")
     run_step("scan --all --allow-lost-keys")
     failing_commands = list_failing_commands()
+    assert failing_commands or cluster.run_command("scan", "--all", "--summary").stdout.endswith("= 0\n")
 
 report_result("the commands succeed", f"failing commands: {failing_commands}", not failing_commands)

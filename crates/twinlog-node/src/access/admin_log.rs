@@ -1,7 +1,7 @@
 //! Describes administrative actions for the log. No description contains a key.
 
 use twinlog_net::{ConnectionInfo, Role};
-use twinlog_proto::v1::{AccessList, ClusterMetadata, RestoreStep, call::Request};
+use twinlog_proto::v1::{AccessList, ClusterMetadata, ReconcileRequest, RestoreStep, call::Request};
 use twinlog_shard::AdminRequest;
 
 /// Returns the description of `request` if it is administrative.
@@ -9,6 +9,9 @@ use twinlog_shard::AdminRequest;
 pub(crate) fn describe_call(request: &Request) -> Option<String> {
     match request {
         Request::Trim(trim) => Some(format!("trim group {} before offset {}", trim.group, trim.before_offset)),
+        Request::Reconcile(ReconcileRequest { group, accepted_loss: Some(range), .. }) => {
+            Some(format!("accept the loss of offsets {}..{} of group {group}", range.start_offset, range.end_offset))
+        }
         Request::Reconcile(reconcile) => Some(match &reconcile.correction {
             Some(correction) => format!(
                 "reverse {} and replay {} credits of group {}",

@@ -404,6 +404,33 @@ fn seal_accepts_the_logical_time_of_a_group_whose_clocks_were_a_year_ahead() {
 }
 
 #[test]
+fn other_group_follows_the_highest_accepted_logical_time() {
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
+    for (logical_time, group) in (1 << 49..).zip([0, 1, 0]) {
+        let reply = pair.execute_call(LEADER, api::SealRequest { group, logical_time, ..Default::default() });
+        assert!(matches!(reply, Reply::Seal(_)), "{reply:?}");
+    }
+}
+
+#[test]
+fn correction_with_a_logical_time_in_microseconds_is_refused() {
+    for (logical_time, expected_code) in
+        [(START_UNIX_MS, None), (1000 * START_UNIX_MS, Some(ErrorCode::InvalidArgument))]
+    {
+        let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
+        pair.report_recovery_of_source();
+        let position = Some(api::ChannelPosition { group: 1, ..Default::default() });
+        let correction = api::ChannelCorrection { position, source_generation: 2, logical_time, ..Default::default() };
+        let correction = Some(correction.into());
+        let request =
+            api::ReconcileRequest { generation: 1, correction, has_read_debit_copies: true, ..Default::default() };
+        let reply = pair.execute_call(LEADER, request);
+        let code = if let Reply::Error(error) = &reply { Some(error.code()) } else { None };
+        assert_eq!(code, expected_code, "logical_time {logical_time}: {reply:?}");
+    }
+}
+
+#[test]
 fn format_version_4_rejects_transfers_and_seals() {
     let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 4);
     let requests: [Request; 3] = [

@@ -16,6 +16,8 @@ const CURSORS_MARKER: [u8; 2] = VERSION_MARKER;
 const RECOVERY_MARKER: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0];
 /// Precedes `min_generation_sum`, unless that is 0.
 const FENCE_MARKER: [u8; 6] = [0x80, 0x80, 0x80, 0x80, 0x80, 0];
+/// Precedes each accepted loss.
+const ACCEPTED_LOSS_MARKER: [u8; 7] = [0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0];
 /// Precedes the state of a restore, if there is one.
 const RESTORE_MARKER: [u8; 4] = [0x80, 0x80, 0x80, 0];
 
@@ -56,6 +58,11 @@ impl AppliedState {
         if self.min_generation_sum > 0 {
             output.put_slice(&FENCE_MARKER);
             put_varint(&mut output, self.min_generation_sum);
+        }
+        for offsets in &self.accepted_losses {
+            output.put_slice(&ACCEPTED_LOSS_MARKER);
+            put_varint(&mut output, offsets.start);
+            put_varint(&mut output, offsets.end);
         }
         if let Some(restore) = &self.restore {
             output.put_slice(&RESTORE_MARKER);
@@ -102,6 +109,12 @@ impl AppliedState {
         {
             decoder.remaining = remaining;
             state.min_generation_sum = decoder.read_varint()?;
+        }
+        while state.format_version >= StoredVersion::V6
+            && let Some(remaining) = decoder.remaining.strip_prefix(&ACCEPTED_LOSS_MARKER)
+        {
+            decoder.remaining = remaining;
+            state.accepted_losses.push(decoder.read_varint()?..decoder.read_varint()?);
         }
         if state.format_version >= StoredVersion::V5
             && let Some(remaining) = decoder.remaining.strip_prefix(&RESTORE_MARKER)
@@ -220,6 +233,23 @@ mod cursor_tests {
             state.apply(LogIndex(1), &command);
             assert_eq!(AppliedState::decode(&state.encode()).unwrap(), state, "after {command:?}");
         }
+    }
+
+    #[test]
+    fn accepted_losses_are_encoded_but_not_restored() {
+        let mut state = AppliedState::default();
+        state.apply(LogIndex(1), &Command::AcceptLoss { start_offset: 0, end_offset: 3 });
+        state.apply(LogIndex(2), &Command::AcceptLoss { start_offset: 128, end_offset: 130 });
+        state.apply(LogIndex(3), &Command::Seal { logical_time: 1 << 49 });
+        assert_eq!(AppliedState::decode(&state.encode()).unwrap(), state);
+        let offset_ranges = [0..3, 129..130, 2..4, 127..130];
+        assert_eq!(offset_ranges.map(|offsets| state.is_loss_accepted(&offsets)), [true, true, false, false]);
+
+        let mut restored = AppliedState::default();
+        let loading = RestoreState { phase: RestorePhase::Loading.into(), ..Default::default() };
+        restored.apply(LogIndex(1), &Command::RestorePhase(loading));
+        restored.apply(LogIndex(2), &Command::RestoreBase { part: &state.encode(), is_last: true });
+        assert_eq!((restored.get_logical_time(), restored.is_loss_accepted(&(0..3))), (1 << 49, false));
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod overdue_holds;
 mod restore;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use twinlog_consensus::{Entry, LogIndex, prefetch_value};
 use twinlog_core::StoredVersion;
@@ -43,6 +44,8 @@ pub struct AppliedState {
     ledger: Option<Box<LedgerState>>,
     recovery_mark: Option<Box<RecoveryMark>>,
     min_generation_sum: u64,
+    /// The offsets of each [`Command::AcceptLoss`].
+    accepted_losses: Vec<Range<u64>>,
     time_marks: TimeMarks,
     cursors: Cursors,
     restore: Option<Box<Restore>>,
@@ -65,6 +68,7 @@ impl Default for AppliedState {
             ledger: None,
             recovery_mark: None,
             min_generation_sum: 0,
+            accepted_losses: Vec::new(),
             time_marks: TimeMarks::default(),
             cursors: Cursors::default(),
             restore: None,
@@ -114,6 +118,10 @@ impl AppliedState {
             Command::GenerationFence { min_generation_sum } => {
                 self.raise_format_version(StoredVersion::V6);
                 self.min_generation_sum = self.min_generation_sum.max(*min_generation_sum);
+            }
+            Command::AcceptLoss { start_offset, end_offset } => {
+                self.raise_format_version(StoredVersion::V6);
+                self.accepted_losses.push(*start_offset..*end_offset);
             }
             Command::RestorePhase(state) => self.apply_restore_phase(*state),
             Command::RestoreBase { part, is_last } => self.apply_base_part(index, part, *is_last),
@@ -260,6 +268,11 @@ impl AppliedState {
     /// Returns the last mark that a leader has logged after a forced recovery.
     pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
         self.recovery_mark.as_deref().copied()
+    }
+
+    /// Returns whether a [`Command::AcceptLoss`] includes all of `offsets`.
+    pub fn is_loss_accepted(&self, offsets: &Range<u64>) -> bool {
+        self.accepted_losses.iter().any(|accepted| accepted.start <= offsets.start && offsets.end <= accepted.end)
     }
 
     /// Returns the highest value of a [`Command::GenerationFence`], or 0.

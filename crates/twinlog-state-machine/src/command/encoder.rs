@@ -69,6 +69,14 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Encodes a [`Command::AcceptLoss`]. Needs version 6.
+    pub fn encode_loss_acceptance(&mut self, offsets: &Range<u64>) -> Bytes {
+        start_command(&mut self.scratch, KIND_ACCEPT_LOSS);
+        put_varint(&mut self.scratch, offsets.start);
+        put_varint(&mut self.scratch, offsets.end);
+        self.finish_command()
+    }
+
     /// Encodes a [`Command::Seal`]. Needs version 5.
     pub fn encode_seal(&mut self, logical_time: u64) -> Bytes {
         start_command(&mut self.scratch, KIND_SEAL);

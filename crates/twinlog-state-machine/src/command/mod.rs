@@ -35,8 +35,9 @@ const KIND_RECOVERY_MARK: u8 = 11;
 const KIND_SET_CURSOR: u8 = 20;
 const KIND_RESTORE_PHASE: u8 = 30;
 const KIND_RESTORE_BASE: u8 = 31;
-// The kind of version 6.
+// The kinds of version 6.
 const KIND_GENERATION_FENCE: u8 = 12;
+const KIND_ACCEPT_LOSS: u8 = 21;
 /// An append or a refusal, whose low six bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
@@ -207,6 +208,11 @@ pub enum Command<'a> {
     GenerationFence {
         min_generation_sum: u64,
     },
+    /// Lets scans omit the keys whose latest records were lost at these offsets.
+    AcceptLoss {
+        start_offset: u64,
+        end_offset: u64,
+    },
     /// Raises the logical time of the group.
     Seal {
         logical_time: u64,
@@ -274,6 +280,9 @@ impl<'a> Command<'a> {
             }),
             KIND_RECOVERY_MARK => crate::recovery_mark::read_recovery_mark(&mut decoder).map(Self::RecoveryMark),
             KIND_GENERATION_FENCE => Ok(Self::GenerationFence { min_generation_sum: decoder.read_varint()? }),
+            KIND_ACCEPT_LOSS => {
+                Ok(Self::AcceptLoss { start_offset: decoder.read_varint()?, end_offset: decoder.read_varint()? })
+            }
             KIND_RESTORE_PHASE => decode_restore_state(decoder.remaining).map(Self::RestorePhase),
             KIND_RESTORE_BASE => Ok(Self::RestoreBase { is_last: decoder.read_u8()? != 0, part: decoder.remaining }),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),

@@ -120,6 +120,8 @@ impl RestoreStream {
             Command::ExpireIdempotencyKeys { .. } | Command::Seal { .. } | Command::RestorePhase(_) => {}
             // It counts the generations of the original cluster.
             Command::GenerationFence { .. } => {}
+            // The backup may have those records, and a later loss of them must fail a scan.
+            Command::AcceptLoss { .. } => {}
             // Compaction can have dropped the first parts, and this base includes all of them.
             Command::RestoreBase { .. } if self.awaits_base_state || self.pending_base.is_some() => {}
             Command::Refusal { .. }

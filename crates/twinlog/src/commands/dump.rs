@@ -101,6 +101,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::ExpireIdempotencyKeys { .. }) => ("expire_idempotency_keys", None),
         Some(Command::RecoveryMark(_)) => ("recovery_mark", None),
         Some(Command::GenerationFence { .. }) => ("generation_fence", None),
+        Some(Command::AcceptLoss { .. }) => ("accept_loss", None),
         Some(Command::RestorePhase(_)) => ("restore_phase", None),
         Some(Command::RestoreBase { .. }) => ("restore_base", None),
         Some(Command::Seal { .. }) => ("seal", None),

@@ -29,6 +29,7 @@ pub enum Command {
     Cursor(data::cursor::Arguments),
     Scan(data::scan::Arguments),
     Trim(data::trim::Arguments),
+    AcceptLoss(data::accept_loss::Arguments),
     Export(data::export::Arguments),
     Locate(data::locate::Arguments),
 
@@ -65,6 +66,7 @@ impl Command {
             Self::Cursor(arguments) => data::cursor::run(arguments),
             Self::Scan(arguments) => data::scan::run(arguments),
             Self::Trim(arguments) => data::trim::run(arguments),
+            Self::AcceptLoss(arguments) => data::accept_loss::run(arguments),
             Self::Export(arguments) => data::export::run(arguments),
             Self::Locate(arguments) => data::locate::run(arguments),
 

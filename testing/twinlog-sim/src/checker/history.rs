@@ -253,6 +253,7 @@ impl History {
             Command::TimeMark(_)
             | Command::RecoveryMark(_)
             | Command::GenerationFence { .. }
+            | Command::AcceptLoss { .. }
             | Command::Seal { .. } => {}
             Command::SetCursor { name, cursor } => match cursor.filter(|cursor| cursor.is_holding) {
                 Some(cursor) => drop(self.holding_cursors.insert(name.to_owned(), cursor)),

@@ -1,5 +1,8 @@
-//! Serves the pages of scans, once the leader has proven that it is current (R8).
+//! Serves the pages of scans, once the leader has proven that it is current (R8), and logs the losses that they omit.
 
+use std::ops::Range;
+
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::{ScanPosition, ScanQuery};
 
@@ -7,6 +10,7 @@ use super::read::create_read_limits;
 use crate::calls::{Call, DiskRead, convert_storage_error};
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::ledger::is_loss_final;
 
 impl Group {
     pub(super) fn serve_scan(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ScanRequest>) {
@@ -36,5 +40,38 @@ impl Group {
             }
             Err(error) => context.refuse_call(caller, convert_storage_error(error).with_header(header)),
         }
+    }
+
+    /// Lets scans omit the keys that are lost at `offsets`. Returns `None` if the replica accepts no command.
+    pub(super) fn log_loss_acceptance(
+        &mut self,
+        context: &mut ShardContext,
+        offsets: Range<u64>,
+    ) -> Option<Result<api::ReconcileReply, api::Error>> {
+        if context.get_format_version() < ClusterVersion::V6 {
+            return Some(Err(api::Error::upgrade_not_finalized("accepted_loss", ClusterVersion::V6)));
+        }
+        if !self.get_leader_state().is_loss_accepted(&offsets) {
+            if let Err(message) = self.check_final_loss(context, &offsets) {
+                return Some(Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message)));
+            }
+            let command = context.encoder.encode_loss_acceptance(&offsets);
+            self.append_untimed_command(context, command)?;
+        }
+        Some(Ok(self.create_reconcile_reply(context)))
+    }
+
+    /// Fails unless `offsets` are exactly those of a final loss. A wider range would hide a later loss from scans.
+    fn check_final_loss(&self, context: &ShardContext, offsets: &Range<u64>) -> Result<(), String> {
+        let (group_id, storage) = (self.id, &context.storage);
+        if !storage.list_lost_offsets(group_id).contains(offsets)
+            && !storage.list_lost_key_offsets(group_id).contains(offsets)
+        {
+            return Err(format!("group {group_id} has no lost range with exactly the offsets {offsets:?}"));
+        }
+        if !is_loss_final(context, group_id, &self.replica) {
+            return Err(format!("another replica of group {group_id} may still restore the offsets {offsets:?}"));
+        }
+        Ok(())
     }
 }

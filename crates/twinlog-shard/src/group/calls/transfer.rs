@@ -14,8 +14,9 @@ use crate::context::ShardContext;
 use crate::group::Group;
 use crate::group::admission::WriteClass;
 
-/// Rejects microseconds. No clock can be the limit: another group keeps the logical time that wrong clocks gave it.
-const MAX_SEAL_LOGICAL_TIME: u64 = 1 << 49;
+/// How far a call may raise the logical time above the leader's clock. It rejects microseconds, but no logical time that wrong
+/// clocks gave another group.
+const MAX_LOGICAL_TIME_LEAD_MS: u64 = 1 << 49;
 
 impl Group {
     /// Returns the keys that the decision of `transfer` or the reply to its repeat needs besides `rows`.
@@ -90,12 +91,8 @@ impl Group {
         let mut index = Some(self.replica.get_log().get_last_index());
         if state.get_logical_time() <= request.logical_time {
             let logical_time = request.logical_time;
-            if logical_time > MAX_SEAL_LOGICAL_TIME.max(state.get_logical_time()) {
-                let message =
-                    format!("logical_time {logical_time} exceeds the limit of {MAX_SEAL_LOGICAL_TIME} milliseconds");
-                return context.refuse_call(caller, api::Error::invalid_argument(message).with_header(header));
-            }
-            if let Err(error) = self.admit_write(context, WriteClass::Seal) {
+            let admission = self.check_logical_time(context, logical_time);
+            if let Err(error) = admission.and_then(|()| self.admit_write(context, WriteClass::Seal)) {
                 return context.refuse_call(caller, error);
             }
             let command = context.encoder.encode_seal(logical_time.saturating_add(1));
@@ -104,11 +101,26 @@ impl Group {
         self.reply_after_commit(context, caller, index, reply, 1);
     }
 
+    /// Fails if other groups could not follow this one to `logical_time`. The limit rises with the clock, because a snapshot
+    /// must seal every group above the highest time that any has accepted.
+    fn check_logical_time(&self, context: &ShardContext, logical_time: u64) -> Result<(), api::Error> {
+        let limit = context.clock.estimate_unix_ms(context.now).saturating_add(MAX_LOGICAL_TIME_LEAD_MS);
+        if logical_time > limit.max(self.get_leader_state().get_logical_time()) {
+            let message = format!("logical_time {logical_time} exceeds the limit of {limit} milliseconds");
+            return Err(api::Error::invalid_argument(message).with_header(self.create_header(context)));
+        }
+        Ok(())
+    }
+
     /// X11.
     pub(super) fn start_reconciliation(&mut self, context: &mut ShardContext, call: Call<api::ReconcileRequest>) {
         let Call { caller, request } = call;
         if let Err(error) = self.check_generation(context, Some(request.generation)) {
             return self.reject_after_confirmation(context, caller, error);
+        }
+        if let Some(range) = request.accepted_loss {
+            let result = self.log_loss_acceptance(context, range.start_offset..range.end_offset);
+            return self.finish_reconciliation(context, caller, result);
         }
         if request.min_generation_sum > 0 {
             let result = self.log_generation_fence(context, request.min_generation_sum);
@@ -125,7 +137,8 @@ impl Group {
             let result = index.map(|_| Ok(self.create_reconcile_reply(context)));
             return self.finish_reconciliation(context, caller, result);
         };
-        match self.admit_write(context, WriteClass::Append { min_copies: 1 }) {
+        let admission = self.check_logical_time(context, correction.logical_time);
+        match admission.and_then(|()| self.admit_write(context, WriteClass::Append { min_copies: 1 })) {
             Ok(()) => self.queue_correction(context, Call { caller, request: correction }),
             Err(error) => context.refuse_call(caller, error),
         }

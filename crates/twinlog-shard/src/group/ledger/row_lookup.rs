@@ -85,7 +85,7 @@ impl RowLookup {
 }
 
 /// Returns whether the peer of `replica` and every other reachable source have answered that they lack its lost records.
-fn is_loss_final(context: &ShardContext, group_id: GroupId, replica: &Replica) -> bool {
+pub(in crate::group) fn is_loss_final(context: &ShardContext, group_id: GroupId, replica: &Replica) -> bool {
     !context.storage.is_damaged(group_id)
         && replica.get_peer().is_none_or(|peer| !context.storage.may_have_lost_entries(group_id, peer.node_id))
 }

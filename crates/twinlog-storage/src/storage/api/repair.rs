@@ -58,6 +58,12 @@ impl Storage {
         ranges.iter().map(|range| range.offsets.clone()).filter(|offsets| !offsets.is_empty()).collect()
     }
 
+    /// Returns the offsets that a scan names because the latest record of a key is lost, or may be.
+    pub fn list_lost_key_offsets(&self, group_id: GroupId) -> Vec<Range<u64>> {
+        let Some(log) = self.get_log(group_id) else { return Vec::new() };
+        log.stored.layout.losses.iterate_lost_keys(log.get_state().get_trim_point()).map(|lost| lost.0).collect()
+    }
+
     /// Returns whether a source of the last [`Self::take_restoration_step`] has yet to answer, or has supplied the next step.
     pub fn has_pending_restoration_step(&self, group_id: GroupId) -> bool {
         self.reattachment.has_pending_step(group_id)

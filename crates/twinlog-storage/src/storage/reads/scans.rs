@@ -134,7 +134,7 @@ fn check_position(log: &GroupLog, position: Option<ScanPosition>) -> Result<(), 
     Ok(())
 }
 
-/// Returns lost offsets that would make the result of the scan incomplete, unless the query accepts that.
+/// Returns lost offsets that would make the result of the scan incomplete, unless the query or the log accepts that.
 fn find_lost_offsets(log: &GroupLog, query: &ScanQuery) -> Option<LostOffsets> {
     let losses = &log.stored.layout.losses;
     // A later record may have replaced or deleted one that an earlier page has returned.
@@ -142,7 +142,8 @@ fn find_lost_offsets(log: &GroupLog, query: &ScanQuery) -> Option<LostOffsets> {
     if later_offsets.is_some() || query.allows_lost_keys {
         return later_offsets;
     }
-    losses.find_lost_keys(log.get_state().get_trim_point())
+    let state = log.get_state();
+    losses.iterate_lost_keys(state.get_trim_point()).find(|LostOffsets(offsets)| !state.is_loss_accepted(offsets))
 }
 
 fn prepare_collection(log: &GroupLog, query: &ScanQuery) -> Result<Step, StorageError> {

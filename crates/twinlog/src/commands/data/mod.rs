@@ -1,5 +1,6 @@
 //! The commands that write and read records.
 
+pub mod accept_loss;
 pub mod append;
 mod consume;
 pub mod credits;

@@ -187,6 +187,43 @@ async fn damaged_only_copy_gets_a_second_copy_and_only_the_damaged_record_fails(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn accepted_loss_lets_scans_omit_only_its_keys() {
+    let (cluster, client) = start_cluster().await;
+    cluster.inject("kill --target node:1").await;
+    append_records(&client).await;
+    let accept_loss = |offsets: &str| run_command(&cluster, &format!("accept-loss --group 0 --offsets {offsets}"));
+    let (is_accepted, output) = accept_loss("10..11");
+    assert!(!is_accepted && output.contains("no lost range"), "{output}");
+    wait_for_segment(&cluster, 0, DAMAGED_OFFSET).await;
+    let is_damaged = async || {
+        [0, DAMAGED_OFFSET].into_iter().for_each(|offset| flip_value_bit(&cluster, 0, offset));
+        cluster.get_status().await.is_ok_and(|status| status.nodes[0].damaged_replica_count > 0)
+    };
+    wait_until("the scrub to find the damage", CONDITION_TIMEOUT, is_damaged).await.unwrap();
+    cluster.heal_faults().await.unwrap();
+    cluster.wait_for_status("both losses", |status| status.is_fully_paired() && status.lost_records.len() == 2).await;
+    let (is_accepted, output) = accept_loss("0..11");
+    assert!(!is_accepted && output.contains("no lost range"), "{output}");
+
+    wait_until("the first loss to be final", CONDITION_TIMEOUT, async || accept_loss("0..1").0).await.unwrap();
+    let (is_complete, output) = run_command(&cluster, "scan --all --summary");
+    assert!(!is_complete && output.contains("offsets 10..11"), "{output}");
+    wait_until("the second loss to be final", CONDITION_TIMEOUT, async || accept_loss("10..11").0).await.unwrap();
+    for command in ["scan --all --summary", "hold list", "credits rejected", "accept-loss --group 0 --offsets 10..11"] {
+        let (is_complete, output) = run_command(&cluster, command);
+        assert!(is_complete, "{command}: {output}");
+    }
+
+    // The other replica has the same state, and only scans omit the keys.
+    cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    cluster.inject("wipe --target node:0").await;
+    let get = GetRequest { group: Some(0), ..GetRequest::new(["damaged"]) };
+    assert_refused(client.get(get).await, ErrorCode::DataDamaged);
+    let (is_complete, output) = run_command(&cluster, "scan --group 0");
+    assert!(is_complete && output.contains("group 0: 1 keys"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn copies_that_are_damaged_in_different_blocks_lose_nothing() {
     let (cluster, client) = start_cluster().await;
     append_records(&client).await;

@@ -222,15 +222,15 @@ impl Losses {
             || self.find_range_from_index(*indexes.start()).is_some_and(|range| range.first_index <= *indexes.end())
     }
 
-    /// Returns the offsets of a range that has the latest record of some key, or may have.
-    pub fn find_lost_keys(&self, trim_point: TrimPoint) -> Option<LostOffsets> {
-        let has_keys = |range: &&LostRange| {
+    /// Iterates over the offsets of the ranges that have the latest record of some key, or may have.
+    pub fn iterate_lost_keys(&self, trim_point: TrimPoint) -> impl Iterator<Item = LostOffsets> {
+        let has_keys = move |range: &&LostRange| {
             let mut targets = self.iterate_targets(trim_point).filter(|target| target.get_offset().is_some());
             !range.offsets.is_empty()
                 && (range.unknown_rows.is_some() || targets.any(|target| range.contains_target(target)))
         };
-        let find_unconfirmed = || self.iterate_versions().find(|version| version.is_unconfirmed()).map(describe_record);
-        self.ranges.iter().find(has_keys).map(LostRange::describe).or_else(find_unconfirmed)
+        let unconfirmed_records = self.iterate_versions().filter(|version| version.is_unconfirmed());
+        self.ranges.iter().filter(has_keys).map(LostRange::describe).chain(unconfirmed_records.map(describe_record))
     }
 
     /// Returns `entry` without the records that a lost record or tombstone is known to replace.
