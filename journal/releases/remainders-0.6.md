@@ -6,7 +6,6 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 
 - `repair_cursor_blocks_catch_up` is an outage that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
   [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. Its [journal file](../bugs/repair-cursor-blocks-catch-up.md) has the remaining options.
-- No shard calls `Replica::prepare_campaign` since [the claim](../protocol/takeover-claim.md). It remains to be removed from the consensus core and the model.
 
 ## Open bugs without a test
 
@@ -41,7 +40,6 @@ Most are from reading the code.
 | `credits_*_on_a_nearly_full_disk` | Its disk no longer counts as nearly full. |
 | `settled_credits_whose_debits_are_trimmed_*` | It has lost the case of a rack cut. `check_credits_of_trimmed_group_in_cut` no longer shows a trim without an operator. |
 | Four scripts of `tails/` that throttle a backfill | They no longer cover a compacted log. The two `recovery_omits_*` should assert that the new holder does not protect yet. |
-| The model's generation check in `outputs.rs` | It exempts a replica with any tail check. Exempt only one that appends. |
 | `one_of_two_nodes_takes_over` | Both checks of the readiness moved from 1 s to 1.5 s. Keep the winner's at 1 s. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 | `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: displaced_holder_supports_the_survivor_and_a_rolled_back_one_does_not
 """After a rack has run on old disks by mistake, the holder treats its current tail as rolled back, so the survivor never resumes.
 
 Steps, on 4 nodes with one group and default settings:

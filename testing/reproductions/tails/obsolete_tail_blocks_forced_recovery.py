@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: forced_recovery_does_not_wait_for_a_tail_of_an_earlier_epoch_than_its_log
 """In a rack cut, a forced recovery that keeps the survivor waits for an obsolete tail in the other rack, and never completes.
 
 Steps, on 4 nodes with one group and default settings. The operator reaches both racks throughout.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: entries_that_the_holder_has_not_confirmed_do_not_block_the_rejoin
 """In a witness outage, a survivor that has logged over 4 MiB in a tail without a command never pairs with its returned peer.
 
 Steps, on 4 nodes with one idle group and default settings:

@@ -28,7 +28,6 @@ pub enum Action {
 
     ExpireDeadline(NodeIndex),
     Campaign(NodeIndex, PeerHealth),
-    PrepareCampaign(NodeIndex),
     Fence(NodeIndex),
     /// Makes a solo leader fence a new epoch, so that the entries which its peer has count as two copies (R7).
     RenewFence(NodeIndex),
@@ -153,7 +152,7 @@ pub enum HolderAction {
     /// Exchanges the process and its disk with the backup of the memory. Once is a revert. More often, the two run in
     /// turn as clones. A `Crash` after it is a restore with the restart marker.
     SwapMemory,
-    InvalidateDisk,
+    InvalidateDisk(DiskCheckResult),
     Wipe,
 }
 
@@ -202,7 +201,6 @@ impl RestartKind {
 pub enum Budget {
     Deadline,
     Campaign,
-    CampaignPreparation,
     Fence,
     Pair,
     Learner,
@@ -275,7 +273,6 @@ impl Action {
             | Self::CheckLiveness => return None,
             Self::ExpireDeadline(_) => Budget::Deadline,
             Self::Campaign(..) => Budget::Campaign,
-            Self::PrepareCampaign(_) => Budget::CampaignPreparation,
             Self::Fence(_) => Budget::Fence,
             Self::RenewFence(_) => Budget::FenceRenewal,
             Self::PairWith { .. } => Budget::Pair,
@@ -285,7 +282,7 @@ impl Action {
             Self::Read(_) => Budget::Read,
             Self::Transfer(_) => Budget::Transfer,
             Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
-            Self::InvalidateDisk(..) | Self::Holder(_, HolderAction::InvalidateDisk) => Budget::InvalidateDisk,
+            Self::InvalidateDisk(..) | Self::Holder(_, HolderAction::InvalidateDisk(_)) => Budget::InvalidateDisk,
             Self::RecordRejoin(_) => Budget::RejoinRecord,
             Self::Compact(_) => Budget::Compact,
             Self::RestoreEntry { .. } | Self::RestoreTruncation(_) => Budget::RestoreEntry,

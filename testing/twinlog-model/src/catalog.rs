@@ -100,8 +100,6 @@ impl Scenario {
 pub fn list_short_scenarios() -> Vec<Scenario> {
     let without_tails = [
         Scenario::new("cut", PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
-        Scenario::new("prepared-cut", PAIRED, &[(CampaignPreparation, 1), (Fence, 1), (Campaign, 1)]).with_liveness(),
-        Scenario::new("prepared-rejoin", SOLO, &[(CampaignPreparation, 1), (Pair, 1), (Append, 1)]).with_liveness(),
         Scenario::new("duel", LEADERLESS, &[(Campaign, 2)]).with_instant_flush(),
         Scenario::new("reads", PAIRED, &[(Campaign, 1), (Fence, 1), (Read, 2)]).with_instant_flush(),
         Scenario::new("rejoin", PAIRED, &[(Fence, 2), (Pair, 1), (Append, 1), (CallTimeout, 1), (Deadline, 1)]),
@@ -168,12 +166,6 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         .with_liveness(),
     ];
     let with_instant_flush = [
-        Scenario::new(
-            "prepared-outdated",
-            PAIRED,
-            &[(CampaignPreparation, 1), (Fence, 1), (Pair, 1), (Append, 1), (Campaign, 1)],
-        ),
-        Scenario::new("prepared-move", WITH_LEARNER, &[(CampaignPreparation, 1), (Pair, 1), (Campaign, 1)]),
         Scenario::new("late-replies", PAIRED, &[(Fence, 2), (Pair, 1), (Campaign, 1), (CallTimeout, 2), (Deadline, 2)]),
         Scenario::new("duels", LEADERLESS, &[(Campaign, 2), (CallTimeout, 1), (Deadline, 2)]).with_liveness(),
         Scenario::new("both-read-paths", PAIRED, &[(Fence, 1), (Pair, 1), (Campaign, 1), (Read, 2), (Append, 1)]),
@@ -297,7 +289,6 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
             .with_delayed_flush()
             .with_liveness(),
         new("tail-reboots", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 3)]).with_liveness(),
-        new("tail-prepared-cut", Repair, PAIRED, &[(CampaignPreparation, 1), (Fence, 1), (Campaign, 1), (Append, 1)]),
         new("tail-late-fence", Repair, WITH_LEADER_BACKUP, &[(Fence, 1), (Pair, 1), (OldDisk, 1), (Campaign, 1)]),
         new(
             "tail-old-disk",

@@ -74,7 +74,6 @@ impl World {
         if matches!(status.role, Role::Follower | Role::Candidate) || is_electable_learner {
             actions.push(Action::Campaign(index, PeerHealth::Failed));
             actions.extend((status.role == Role::Follower).then_some(Action::Campaign(index, PeerHealth::Healthy)));
-            actions.extend((status.role != Role::Candidate).then_some(Action::PrepareCampaign(index)));
         }
         for source in (0..self.nodes.len()).filter(|_| replica.can_restore_entries()) {
             actions.extend(

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use twinlog_consensus::{
-    BootId, CommitMode, Entry, Generation, GroupId, Holder, HolderContext, HolderOutput, LogIndex, NodeId, ProcessId,
-    RecordPurpose, Register, Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey, TailLocation, TailRead,
-    TailRequest, TailSpace, TailUse, TailWrite, Verification, WriteId,
+    BootId, CommitMode, DiskCheckResult, Entry, Generation, GroupId, Holder, HolderContext, HolderOutput, LogIndex,
+    NodeId, ProcessId, RecordPurpose, Register, Replica, ReplicaId, StorageId, StoredTail, TailId, TailKey,
+    TailLocation, TailRead, TailRequest, TailSpace, TailUse, TailWrite, Verification, WriteId,
 };
 
 use crate::{Action, Disk, Envelope, HolderAction, NodeIndex, Payload, RestartKind, World, node::Unhashed};
@@ -171,8 +171,9 @@ impl World {
                 add_action(HolderAction::SetSpace(TailSpace::Exhausted));
             }
             let Some(first_tail) = node.holder.iterate_tails().next() else { continue };
-            [HolderAction::Seal, HolderAction::Trim, HolderAction::BackUpDisk, HolderAction::InvalidateDisk]
+            [HolderAction::Seal, HolderAction::Trim, HolderAction::BackUpDisk]
                 .into_iter()
+                .chain([DiskCheckResult::Displaced, DiskCheckResult::RolledBack].map(HolderAction::InvalidateDisk))
                 .for_each(&mut add_action);
             if node.memory_backup.is_none() {
                 add_action(HolderAction::BackUpMemory);
@@ -320,10 +321,10 @@ impl World {
                 self.get_holder_mut(index).memory_backup = Some(self.holders[index - FIRST_HOLDER].clone());
             }
             HolderAction::SwapMemory => self.swap_holder_memory(index)?,
-            HolderAction::InvalidateDisk => {
+            HolderAction::InvalidateDisk(verdict) => {
                 self.get_history_mut().has_lost_storage = true;
                 self.get_holder_mut(index).is_known_old = true;
-                self.call_holder(index, Holder::invalidate_disk);
+                self.call_holder(index, |holder, context| holder.invalidate_disk(context, verdict));
             }
             HolderAction::Restart { kind, kept_write_count } => self.restart_holder(index, kind, kept_write_count)?,
             HolderAction::Wipe => {
@@ -483,7 +484,7 @@ impl World {
     /// Makes a superseded process find its disk old (R17).
     pub(crate) fn read_holder_record(&mut self, index: NodeIndex) -> Result<(), String> {
         if std::mem::take(&mut self.get_holder_mut(index).is_superseded) {
-            self.apply_holder_action(index, HolderAction::InvalidateDisk)?;
+            self.apply_holder_action(index, HolderAction::InvalidateDisk(DiskCheckResult::RolledBack))?;
         }
         Ok(())
     }

@@ -157,7 +157,7 @@ impl World {
         // A delayed message can create a learner of an earlier generation, and a restored disk can append a tail of one.
         // Either may only apply what the recovery has kept, which `record_commit` compares entry by entry.
         let is_incomplete = replica.get_hard_state().verification == twinlog_consensus::Verification::RolledBack;
-        let is_appending_tail = !replica.is_leader() && replica.get_tail_check().is_some();
+        let is_appending_tail = !replica.is_leader() && commit_index <= replica.get_tail_commit_index();
         let is_replay = (is_incomplete || is_appending_tail) && commit_index <= self.history.get_commit_index();
         if replica.get_generation() < self.history.generation && !is_replay {
             return Err(format!("generation: node {index} commits in generation {}", replica.get_generation()));

@@ -52,7 +52,6 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
         draw(&[Budget::Seal], 0.3, 1.0);
         draw(&[Budget::TailDeletion], 0.7, 20.0);
     }
-    weights[Budget::CampaignPreparation as usize] = weights[Budget::Campaign as usize] / 2.0;
     weights[Budget::FenceRenewal as usize] = weights[Budget::RecheckFence as usize] / 2.0;
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];
     weights[Budget::HolderCopy as usize] = weights[Budget::HolderFailure as usize] / 10.0;

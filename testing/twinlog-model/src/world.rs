@@ -196,7 +196,6 @@ impl World {
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
             Action::RecordRejoin(node) => self.call_replica(node, Replica::record_rejoin),
             Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),
-            Action::PrepareCampaign(node) => self.call_replica(node, Replica::prepare_campaign),
             Action::RecheckFence(node) => self.call_replica(node, |replica, context| {
                 replica.recheck_fence(context);
                 replica.get_peer().inspect(|peer| replica.request_register_check(context, *peer));

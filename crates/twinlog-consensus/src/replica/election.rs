@@ -16,8 +16,6 @@ const MAX_PEER_RIVAL_DELAY: Duration = Duration::from_millis(500);
 const LATE_FENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The back-off of a contested campaign doubles this many times at most.
 const MAX_CONTEST_DOUBLINGS: u32 = 4;
-/// An older value of the register is read again, because a vote that conflicts costs the store more than a read.
-const MAX_PREPARATION_AGE: Duration = Duration::from_millis(400);
 
 /// The failure detector's opinion of the peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -96,30 +94,10 @@ impl Replica {
         self.process_input(context, |replica, context| replica.start_campaign(context, peer_health));
     }
 
-    /// Makes a follower read its register, so that a campaign against a failed leader can start with its vote (R6).
-    /// It starts no campaign, and the leader notices nothing.
-    pub fn prepare_campaign(&mut self, context: &mut Context) {
-        if self.may_campaign() && self.campaign.is_none() {
-            self.witness.is_campaign_prepared = true;
-            self.process_input(context, |replica, context| replica.read_register(context, false));
-        }
-    }
-
     /// Returns whether the register has an epoch that the log lacks, or `None` while a call is in flight.
     pub fn check_behind_register(&self) -> Option<bool> {
         let is_later = |register: &Register| register.last_epoch > self.log.get_last_position().epoch;
         (!self.witness.is_call_in_flight()).then(|| self.witness.get_last_register().is_some_and(is_later))
-    }
-
-    /// Returns whether a campaign would use the cached register only for an immediate vote, whose CAS validates it.
-    fn can_vote_without_read(&self, context: &Context) -> bool {
-        let last = self.log.get_last_position();
-        let allows_vote = |register: &Register| register.holder.is_none() && self.may_take_witness_vote(register);
-        context.now.duration_since(self.witness.observed_at) < MAX_PREPARATION_AGE
-            && (last.epoch.term, last.index) == (self.hard_state.term, self.disk.durable_index)
-            && !self.witness.is_call_in_flight()
-            && self.deadline.is_none()
-            && self.witness.get_current_register().is_some_and(allows_vote)
     }
 
     pub(super) fn start_campaign(&mut self, context: &mut Context, peer_health: PeerHealth) {
@@ -127,14 +105,10 @@ impl Replica {
             self.following.is_leader_confirmed &= peer_health == PeerHealth::Healthy;
             return;
         }
-        let skips_read = std::mem::take(&mut self.witness.is_campaign_prepared)
-            && peer_health == PeerHealth::Failed
-            && self.can_vote_without_read(context);
         let previous_health = self.campaign.as_ref().map(|campaign| campaign.peer_health);
         self.campaign.get_or_insert(Campaign::new(Phase::PreVote)).peer_health = peer_health;
         if peer_health == PeerHealth::Failed || self.get_peer().is_none() {
             self.enable_witness_vote();
-            self.witness.is_observation_current |= skips_read;
         } else if previous_health == Some(PeerHealth::Failed) {
             self.resume_campaign_with_peer(context);
         }

@@ -24,7 +24,8 @@ impl Replica {
     ///
     /// The recovery is abandoned after `timeout`, because the group may have resumed without it by then.
     ///
-    /// It first appends `retained_tails`, and waits for each of their holders (T4). A repeated call can only remove some.
+    /// It first appends those `retained_tails` that can extend its log, and waits for each of their holders (T4).
+    /// A repeated call can only remove some.
     pub fn force_recovery(
         &mut self,
         context: &mut Context,
@@ -50,7 +51,11 @@ impl Replica {
                 replica.suspend(context);
                 replica.recovery_generation = Some(minimum_generation);
                 replica.witness.is_observation_current = false;
-                let is_usable = |tail: &TailLocation| tail.tail_id.generation == replica.hard_state.generation;
+                // A log with a later epoch has every committed entry of the tail, whose holder may be unreachable.
+                let last_epoch = replica.log.get_last_position().epoch;
+                let is_usable = |tail: &TailLocation| {
+                    tail.tail_id.generation == replica.hard_state.generation && tail.tail_id.epoch >= last_epoch
+                };
                 replica.recovery_tails = retained_tails.iter().copied().filter(is_usable).collect();
                 replica.recovery_tails.sort_unstable_by(|first, second| second.cmp(first));
             });

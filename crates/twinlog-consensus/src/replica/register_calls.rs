@@ -27,8 +27,6 @@ pub(super) struct WitnessState {
     pub error: Option<RegisterError>,
     /// False if the register must be read before the next decision.
     pub is_observation_current: bool,
-    /// Set from [`Replica::prepare_campaign`] until the next campaign.
-    pub is_campaign_prepared: bool,
     /// This process has read a valid register (R10.1).
     pub has_read_register: bool,
     /// The last replica besides the peer whose message was refused because the register had not been read.

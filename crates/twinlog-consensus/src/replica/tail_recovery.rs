@@ -84,6 +84,11 @@ impl Replica {
         Some(TailCheck { holder: recovery.scope.holder, result })
     }
 
+    /// Returns the last committed index among the entries that the current recovery has appended from its tail, or 0.
+    pub fn get_tail_commit_index(&self) -> LogIndex {
+        self.tail_recovery.as_ref().map_or(LogIndex(0), |recovery| recovery.commit_index)
+    }
+
     /// Returns the holder whose reply to a seal the replica awaits. Each change outputs `StatusChanged`.
     pub fn get_awaited_holder(&self) -> Option<ReplicaId> {
         let recovery = self.tail_recovery.as_ref()?;

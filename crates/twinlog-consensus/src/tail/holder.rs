@@ -13,7 +13,9 @@ use super::message::{
 };
 use super::record_gate::{RecordGate, RecordPurpose};
 use super::stored::{StoredTail, TailId, TailKey, TailState, TailWrite};
-use crate::{BootId, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Verification, WriteId};
+use crate::{
+    BootId, DiskCheckResult, Entries, Entry, GroupId, LogIndex, LogPosition, ProcessId, Verification, WriteId,
+};
 
 /// The environment of one call on a [`Holder`].
 pub struct HolderContext<'a> {
@@ -197,13 +199,20 @@ impl Holder {
         holder
     }
 
-    /// Makes a running holder act as if it had restarted on a disk that is known to be rolled back (R17).
-    pub fn invalidate_disk(&mut self, context: &mut HolderContext) {
+    /// Makes a running holder act as if it had restarted on a disk with this `verdict` (R17).
+    ///
+    /// An old copy that has displaced the disk can have started tails, so the missing ones are old. It cannot have
+    /// continued those of this disk, which become unverified.
+    pub fn invalidate_disk(&mut self, context: &mut HolderContext, verdict: DiskCheckResult) {
+        let verification = match verdict {
+            DiskCheckResult::Displaced => Verification::Unverified,
+            DiskCheckResult::RolledBack => Verification::RolledBack,
+        };
         for key in self.tails.keys().copied().collect::<Vec<_>>() {
             self.end_session(context, key);
+            self.lower_verification(context, key, verification);
         }
         self.disk_verification = Verification::RolledBack;
-        self.save_disk_verification(context);
     }
 
     /// Reports that corruption may have destroyed a write or an entry of any tail of `group_id`, which makes them old.

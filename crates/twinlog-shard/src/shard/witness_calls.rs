@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{Context, Holder, LogPosition, RegisterReply, Replica};
+use twinlog_consensus::{Context, LogPosition, RegisterReply, Replica};
 
 use super::Shard;
 use crate::replica_handle::ReplicaHandle;
@@ -71,7 +71,7 @@ impl Shard {
                 self.groups.for_each_group(|group| {
                     group.step_replica(context, |replica, step_context| replica.invalidate_disk(step_context, verdict));
                 });
-                self.step_holder(Holder::invalidate_disk);
+                self.step_holder(|holder, context| holder.invalidate_disk(context, verdict));
             }
             WitnessEvent::ActivityChanged => context.peers.is_outdated = true,
             WitnessEvent::EntriesRecorded { positions, wait_duration } => {

@@ -1,6 +1,6 @@
 //! Elections after a tail epoch, on intact, restored and cloned disks (T3 to T5).
 
-use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, Role, TailSpace, TailUse::Repair};
+use twinlog_consensus::{BlockedReason, CommitMode, DiskCheckResult, PeerHealth, Role, TailSpace, TailUse::Repair};
 use twinlog_model::{Action, HolderAction, NodeIndex, RestartKind};
 
 use crate::test_group::*;
@@ -98,6 +98,17 @@ fn holder_that_is_known_to_have_lost_its_tail_supports_no_unverified_survivor() 
         group.campaign_alone(A);
         group.campaign_together();
         assert!(!group.is_leader(A));
+    }
+}
+
+#[test]
+fn displaced_holder_supports_the_survivor_and_a_rolled_back_one_does_not() {
+    for (verdict, expected) in [(DiskCheckResult::Displaced, true), (DiskCheckResult::RolledBack, false)] {
+        let mut group = TestGroup::start_tail_epoch(Repair);
+        group.restart(A, RestartKind::Reboot);
+        group.run(Action::Holder(HOLDER, HolderAction::InvalidateDisk(verdict)));
+        group.campaign_alone(A);
+        assert_eq!(group.try_commit(A), expected, "{verdict:?}");
     }
 }
 

@@ -95,3 +95,14 @@ fn leader_approves_the_deletion_of_a_tail_only_after_its_entries_are_on_two_disk
     }
     assert!(is_approved(&group));
 }
+
+#[test]
+fn forced_recovery_does_not_wait_for_a_tail_of_an_earlier_epoch_than_its_log() {
+    let mut group = TestGroup::start_tail_epoch(Repair);
+    group.run(Action::SetHolder { node: A, holder: Some(SECOND_HOLDER) });
+    assert!(group.world.get_holder(HOLDER).disk.values().all(|tail| tail.stored.state.is_retained));
+    group.hold(Hold::MessagesFrom(HOLDER));
+    group.run(Action::Retire(B));
+    group.run(Action::ForceRecovery(A));
+    group.assert_solo(A);
+}

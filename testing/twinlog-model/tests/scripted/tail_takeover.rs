@@ -1,7 +1,7 @@
 //! Replicas that an intact tail makes electable (T4, T5). The model checks that each has every committed entry.
 
 use twinlog_consensus::{
-    BlockedReason, TailCheckResult,
+    BlockedReason, DiskCheckResult, TailCheckResult,
     TailUse::{Repair, Takeover},
 };
 use twinlog_model::{Action, HolderAction, RestartKind};
@@ -203,7 +203,8 @@ fn consent_does_not_elect_the_peer_of_an_incomplete_tail() {
     for (fault, expected) in [
         (restart(RestartKind::Reboot), TailCheckResult::Unverified),
         (restart(RestartKind::OldDisk), TailCheckResult::Missing),
-        (HolderAction::InvalidateDisk, TailCheckResult::RolledBack),
+        (HolderAction::InvalidateDisk(DiskCheckResult::RolledBack), TailCheckResult::RolledBack),
+        (HolderAction::InvalidateDisk(DiskCheckResult::Displaced), TailCheckResult::Unverified),
     ] {
         let mut group = TestGroup::start_tail_epoch(Repair);
         group.assert_commits(A);

@@ -15,6 +15,7 @@ mod producers;
 mod rack_cut;
 mod records;
 mod regressions;
+mod rejoin;
 mod relays;
 mod scenarios;
 mod seeds;

@@ -159,8 +159,12 @@ impl Group {
     pub fn is_nearly_caught_up(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         let Some(Phase::Live(live_index)) = self.streams.get_phase(follower) else { return false };
         self.replica.get_follower_progress(follower).is_some_and(|progress| {
-            progress.durable_index >= live_index
-                && context.get_log(self.id).get_bytes_after(progress.durable_index) <= MAX_REJOIN_LAG_BYTES
+            // Without the witness, only the rejoin makes the entries sendable that a holder has not confirmed.
+            let log = context.get_log(self.id);
+            let lag_bytes = log
+                .get_bytes_after(progress.durable_index)
+                .saturating_sub(log.get_bytes_after(progress.sendable_index));
+            progress.durable_index >= live_index && lag_bytes <= MAX_REJOIN_LAG_BYTES
         })
     }
 
