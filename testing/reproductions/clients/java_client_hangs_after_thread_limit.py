@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """After one moment at the thread limit, the futures of a Java client stay pending, although its payments are applied.
 
 Steps, in a Java program with the default executor, and in one with Executors.newCachedThreadPool():

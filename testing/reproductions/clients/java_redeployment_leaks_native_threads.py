@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """Each class loader of the Java client leaves native threads, descriptors and a copy of the library after `close`.
 
 Steps:

@@ -1,11 +1,11 @@
 //! Executes the commands of one Java client.
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock, Mutex, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use twinlog_client::{
     CallResult, Client, ClientConfig, ClusterMetadata, Consumer, Error, ErrorCode, Network, Outcome, Subscription,
@@ -15,11 +15,21 @@ use twinlog_client::{
 use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
 use crate::messages::{Command, Completion, CompletionBatch, ConnectOptions, NextRecords, Snapshot, command::Kind};
 
-/// Runs the connections of all clients in the process. Its threads never enter the Java VM.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(2).thread_name("twinlog").enable_all().build().expect("cannot start the client's threads")
-});
+/// Runs the connections of all clients of this class loader. Its threads never enter the Java VM, and end with the last one.
+static RUNTIME: Mutex<Weak<Runtime>> = Mutex::new(Weak::new());
+
+fn get_or_start_runtime() -> Result<Arc<Runtime>, Error> {
+    let mut current = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(runtime) = current.upgrade() {
+        return Ok(runtime);
+    }
+    let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("twinlog").enable_all().build();
+    let runtime = Arc::new(runtime.map_err(|error| {
+        Error::not_applied(ErrorCode::Unavailable, format!("cannot start the client's runtime: {error}"))
+    })?);
+    *current = Arc::downgrade(&runtime);
+    Ok(runtime)
+}
 
 pub struct Connection {
     /// `None` after `close`.
@@ -27,6 +37,8 @@ pub struct Connection {
     receiver: CompletionReceiver,
     /// The groups and their hash ranges never change, and the current metadata is behind a busy lock.
     initial_metadata: Arc<ClusterMetadata>,
+    /// Only threads of Java own a connection, so none of the runtime's waits for its shutdown.
+    _runtime: Arc<Runtime>,
 }
 
 impl Connection {
@@ -40,12 +52,27 @@ impl Connection {
             max_pending_bytes: options.max_pending_bytes.unwrap_or(defaults.max_pending_bytes),
             ..defaults
         };
-        let client = RUNTIME.block_on(Client::connect(&options.endpoints, config))?;
+        let runtime = get_or_start_runtime()?;
+        let client = match runtime.block_on(Client::connect(&options.endpoints, config)) {
+            Ok(client) => client,
+            Err(error) => {
+                // An orderly shutdown would wait for a name lookup beyond the timeout.
+                if let Some(runtime) = Arc::into_inner(runtime) {
+                    runtime.shutdown_background();
+                }
+                return Err(error);
+            }
+        };
         let initial_metadata = client.get_metadata();
         let (sender, receiver) = create_channel();
-        let executor =
-            CommandExecutor { client, sender, cancellation: CancellationToken::new(), subscriptions: Mutex::default() };
-        Ok(Self { executor: RwLock::new(Some(executor)), receiver, initial_metadata })
+        let executor = CommandExecutor {
+            client,
+            runtime: runtime.handle().clone(),
+            sender,
+            cancellation: CancellationToken::new(),
+            subscriptions: Mutex::default(),
+        };
+        Ok(Self { executor: RwLock::new(Some(executor)), receiver, initial_metadata, _runtime: runtime })
     }
 
     /// Returns false if the connection is closed. Otherwise `command` gets exactly one final completion.
@@ -74,6 +101,7 @@ impl Connection {
 
 struct CommandExecutor {
     client: Client,
+    runtime: Handle,
     sender: CompletionSender,
     cancellation: CancellationToken,
     subscriptions: Mutex<HashMap<u64, OpenSubscription>>,
@@ -196,7 +224,7 @@ impl CommandExecutor {
         task: impl Future<Output = Result<Completion, Error>> + Send + 'static,
     ) {
         let (sender, task) = (self.sender.clone(), cancellation.clone().run_until_cancelled_owned(task));
-        RUNTIME.spawn(async move {
+        self.runtime.spawn(async move {
             let create_error = || Error {
                 outcome: cancelled_outcome.into(),
                 ..Error::not_applied(ErrorCode::Unavailable, "the client or subscription was closed")

@@ -80,7 +80,9 @@ fn submit_command(env: &mut Env<'_>, _: JClass<'_>, handle: jlong, command: JByt
 }
 
 fn receive_completions<'local>(env: &mut Env<'local>, _: JClass<'local>, handle: jlong) -> Result<JByteArray<'local>> {
-    let batch = find_connection(handle).and_then(|connection| connection.receive_completions());
+    // This reference outlives the lock below, because the drop of the last connection waits for the runtime's threads.
+    let connection = find_connection(handle);
+    let batch = connection.as_ref().and_then(|connection| connection.receive_completions());
     if batch.is_none() {
         CONNECTIONS.write().unwrap_or_else(PoisonError::into_inner).remove(&handle);
     }

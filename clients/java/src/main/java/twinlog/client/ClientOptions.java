@@ -10,9 +10,7 @@ import twinlog.client.Binding.ConnectOptions;
 /** The settings of a {@link Client}. */
 public final class ClientOptions {
   /** With at most two CPUs, the default executor of CompletableFuture starts a thread for each task. */
-  private static final Executor DEFAULT_EXECUTOR = new ForkJoinPool(
-      Math.max(2, Runtime.getRuntime().availableProcessors()), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null,
-      /* asyncMode= */ true);
+  private static final Executor DEFAULT_EXECUTOR = new DefaultExecutor(ForkJoinPool.defaultForkJoinWorkerThreadFactory);
 
   private final ConnectOptions.Builder options = ConnectOptions.newBuilder();
   private Executor executor = DEFAULT_EXECUTOR;

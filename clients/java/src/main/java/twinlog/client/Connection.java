@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import twinlog.client.Binding.Command;
 import twinlog.client.Binding.Completion;
@@ -19,6 +19,7 @@ import twinlog.v1.LogOuterClass;
 /** Submits commands to the native library, and completes their futures. */
 final class Connection {
   private static final AtomicLong LAST_ID = new AtomicLong();
+  private static final long RETRY_DELAY_NANOS = 10_000_000;
 
   private final long handle = createId();
   private final Map<Long, PendingCommand<?>> pendingCommands = new ConcurrentHashMap<>();
@@ -49,9 +50,16 @@ final class Connection {
     if (error != null) {
       throw TwinlogException.fromError(parseMessage(LogOuterClass.Error.parser(), error));
     }
-    Thread thread = new Thread(this::receiveCompletions, "twinlog-completions");
-    thread.setDaemon(true);
-    thread.start();
+    try {
+      Thread thread = new Thread(this::receiveCompletions, "twinlog-completions");
+      thread.setDaemon(true);
+      thread.start();
+    } catch (OutOfMemoryError startError) {
+      // The native connection is freed after its last completion.
+      close();
+      receiveCompletions();
+      throw startError;
+    }
   }
 
   static long createId() {
@@ -102,22 +110,31 @@ final class Connection {
   }
 
   private void receiveCompletions() {
+    Throwable lossCause = null;
     while (true) {
       try {
+        if (lossCause != null) {
+          failPendingCommands(lossCause);
+          lossCause = null;
+        }
         byte[] batch = NativeLibrary.receiveCompletions(handle);
         if (batch == null) {
           return;
         }
         parseMessage(CompletionBatch.parser(), batch).getCompletionsList().forEach(this::handleCompletion);
       } catch (OutOfMemoryError | RuntimeException error) {
-        // It is unknown which results were in the batch, and their callers must not wait for ever.
+        // It is unknown which results were in the batch, and their callers must not wait for ever. Failing them needs
+        // memory too, so that is repeated until it succeeds.
         partialResults.clear();
-        failPendingCommands(error);
+        if (lossCause != null) {
+          LockSupport.parkNanos(RETRY_DELAY_NANOS);
+        }
+        lossCause = error;
       }
     }
   }
 
-  private void failPendingCommands(Throwable cause) {
+  void failPendingCommands(Throwable cause) {
     Completion.Builder completion = Completion.newBuilder();
     completion.getReplyBuilder().getErrorBuilder().setMessage("the client has lost results to " + cause);
     pendingCommands.keySet().forEach(id -> handleCompletion(completion.setId(id).build()));
@@ -139,8 +156,8 @@ final class Connection {
     }
     try {
       executor.execute(() -> command.completeFuture(completion));
-    } catch (RejectedExecutionException rejection) {
-      // The result of a payment must reach its future also after the executor's shutdown.
+    } catch (RuntimeException | Error error) {
+      // The result of a payment must reach its future also after the executor's shutdown, and at the thread limit.
       command.completeFuture(completion);
     }
     pendingCommands.remove(id);

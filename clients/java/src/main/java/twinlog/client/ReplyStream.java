@@ -16,7 +16,7 @@ public abstract class ReplyStream<T> implements AutoCloseable {
   private final Connection connection;
   private final NextRecords.Builder command;
   private final Function<Completion, T> getReply;
-  /** The latest read. It outlives a cancellation of its copy, {@code delivery}. */
+  /** The latest read. It outlives a cancellation of {@code delivery}, which gets its result. */
   private CompletableFuture<T> read = CompletableFuture.completedFuture(null);
   private CompletableFuture<T> delivery = read;
   private boolean isClosed;
@@ -40,9 +40,26 @@ public abstract class ReplyStream<T> implements AutoCloseable {
     if (isDelivered || read.isCompletedExceptionally()) {
       command.setReplyCount(command.getReplyCount() + (isDelivered ? 1 : 0));
       read = connection.submitCommand(Command.newBuilder().setNextRecords(command), getReply);
+      // A dependent action for each delivery would stay in memory until the read completes.
+      read.whenComplete((reply, error) -> deliverReply());
     }
-    delivery = read.copy();
+    delivery = new CompletableFuture<>();
+    deliverReply();
     return delivery;
+  }
+
+  /** Passes the result of {@code read}, if it has one, to {@code delivery}. */
+  private void deliverReply() {
+    CompletableFuture<T> source;
+    CompletableFuture<T> target;
+    synchronized (this) {
+      source = read;
+      target = delivery;
+    }
+    if (source.isDone()) {
+      source.copy()
+          .handle((reply, error) -> error == null ? target.complete(reply) : target.completeExceptionally(error));
+    }
   }
 
   /** Waits up to {@code timeout} for the next reply. Neither a timeout nor an interrupt loses one. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import twinlog.v1.LogOuterClass.AppendReply;
@@ -114,18 +115,22 @@ class ClientTest extends ClusterFixture {
   @Test
   void subscriptionRepeatsReplyThatWasLostToLackOfMemory() throws Exception {
     AtomicBoolean hasFailed = new AtomicBoolean();
-    ClientOptions options = createOptions().setExecutor(task -> {
-      if (!hasFailed.getAndSet(true)) {
-        throw new OutOfMemoryError("unable to create native thread");
+    AtomicReference<Connection> connection = new AtomicReference<>();
+    connection.set(createOptions().setExecutor(task -> {
+      if (hasFailed.getAndSet(true)) {
+        task.run();
+      } else {
+        connection.get().failPendingCommands(new OutOfMemoryError("Java heap space"));
       }
-      task.run();
-    });
+    }).openConnection(endpoints));
     long offset = client.append(createDeposit("heidi", 0)).join().getFirstOffset();
     var request = SubscribeRequest.newBuilder().setGroup(client.findGroup("heidi")).setFromOffset(offset).build();
-    try (Client other = Client.connect(endpoints, options); Subscription subscription = other.subscribe(request)) {
+    try (Subscription subscription = new Subscription(connection.get(), request)) {
       assertThrows(TwinlogException.OutcomeUnknown.class, () -> subscription.pollRecords(TIMEOUT));
       client.append(createDeposit("heidi", 1)).join();
       assertEquals(offset, subscription.pollRecords(TIMEOUT).orElseThrow().getRecords(0).getOffset());
+    } finally {
+      connection.get().close();
     }
   }
 
