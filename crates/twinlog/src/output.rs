@@ -10,7 +10,10 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::net::sockopt::{socket_domain, socket_type};
+use rustix::net::{AddressFamily, SendFlags, SocketType, send};
 
 /// The buffer size for bulk output.
 pub const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
@@ -63,7 +66,7 @@ pub fn get_stdout_pipe_state() -> io::Result<PipeState> {
         let is_closed = poll_events()?.contains(PollFlags::ERR);
         Ok(PipeState { unread_bytes: rustix::io::ioctl_fionread(&file)?, is_closed })
     } else if file_type.is_socket() {
-        let is_closed = poll_events()?.contains(PollFlags::HUP);
+        let is_closed = poll_events()?.contains(PollFlags::HUP) || has_peer_stopped_reading(&file)?;
         let unread_bytes = get_send_queue_bytes(&file)?;
         // A peer that closes with unread data sets the socket's error, and then empties its queue.
         let has_discarded_bytes = poll_events()?.contains(PollFlags::ERR);
@@ -75,6 +78,13 @@ pub fn get_stdout_pipe_state() -> io::Result<PipeState> {
     } else {
         Ok(PipeState::default())
     }
+}
+
+/// Returns whether the peer of a Unix stream socket has called `shutdown(SHUT_RD)`, which causes no event of `poll`.
+fn has_peer_stopped_reading(socket: &File) -> io::Result<bool> {
+    // On another socket, an empty write would send a datagram or consume the socket's error.
+    let is_unix_stream = socket_domain(socket)? == AddressFamily::UNIX && socket_type(socket)? == SocketType::STREAM;
+    Ok(is_unix_stream && send(socket, &[], SendFlags::NOSIGNAL | SendFlags::DONTWAIT) == Err(Errno::PIPE))
 }
 
 #[allow(unsafe_code, reason = "SIOCOUTQ has no safe wrapper")]

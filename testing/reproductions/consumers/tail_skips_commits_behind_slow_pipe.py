@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: tail_commits_what_its_reader_has_taken_while_its_write_blocks
 """`twinlog tail --cursor` must commit its cursor each second, also while it works through a backlog.
 
 Steps, with default settings and no fault:

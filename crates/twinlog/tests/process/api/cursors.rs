@@ -1,6 +1,7 @@
 //! Named cursors: their calls, their hold on history, and `twinlog cursor`.
 
 use std::io::{BufRead, BufReader, Read};
+use std::net::Shutdown;
 use std::os::{fd::OwnedFd, unix::net::UnixStream};
 use std::time::Duration;
 
@@ -243,13 +244,12 @@ async fn tail_commits_no_record_that_remains_in_its_socket() {
         let mut command = shell.create_command("tail --group 0 --cursor billing --timeout 2m --count 10");
         (reader, command.stdout(OwnedFd::from(writer)).spawn().unwrap())
     };
-    for is_closed in [true, false] {
+    for shutdown in [None, Some(Shutdown::Both), Some(Shutdown::Read)] {
         let (mut reader, mut child) = start_tail();
         reader.read_exact(&mut [0]).unwrap();
-        if is_closed {
-            drop(reader);
-        } else {
-            reader.shutdown(std::net::Shutdown::Both).unwrap();
+        match shutdown {
+            Some(direction) => reader.shutdown(direction).unwrap(),
+            None => drop(reader),
         }
         assert_eq!(child.wait().unwrap().code(), Some(1));
         assert_eq!(describe_cursors(&client).await, [""; 0]);
@@ -259,6 +259,31 @@ async fn tail_commits_no_record_that_remains_in_its_socket() {
     assert_eq!(BufReader::new(reader).lines().take(10).count(), 10);
     assert!(child.wait().unwrap().success());
     assert_eq!(describe_cursors(&client).await, ["billing=10@1"]);
+}
+
+#[tokio::test]
+async fn tail_commits_what_its_reader_has_taken_while_its_write_blocks() {
+    const READ_COUNT: usize = 500;
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    for _ in 0..100 {
+        let records = vec![NewRecord::put("", vec![b'x'; 1000]); 10];
+        client.append(AppendRequest { group: Some(0), ..AppendRequest::new(records) }).await.unwrap();
+    }
+    let mut child = shell.create_command("tail --group 0 --cursor billing --timeout 2m --count 1000").spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert_eq!(lines.by_ref().take(READ_COUNT).count(), READ_COUNT);
+    let get_offset = async || {
+        let cursors = client.list_cursors(ListCursorsRequest::default()).await.unwrap().cursors;
+        cursors.first().map_or(0, |cursor| cursor.offset as usize)
+    };
+    let has_committed = async || get_offset().await >= READ_COUNT / 2;
+    wait_until("a commit of the read records", CONDITION_TIMEOUT, has_committed).await.unwrap();
+    // The reader's buffer has up to 8 further records.
+    assert!(get_offset().await <= READ_COUNT + 8, "the cursor has passed unread records");
+    assert_eq!(lines.count(), 1000 - READ_COUNT);
+    assert!(child.wait().unwrap().success());
+    assert_eq!(get_offset().await, 1000);
 }
 
 #[tokio::test]
