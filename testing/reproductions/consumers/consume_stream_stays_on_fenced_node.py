@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: stream_at_the_fenced_one_of_two_nodes_ends
 """In a rack cut, a node must end a `Consume` stream if the other rack leads all its groups.
 
 Steps, with default settings:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: idle_watch_ends_only_at_a_solo_leader
 """A consumer stays on a solo leader that has been replaced, and gets neither the new records nor an error.
 
 Steps, on 4 nodes with 1 group and default settings:

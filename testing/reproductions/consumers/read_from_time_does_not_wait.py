@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: read_from_a_time_waits_for_the_first_record_from_that_time
 """A `Read` with `from_time` and `wait_ms` must wait for a record at the leader, without repeated calls.
 
 Steps, on 2 nodes with default settings and no fault:

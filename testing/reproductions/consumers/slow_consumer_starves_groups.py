@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: group_whose_session_expires_before_its_first_poll_is_read
 """A slow consumer must get the records of every group, also while another group has a backlog.
 
 Steps, with default settings and no fault:

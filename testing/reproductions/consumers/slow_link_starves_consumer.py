@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: connection_survives_a_frame_that_takes_longer_than_its_silence_timeout
 """A consumer behind a slow link must get records instead of discarding its replies.
 
 Steps, on 8 nodes with 16 groups of 400 kB each, and default settings:

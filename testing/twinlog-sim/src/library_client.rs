@@ -125,6 +125,7 @@ impl Simulation {
             node_id: None,
             request: self.checker.get_request(operation_id).clone(),
             timeout,
+            is_idle_timeout: false,
             reserved_bytes: 0,
             callback: Box::new(move |result| {
                 sender.send((operation_id, result)).expect("the simulation keeps the receiver")

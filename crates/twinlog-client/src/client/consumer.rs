@@ -27,14 +27,21 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// # use twinlog_client::*;
 /// # async fn run_example(client: Client) -> Result<(), Error> {
 /// let mut consumer = client.consume(ConsumeRequest { cursor: "billing".into(), ..ConsumeRequest::default() })?;
-/// let mut commit_time = std::time::Instant::now();
+/// let committer = CursorCommitter::new(client, "billing");
+/// // A separate task also commits while no page arrives, and an unavailable group does not delay the pages.
+/// let periodic_committer = committer.clone();
+/// tokio::spawn(async move {
+///     loop {
+///         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+///         if let Err(error) = periodic_committer.commit_positions().await {
+///             eprintln!("cannot commit the cursor yet: {error}");
+///         }
+///     }
+/// });
 /// loop {
 ///     for page in consumer.receive_pages().await? {
 ///         println!("group {}: {} records", page.get_next_position().group, page.records.len());
-///     }
-///     if commit_time.elapsed().as_secs() >= 1 {
-///         consumer.commit_cursor().await?;
-///         commit_time = std::time::Instant::now();
+///         committer.record_positions([page.get_next_position()]);
 ///     }
 /// }
 /// # }
@@ -54,11 +61,11 @@ pub struct Consumer {
 impl Consumer {
     pub(super) fn new(
         client: Client,
+        cursor: CursorCommitter,
         runtime: Handle,
         request: ConsumeRequest,
         node_memory_bytes: Option<usize>,
     ) -> Result<Self, Error> {
-        let cursor = CursorCommitter::new(client.clone(), &request.cursor);
         let read_count = if node_memory_bytes.is_some() { MAX_CONCURRENT_READS_IN_NODE } else { MAX_CONCURRENT_READS };
         let mut state = ConsumerState::new(request, &client.get_metadata(), read_count, rand::random())?;
         node_memory_bytes.map_or(Ok(()), |max_bytes| state.limit_memory(max_bytes))?;
@@ -107,6 +114,19 @@ impl Consumer {
         self.cursor.commit_positions()
     }
 
+    /// Makes a consumer that has ended with an error continue after the pages that it has returned. A group without a
+    /// page yet starts at its current cursor.
+    pub fn clear_error(&mut self) {
+        if self.error.take().is_some() {
+            self.state.restart_calls();
+        }
+    }
+
+    /// Returns the number of groups that the consumer follows.
+    pub fn get_group_count(&self) -> usize {
+        self.state.get_group_count()
+    }
+
     /// Returns the groups whose leader has not answered for a second, with the cause.
     pub fn get_stalled_groups(&self) -> &BTreeMap<u32, Error> {
         self.state.get_failures()
@@ -127,7 +147,7 @@ impl Consumer {
                 if !delay.is_zero() {
                     tokio::time::sleep(delay).await;
                 }
-                (id, Box::pin(client.execute_request(node_id, request, timeout)).await, Instant::now())
+                (id, Box::pin(client.execute_with_idle_timeout(node_id, request, timeout)).await, Instant::now())
             };
             self.calls.spawn_on(call, &self.runtime);
         }

@@ -240,13 +240,15 @@ impl Client {
 
     /// Follows the committed records of many groups, across failovers. Needs format version 5.
     pub fn consume(&self, request: ConsumeRequest) -> Result<Consumer, Error> {
-        Consumer::new(self.get_page_client(), self.owner.0.runtime.clone(), request, None)
+        let cursor = CursorCommitter::new(self.clone(), &request.cursor);
+        Consumer::new(self.get_page_client(), cursor, self.owner.0.runtime.clone(), request, None)
     }
 
     /// Like [`Self::consume`] for a client of [`Self::for_node`]. Fails unless the consumer can work with `max_memory_bytes`.
     #[doc(hidden)]
     pub fn consume_in_node(&self, request: ConsumeRequest, max_memory_bytes: usize) -> Result<Consumer, Error> {
-        Consumer::new(self.clone(), self.owner.0.runtime.clone(), request, Some(max_memory_bytes))
+        let cursor = CursorCommitter::new(self.clone(), &request.cursor);
+        Consumer::new(self.clone(), cursor, self.owner.0.runtime.clone(), request, Some(max_memory_bytes))
     }
 
     fn get_page_client(&self) -> Self {
@@ -313,7 +315,7 @@ impl Client {
     ) -> Submission {
         let size = (request.encoded_len() + CALL_OVERHEAD_BYTES).min(MAX_MESSAGE_BYTES) as u32;
         let reserved_bytes = size.min(self.get_config().max_pending_bytes);
-        Submission { node_id, request, timeout, reserved_bytes, callback: Box::new(callback) }
+        Submission { node_id, request, timeout, is_idle_timeout: false, reserved_bytes, callback: Box::new(callback) }
     }
 
     fn submit_or_refuse(&self, submission: Submission) {
@@ -330,9 +332,24 @@ impl Client {
     }
 
     async fn execute_request(&self, node_id: Option<u32>, request: Request, timeout: Duration) -> CallResult {
-        let driver = &self.owner.0;
         let (sender, receiver) = oneshot::channel();
-        let mut submission = self.create_submission(node_id, request, timeout, |result| drop(sender.send(result)));
+        let submission = self.create_submission(node_id, request, timeout, |result| drop(sender.send(result)));
+        self.execute_submission(submission, receiver).await
+    }
+
+    /// For a call that would be repeated after its timeout. See [`Submission::is_idle_timeout`].
+    async fn execute_with_idle_timeout(&self, node_id: Option<u32>, request: Request, timeout: Duration) -> CallResult {
+        let (sender, receiver) = oneshot::channel();
+        let submission = self.create_submission(node_id, request, timeout, |result| drop(sender.send(result)));
+        self.execute_submission(Submission { is_idle_timeout: true, ..submission }, receiver).await
+    }
+
+    async fn execute_submission(
+        &self,
+        mut submission: Submission,
+        receiver: oneshot::Receiver<CallResult>,
+    ) -> CallResult {
+        let (driver, timeout) = (&self.owner.0, submission.timeout);
         let permit = match driver.capacity.try_acquire_many(submission.reserved_bytes) {
             Ok(permit) => permit,
             Err(_) => {

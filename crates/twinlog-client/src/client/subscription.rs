@@ -81,10 +81,10 @@ impl Stream for Subscription {
 
 /// Reads at `cursor` until a reply has records, or a higher `two_copy_offset` for delivered records, and advances `cursor`.
 async fn read_next_records(client: &Client, cursor: &mut ReadRequest) -> Result<ReadReply, Error> {
-    // On a slow link a reply waits behind the pages of other subscriptions, and a timeout would discard it.
+    // A reply can wait behind the pages of other subscriptions, and a timeout would discard it.
     let mut timeout = client.get_config().timeout.max(Duration::from_millis(MAX_CALL_TIMEOUT_MS.into()));
     loop {
-        match ReadReply::try_from(client.execute(*cursor, timeout).await) {
+        match ReadReply::try_from(client.execute_with_idle_timeout(None, (*cursor).into(), timeout).await) {
             Ok(reply) => {
                 cursor.generation = reply.header.map_or(cursor.generation, |header| header.generation);
                 if let Some(record) = reply.records.last() {

@@ -46,6 +46,11 @@ impl Feed {
         !self.is_unreachable
     }
 
+    /// Returns whether a session has failed since the last successful poll.
+    pub fn has_failed(&self) -> bool {
+        self.failure_count > 0
+    }
+
     /// Returns whether the feed has watched `group`.
     pub fn remove_watch(&mut self, group: u32) -> bool {
         self.groups.remove(&group)

@@ -57,6 +57,7 @@ pub struct ConsumerCall {
     pub node_id: Option<u32>,
     pub request: Request,
     pub delay: Duration,
+    /// It restarts while replies of the call's node are arriving.
     pub timeout: Duration,
 }
 
@@ -172,6 +173,11 @@ impl ConsumerState {
         Ok(())
     }
 
+    /// Returns the number of groups that the consumer follows.
+    pub fn get_group_count(&self) -> usize {
+        self.groups.len()
+    }
+
     /// Returns the errors of the groups whose last call has failed.
     pub fn get_failures(&self) -> &BTreeMap<u32, Error> {
         &self.failures
@@ -212,6 +218,13 @@ impl ConsumerState {
             }
         }
         std::mem::take(&mut self.calls)
+    }
+
+    /// Continues after an error of [`Self::handle_result`]. The driver must have dropped all calls in flight.
+    pub fn restart_calls(&mut self) {
+        self.read_queue = ReadQueue::new(self.max_concurrent_reads);
+        (self.calls, self.feeds, self.changed_node_ids) = Default::default();
+        self.request_statuses(BTreeSet::from_iter(self.groups.keys().copied()));
     }
 
     /// Sets how long after the consumer's start the next result has arrived.
@@ -409,7 +422,10 @@ impl ConsumerState {
 
     fn watch_group(&mut self, group: u32, leader_node_id: u32, has_more: bool) {
         self.changed_node_ids.insert(leader_node_id);
-        if self.feeds.entry(leader_node_id).or_default().add_watch(self.groups[&group].position) {
+        let feed = self.feeds.entry(leader_node_id).or_default();
+        // Every session of a slow consumer may expire before its first poll, whereas a read needs no session.
+        let needs_read = has_more && feed.has_failed();
+        if !needs_read && feed.add_watch(self.groups[&group].position) {
             return;
         }
         if has_more {

@@ -158,3 +158,39 @@ fn memory_limit_reduces_the_concurrent_reads_or_is_invalid() {
         assert_eq!(read_count, expected_count, "max_mebibytes {max_mebibytes}");
     }
 }
+
+/// Returns the calls that follow a status of group 0 at the position 0, with one record after it.
+fn report_new_record(state: &mut ConsumerState) -> Vec<CallId> {
+    answer_status(state, 0);
+    state.take_calls().iter().map(|call| call.id).collect()
+}
+
+fn start_consumer_at_offset_0() -> ConsumerState {
+    let metadata = ClusterMetadata { groups: vec![Default::default()], ..Default::default() };
+    let request = ConsumeRequest { positions: vec![GroupPosition::default()], ..Default::default() };
+    let mut state = ConsumerState::new(request, &metadata, 1, 0).unwrap();
+    state.take_calls();
+    state
+}
+
+#[test]
+fn group_whose_session_expires_before_its_first_poll_is_read() {
+    let mut state = start_consumer_at_offset_0();
+    let [open_id] = report_new_record(&mut state)[..] else { panic!("expected only the opening of a session") };
+    state.handle_result(open_id, CallResult::Fetch(FetchReply::default())).unwrap();
+    let poll_id = state.take_calls()[0].id;
+    state.handle_result(poll_id, CallResult::Error(Error::not_applied(ErrorCode::Unavailable, "expired"))).unwrap();
+    assert_eq!(state.take_calls()[0].id, CallId::Status { group: 0 });
+    assert!(report_new_record(&mut state).contains(&CallId::Page { group: 0 }));
+}
+
+#[test]
+fn restart_after_a_failed_read_repeats_that_read() {
+    let mut state = start_consumer(2);
+    let id = state.take_calls()[0].id;
+    state.handle_result(id, CallResult::Error(Error::not_applied(ErrorCode::DataDamaged, ""))).unwrap_err();
+    state.restart_calls();
+    let ids = Vec::from_iter(state.take_calls().iter().map(|call| call.id));
+    assert_eq!(ids, [CallId::Status { group: 0 }, CallId::Status { group: 1 }]);
+    assert_eq!(report_new_record(&mut state), [id]);
+}

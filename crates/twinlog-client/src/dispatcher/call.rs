@@ -59,6 +59,7 @@ pub struct PendingCall {
     pub kind: CallKind,
     message: Call,
     pub timeout_ms: u64,
+    pub is_idle_timeout: bool,
     pub deadline_ms: u64,
     pub has_deadline_timer: bool,
     pub attempt: Option<Attempt>,
@@ -84,6 +85,7 @@ impl PendingCall {
             kind,
             message: Call { id: 0, timeout_ms: 0, request: Some(request) },
             timeout_ms,
+            is_idle_timeout: false,
             // `now_ms` is rounded down, and a call must not expire early.
             deadline_ms: now_ms + timeout_ms + 1,
             has_deadline_timer: false,

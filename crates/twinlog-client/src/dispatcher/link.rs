@@ -62,6 +62,8 @@ pub struct Link {
     connect_time_ms: u64,
     coalescing: Coalescing,
     has_flush_timer: bool,
+    /// The last time at which a part of a large reply has arrived on the current connection.
+    pub receive_progress_ms: Option<u64>,
     pub health: Health,
     pub congestion: Congestion,
 }
@@ -194,6 +196,15 @@ impl Dispatcher {
         self.record_contact(node_id);
     }
 
+    /// Records that a connection has received more bytes than a ping's answer has, whether or not they complete a reply.
+    pub fn handle_receive_progress(&mut self, node_id: u32, connection_id: u64) {
+        let link = self.links.entry(node_id).or_default();
+        if link.connection_id == connection_id && link.state == ConnectionState::Established {
+            link.receive_progress_ms = Some(self.now_ms);
+            self.record_contact(node_id);
+        }
+    }
+
     /// Fails the attempts on the node. Those that were sent keep their unknown outcome.
     pub fn handle_connection_failure(&mut self, node_id: u32, cause: &str) {
         let has_working_gateway = self.has_working_gateway();
@@ -206,7 +217,7 @@ impl Dispatcher {
         }
         let was_accepted = std::mem::take(&mut link.state) != ConnectionState::Connecting;
         link.health.record_failure(cause);
-        link.connection_id += 1;
+        (link.connection_id, link.receive_progress_ms) = (link.connection_id + 1, None);
         link.congestion.reset_window();
         let backoff = match (was_accepted, has_working_gateway && !link.health.has_had_contact()) {
             (true, _) => HANDSHAKE_BACKOFF,

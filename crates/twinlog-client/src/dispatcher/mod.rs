@@ -48,6 +48,9 @@ pub struct Submission {
     pub node_id: Option<u32>,
     pub request: Request,
     pub timeout: Duration,
+    /// `timeout` restarts while replies of the attempt's node are arriving, because this one may be behind them on a slow
+    /// link. The node still ends the attempt after the original `timeout`.
+    pub is_idle_timeout: bool,
     /// The call's share of `max_pending_bytes`.
     pub reserved_bytes: u32,
     pub callback: Callback,
@@ -200,7 +203,7 @@ impl Dispatcher {
 
     /// Accepts a call. Its callback appears in exactly one later (or this) set of effects.
     pub fn submit(&mut self, submission: Submission) {
-        let Submission { node_id, mut request, timeout, reserved_bytes, callback } = submission;
+        let Submission { node_id, mut request, timeout, is_idle_timeout, reserved_bytes, callback } = submission;
         let kind = match node_id {
             Some(node_id) => self.check_direct_call(node_id, &request).map(|()| CallKind::Direct),
             None => self.check_routed_call(&request).map(CallKind::Routed),
@@ -214,7 +217,7 @@ impl Dispatcher {
         };
         request.set_no_forward(true);
         let mut call = PendingCall::new(kind, request, self.now_ms, convert_to_ms(timeout));
-        (call.reserved_bytes, call.callback) = (reserved_bytes, Some(callback));
+        (call.is_idle_timeout, call.reserved_bytes, call.callback) = (is_idle_timeout, reserved_bytes, Some(callback));
         match (kind, node_id) {
             (CallKind::Routed(group), _) => {
                 call.cursor_handshake = CursorHandshake::start(call.get_request_mut(), &self.metadata);

@@ -81,7 +81,7 @@ impl Dispatcher {
         while let Some(&(time_ms, timer)) = self.timers.first().filter(|(time_ms, _)| *time_ms <= self.now_ms) {
             self.timers.pop_first();
             match timer {
-                Timer::Deadline(call_id) => self.expire_call(call_id),
+                Timer::Deadline(call_id) => self.handle_deadline_timer(call_id),
                 Timer::ReadOverdue(call_id) => self.handle_overdue_read(call_id),
                 Timer::Flush { node_id } => self.handle_flush_timer(node_id),
                 Timer::Sweep => self.sweep_slow_calls(),
@@ -93,6 +93,19 @@ impl Dispatcher {
         let next_time_ms = self.timers.first().map(|&(time_ms, _)| time_ms);
         self.wake_time_ms = next_time_ms.unwrap_or(u64::MAX);
         next_time_ms
+    }
+
+    fn handle_deadline_timer(&mut self, call_id: CallId) {
+        let Some(call) = self.calls.get_mut(&call_id) else { return };
+        let attempt = call.attempt.filter(|_| call.is_idle_timeout);
+        let progress_ms = attempt.and_then(|attempt| self.links.get(&attempt.node_id)?.receive_progress_ms);
+        match progress_ms.map(|time_ms| time_ms + call.timeout_ms + 1) {
+            Some(deadline_ms) if deadline_ms > self.now_ms => {
+                call.deadline_ms = deadline_ms;
+                self.start_deadline_timer(call_id);
+            }
+            _ => self.expire_call(call_id),
+        }
     }
 
     pub(super) fn expire_call(&mut self, call_id: CallId) {

@@ -12,6 +12,7 @@ use tonic::{Code, Status};
 use twinlog_net::{Network, NodeIdentity, ServerIdentity, create_http2_client, parse_address};
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
+use super::progress::ObservedConnection;
 use crate::{Error, ErrorCode};
 
 /// Short, because a new attempt costs the node nothing, and TCP repeats an old one ever more rarely.
@@ -59,12 +60,14 @@ pub fn frame_message(message: &[u8]) -> Bytes {
 }
 
 impl Channel {
-    /// Calls `on_accept` after the TCP handshake. The caller must poll the returned connection.
-    pub async fn connect(
+    /// Calls `on_accept` after the TCP handshake, and `on_progress` while data arrives. The caller must poll the returned
+    /// connection.
+    pub async fn connect<F: Fn() + Unpin>(
         network: &Network,
         address: &str,
         on_accept: impl FnOnce(),
-    ) -> Result<(Self, Connection<twinlog_net::Connection>), Error> {
+        on_progress: F,
+    ) -> Result<(Self, Connection<ObservedConnection<F>>), Error> {
         parse_address(address).map_err(create_transport_error)?;
         network.resolve_address(address).await.map_err(create_transport_error)?;
         let connect = async { network.connect_without_tls(address).await.map_err(create_transport_error) };
@@ -73,7 +76,10 @@ impl Channel {
         let handshake = async {
             let stream =
                 network.start_tls(socket, address, ServerIdentity::Node).await.map_err(create_transport_error)?;
-            create_http2_client().handshake(stream).await.map_err(create_transport_error)
+            create_http2_client()
+                .handshake(ObservedConnection::new(stream, on_progress))
+                .await
+                .map_err(create_transport_error)
         };
         let (sender, connection) = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
         let user_agent = network.get_user_agent().unwrap_or(twinlog_net::USER_AGENT).to_owned();

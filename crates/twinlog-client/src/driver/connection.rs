@@ -31,7 +31,7 @@ pub struct Connection {
     pub ping_requested: Notify,
     node_id: u32,
     connection_id: u64,
-    has_received_bytes: AtomicBool,
+    has_received_bytes: Arc<AtomicBool>,
 }
 
 /// Connects, delivers replies until the stream fails, and reports the failure.
@@ -49,8 +49,16 @@ pub async fn run_connection(driver: Arc<Driver>, request: ConnectionRequest) {
 async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> Result<Infallible, Error> {
     let &ConnectionRequest { node_id, connection_id, .. } = request;
     let report_acceptance = || driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_accepted(node_id));
+    let has_received_bytes = Arc::new(AtomicBool::new(false));
+    let report_progress = {
+        let (driver, has_received_bytes) = (driver.clone(), has_received_bytes.clone());
+        move || {
+            has_received_bytes.store(true, Ordering::Relaxed);
+            driver.update_dispatcher(|dispatcher| dispatcher.handle_receive_progress(node_id, connection_id));
+        }
+    };
     let (channel, mut transport) =
-        Channel::connect(&driver.config.network, &request.address, report_acceptance).await?;
+        Channel::connect(&driver.config.network, &request.address, report_acceptance, report_progress).await?;
     let ping_pong = transport.ping_pong().expect("a new connection has its ping handle");
     // An error of the transport also ends the stream, after the replies that have arrived.
     let mut transport_task = JoinSet::new();
@@ -60,7 +68,7 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
         run_with_timeout("response", HANDSHAKE_TIMEOUT, channel.start_call("Batch", None)).await?;
     let expected_node_id = replies.identity.filter(|_| request.is_gateway).map_or(node_id, |identity| identity.node_id);
     check_node_identity(driver, &channel, replies.identity, expected_node_id, &request.address).await?;
-    let (ping_requested, has_received_bytes) = Default::default();
+    let ping_requested = Notify::new();
     let connection = Arc::new(Connection { channel, ping_requested, node_id, connection_id, has_received_bytes });
     driver.lock_connections().insert(node_id, connection.clone());
     driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_established(node_id));

@@ -23,6 +23,8 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_COMPARED_ENDPOINTS: usize = 8;
 /// The delay between two refreshes is random, from this to twice as much.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+/// The same without a request. A client that makes no call must learn of new nodes before all that it knows are replaced.
+const MIN_IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(15);
 /// After this many refreshes that find nothing newer on the established connections, one opens a connection.
 const MAX_UNCHANGED_COUNT: u32 = 8;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -131,7 +133,7 @@ async fn connect_and_request(
     known: Option<&ClusterMetadata>,
 ) -> Result<ClusterMetadata, Error> {
     let add_address = |error: Error| Error { message: format!("{address}: {}", error.message), ..error };
-    let (channel, transport) = Channel::connect(network, address, || ()).await.map_err(add_address)?;
+    let (channel, transport) = Channel::connect(network, address, || (), || ()).await.map_err(add_address)?;
     let mut transport_task = JoinSet::new();
     transport_task.spawn(transport);
     request_metadata(channel, known).await.map_err(add_address)
@@ -168,11 +170,16 @@ pub async fn resolve_node_addresses(driver: Arc<Driver>) {
     }
 }
 
-/// Fetches the metadata whenever the dispatcher asks for it, at a bounded rate.
+/// Fetches the metadata periodically and whenever the dispatcher asks for it, at a bounded rate.
 pub async fn refresh_metadata(driver: Arc<Driver>) {
     let mut unchanged_count = 0;
     loop {
-        driver.metadata_requested.notified().await;
+        let interval = MIN_IDLE_REFRESH_INTERVAL.mul_f64(rand::random_range(1.0..2.0));
+        let is_requested = tokio::time::timeout(interval, driver.metadata_requested.notified()).await.is_ok();
+        // A client without endpoints gets its metadata from a node or a program that has its own source.
+        if !is_requested && driver.endpoints.is_empty() {
+            continue;
+        }
         let current = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata());
         let mut result = request_from_connected_nodes(&driver, &current).await;
         let is_newer = result.as_ref().is_ok_and(|metadata| metadata.version > current.version);

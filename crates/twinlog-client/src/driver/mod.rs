@@ -3,6 +3,7 @@
 mod channel;
 mod connection;
 mod metadata;
+mod progress;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};

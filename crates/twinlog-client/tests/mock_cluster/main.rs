@@ -227,3 +227,56 @@ async fn panic_of_a_callback_affects_no_other_call() {
     append_numbers(&client, 0..10).await;
     append_numbers(&client, 10..20).await;
 }
+
+/// Copies the bytes of one connection, and 4 KiB of replies each 100 ms.
+async fn relay_slowly(client: tokio::net::TcpStream, node_address: String) -> std::io::Result<()> {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (mut client_reader, mut client_writer) = client.into_split();
+    let (mut node_reader, mut node_writer) = tokio::net::TcpStream::connect(node_address).await?.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
+    let mut buffer = [0; 4 << 10];
+    while let byte_count @ 1.. = node_reader.read(&mut buffer).await? {
+        client_writer.write_all(&buffer[..byte_count]).await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn connection_survives_a_frame_that_takes_longer_than_its_silence_timeout() {
+    let cluster = MockCluster::start().await;
+    let (listener, node_address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.get_address());
+    let metadata = {
+        let mut state = cluster.lock_state();
+        state.records.push(Record { value: vec![b'x'; 250_000].into(), ..Default::default() });
+        state.metadata.nodes[0].client_address = listener.local_addr().unwrap().to_string();
+        state.metadata.clone()
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(relay_slowly(client, node_address.clone()));
+        }
+    });
+    let client = Client::with_metadata(metadata.into(), create_config());
+    // The first call establishes the connection, so that the answer to the second one's ping is behind its reply.
+    client.execute_on_node(0, GetRequest::default(), LONG_TIMEOUT).await;
+    let page = ReadReply::try_from(client.execute_on_node(0, ReadRequest::default(), LONG_TIMEOUT).await).unwrap();
+    assert_eq!(page.records[0].value.len(), 250_000);
+}
+
+#[tokio::test]
+async fn client_without_calls_learns_of_new_nodes() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.connect_client(create_config()).await;
+    cluster.add_node().await;
+    for _ in 0..100 {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        if client.get_metadata().nodes.len() == 3 {
+            return;
+        }
+    }
+    panic!("the client knows {} nodes after 100 s, expected 3", client.get_metadata().nodes.len());
+}

@@ -9,13 +9,13 @@ use tokio::time::{Instant, timeout_at};
 use twinlog_client::{Client, Consumer};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{
-    ClusterMetadata, ConsumeReply, ConsumeRequest, Error, ErrorCode, FetchReply, FetchRequest, ListCursorsRequest,
-    StalledGroup, call_reply,
+    ClusterMetadata, ConsumeReply, ConsumeRequest, Error, ErrorCode, FetchReply, FetchRequest, GetLeaderRequest,
+    ListCursorsRequest, StalledGroup, call_reply,
 };
 
 use super::{
     Caller,
-    backend::LogBackend,
+    backend::{CallTimes, LogBackend},
     call::authorize_request,
     caller::CallStream,
     decoding::decode_request,
@@ -27,6 +27,8 @@ use crate::{access::ReplyFilter, budget::Priority, shard_handle::create_stopping
 
 /// One reply in this interval lists the stalled groups, also on an idle stream.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that holds a query for longer takes part in an election.
+const LEADER_QUERY_TIMEOUT: Duration = Duration::from_millis(100);
 /// Keeps that reply within the size of a gRPC message.
 const MAX_STALLED_GROUPS: usize = 8192;
 
@@ -79,7 +81,11 @@ async fn send_replies(
     loop {
         let reply = if Instant::now() >= status_time {
             status_time = Instant::now() + STATUS_INTERVAL;
-            create_status_reply(caller, client, &consumer)?
+            let reply = create_status_reply(caller, client, &consumer)?;
+            if consumer.get_stalled_groups().len() == consumer.get_group_count() {
+                check_leader_contact(caller.get_backend(), &reply.stalled_groups).await?;
+            }
+            reply
         } else {
             let pages = draining.run_until_cancelled(timeout_at(status_time, consumer.receive_pages()));
             let Ok(pages) = writer.run_until_closed(pages).await?.ok_or_else(create_stopping_error)? else { continue };
@@ -118,6 +124,24 @@ fn create_status_reply(caller: &Caller, client: &Client, consumer: &Consumer) ->
         return Err(Error { leader_address: stall.leader_address.clone(), leader_unreachable: true, ..error });
     }
     Ok(ConsumeReply { pages: Vec::new(), stalled_groups })
+}
+
+/// Fails if this node's replica of one of `stalled_groups` does not reach its leader. In a cluster of two nodes, that is
+/// the only sign of a rack cut.
+async fn check_leader_contact(backend: &LogBackend, stalled_groups: &[StalledGroup]) -> Result<(), Error> {
+    let (metadata, own_node_id) = (backend.metadata.get_usable()?, backend.metadata.get_node_id());
+    let is_placed_here = |stall: &&StalledGroup| metadata.list_placed_nodes(stall.group).any(|id| id == own_node_id);
+    let Some(stall) = stalled_groups.iter().find(is_placed_here) else { return Ok(()) };
+    let query = GetLeaderRequest { group: stall.group, no_forward: true, from_node: true, ..Default::default() };
+    let arrival_time = Instant::now().into_std();
+    let times = CallTimes { arrival_time, deadline: arrival_time + LEADER_QUERY_TIMEOUT };
+    match tokio::time::timeout(LEADER_QUERY_TIMEOUT, backend.execute_on_shard(query.into(), times)).await {
+        Ok(call_reply::Result::Error(error)) if error.code() == ErrorCode::NotLeader && error.leader_unreachable => {
+            let error = Error::not_applied(ErrorCode::Unavailable, error.message);
+            Err(Error { leader_address: stall.leader_address.clone(), leader_unreachable: true, ..error })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn describe_stall(backend: &LogBackend, client: &Client, metadata: &ClusterMetadata, group: u32) -> StalledGroup {

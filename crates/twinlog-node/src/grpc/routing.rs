@@ -38,6 +38,8 @@ const LEADER_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest `wait_ms` of a forwarded attempt. The leader does not learn of a cancellation, and holds each attempt
 /// within the budget that all clients of this node share.
 const MAX_FORWARDED_WAIT_MS: u32 = 1000;
+/// The least time between two attempts of a read whose wait ends early, as with `from_time` at a leader of release 0.5.
+const MIN_WAIT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A draining node ends a call after this long, so that the error is sent before it closes its connections.
 const DRAINING_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -173,12 +175,16 @@ impl RoutedCall<'_> {
     /// Repeats a read whose reduced wait has ended without the expected progress, until its own wait ends.
     async fn continue_wait(&mut self, mut result: CallResult) -> CallResult {
         let wait_end_time = self.times.arrival_time + Duration::from_millis(get_wait_ms(&self.request).into());
+        let mut attempt_time = self.times.arrival_time;
         while self.is_wait_reduced
             && let (CallResult::Read(reply), Request::Read(read)) = (&result, &mut self.request)
             && reply.records.is_empty()
             && read.known_two_copy_offset.is_none_or(|known_offset| known_offset >= reply.two_copy_offset)
-            && let Some(wait) = wait_end_time.min(self.attempt_deadline).checked_duration_since(Instant::now())
+            && let next_attempt_time = Instant::now().max(attempt_time + MIN_WAIT_ATTEMPT_INTERVAL)
+            && let Some(wait) = wait_end_time.min(self.attempt_deadline).checked_duration_since(next_attempt_time)
         {
+            attempt_time = next_attempt_time;
+            sleep_until(attempt_time.into()).await;
             (read.wait_ms, self.failure_time) = (wait.as_micros().div_ceil(1000) as u32, None);
             self.metadata = self.caller.get_backend().metadata.get_current().unwrap_or_default();
             let node_id = self.caller.get_backend().forwarder.get_leader(&self.metadata, self.group);

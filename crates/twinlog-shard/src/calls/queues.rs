@@ -34,7 +34,23 @@ pub(crate) struct UnconfirmedRead {
 /// of the confirmation.
 pub(crate) struct LongPoll {
     pub end_time: MonotonicTime,
+    /// The offset at which the read starts. `None` until its `from_time` is resolved.
+    pub start_offset: Option<u64>,
     pub call: Call<api::ReadRequest>,
+}
+
+impl LongPoll {
+    /// The `wait_ms` of `call` counts from `start_time`.
+    pub fn new(call: Call<api::ReadRequest>, start_time: MonotonicTime, start_offset: Option<u64>) -> Self {
+        let wait = std::time::Duration::from_millis(call.request.wait_ms.into());
+        Self { end_time: call.caller.deadline.min(start_time + wait), start_offset, call }
+    }
+
+    /// Returns whether a log with these offsets may have something to report.
+    pub fn is_due(&self, next_offset: u64, two_copy_offset: u64) -> bool {
+        self.start_offset != Some(next_offset)
+            || self.call.request.known_two_copy_offset.is_some_and(|known_offset| known_offset < two_copy_offset)
+    }
 }
 
 /// A reply that is decided and not yet released.

@@ -110,8 +110,10 @@ impl Shard {
         if let Err(error) = Request::Read(request).validate_and_resolve_group(&context.metadata) {
             return context.refuse_call(caller, error);
         }
-        match self.groups.get(GroupId(request.group)) {
-            Some(group) => group.serve_read(context, Call { caller, request }),
+        match self.groups.get_mut(GroupId(request.group)) {
+            Some(group) => {
+                group.serve_read(context, Call { caller, request: api::ReadRequest { wait_ms: 0, ..request } })
+            }
             None => context.refuse_call(caller, context.create_no_replica_error(GroupId(request.group))),
         }
     }

@@ -73,7 +73,7 @@ impl Shard {
         result: KeyLookupResult,
     ) {
         self.context.record_key_lookup(call.caller);
-        match get_unrecovered_group(&self.groups, &self.context, header) {
+        match get_unrecovered_group(&mut self.groups, &self.context, header) {
             Ok(_) => self.context.finish_get(group_id, call, header, result),
             Err(error) => self.context.refuse_call(call.caller, error),
         }
@@ -161,7 +161,7 @@ impl Shard {
         let Some((group_id, DiskRead::Scan { caller, header })) = context.calls.take_disk_read(read_id) else {
             return;
         };
-        let reply = get_unrecovered_group(&self.groups, context, header).and_then(|group| {
+        let reply = get_unrecovered_group(&mut self.groups, context, header).and_then(|group| {
             let page = result.map_err(|error| convert_storage_error(error).with_header(header))?;
             Ok(create_reply(header, page, group.get_two_copy_offset(context), context.get_log(group_id)))
         });
@@ -171,7 +171,7 @@ impl Shard {
     pub(crate) fn handle_history_read(&mut self, read_id: ReadId, result: Result<KeyHistory, StorageError>) {
         let context = &mut self.context;
         let Some((_, DiskRead::History { caller, header })) = context.calls.take_disk_read(read_id) else { return };
-        match get_unrecovered_group(&self.groups, context, header) {
+        match get_unrecovered_group(&mut self.groups, context, header) {
             Ok(_) => Group::finish_history(context, caller, header, result),
             Err(error) => context.refuse_call(caller, error),
         }
@@ -180,7 +180,7 @@ impl Shard {
     pub(crate) fn handle_offset_found(&mut self, read_id: ReadId, result: Result<u64, StorageError>) {
         let context = &mut self.context;
         let Some((_, DiskRead::Offset { call, header })) = context.calls.take_disk_read(read_id) else { return };
-        match get_unrecovered_group(&self.groups, context, header) {
+        match get_unrecovered_group(&mut self.groups, context, header) {
             Ok(group) => group.serve_read_from_time(context, call, result),
             Err(error) => context.refuse_call(call.caller, error),
         }
@@ -190,12 +190,12 @@ impl Shard {
 /// Returns the group of a disk read that has started under `header`. Its result is of the current state, whose offsets
 /// a forced recovery may have reused.
 fn get_unrecovered_group<'a>(
-    groups: &'a GroupTable,
+    groups: &'a mut GroupTable,
     context: &ShardContext,
     header: api::ReplyHeader,
-) -> Result<&'a Group, api::Error> {
+) -> Result<&'a mut Group, api::Error> {
     let group_id = GroupId(header.group);
-    let group = groups.get(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
+    let group = groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
     if group.create_header(context).generation != header.generation {
         return Err(group.create_leader_error(context, ErrorCode::Unavailable, "has just recovered"));
     }

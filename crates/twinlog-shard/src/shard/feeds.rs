@@ -29,6 +29,9 @@ const MAX_WATCH_COUNT: usize = 1 << 18;
 const TICKS_PER_SWEEP: usize = 10;
 /// A leader that cannot commit keeps its watches for this long, so that a fence causes no call of a consumer.
 const BLOCKED_LEADER_TIMEOUT: Duration = Duration::from_millis(400);
+/// An idle solo leader does not learn that it has been replaced. So its watch ends after this long without a page, and
+/// the consumer's next status makes it prove its leadership.
+const SOLO_LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// One loop iteration starts no further reply after this much work, which bounds the delay of commits.
 const MAX_ITERATION_BYTES: usize = MAX_FETCH_BYTES;
 /// The encoding of a page without records. It is also the work of checking one watch.
@@ -67,6 +70,8 @@ struct Poll {
 struct Watch {
     position: GroupPosition,
     needs_two_copies: bool,
+    /// The first check since the last page that has found the leader solo.
+    solo_since: Option<MonotonicTime>,
     blocked_since: Option<MonotonicTime>,
 }
 
@@ -107,6 +112,7 @@ impl FeedTable {
             let watches = request.watches.into_iter().map(|position| Watch {
                 position,
                 needs_two_copies: request.two_copies,
+                solo_since: None,
                 blocked_since: None,
             });
             session.changed_watches.extend(watches);
@@ -233,12 +239,18 @@ impl Watch {
         let Some(group) = group.filter(|group| group.leader_state.is_some() && !group.awaits_restore(context)) else {
             return WatchResult::Lost;
         };
-        if !group.can_serve_calls(context) {
-            let now = context.now.monotonic;
-            let has_timed_out = now >= *self.blocked_since.get_or_insert(now) + BLOCKED_LEADER_TIMEOUT;
-            return if has_timed_out { WatchResult::Lost } else { WatchResult::Unchanged };
-        }
-        self.blocked_since = None;
+        let can_serve_calls = group.can_serve_calls(context);
+        let result = if can_serve_calls { self.read_page(context, group, max_bytes) } else { WatchResult::Unchanged };
+        let (now, is_unchanged) = (context.now.monotonic, matches!(result, WatchResult::Unchanged));
+        let is_blocked = !can_serve_calls || group.is_cut_off(context);
+        self.blocked_since = (is_unchanged && is_blocked).then(|| self.blocked_since.unwrap_or(now));
+        self.solo_since = (is_unchanged && group.is_solo()).then(|| self.solo_since.unwrap_or(now));
+        let has_timed_out = self.blocked_since.is_some_and(|time| now >= time + BLOCKED_LEADER_TIMEOUT)
+            || self.solo_since.is_some_and(|time| now >= time + SOLO_LEADER_TIMEOUT);
+        if has_timed_out { WatchResult::Lost } else { result }
+    }
+
+    fn read_page(&mut self, context: &ShardContext, group: &Group, max_bytes: usize) -> WatchResult {
         let (header, state) = (group.create_header(context), context.get_log(group.id).get_state());
         let (offset, start_offset, end_offset) =
             (self.position.offset, state.get_start_offset(), state.get_next_offset());

@@ -62,3 +62,50 @@ fn cursor_list_has_the_earlier_ends_of_the_log_after_a_step_of_the_clocks() {
     pair.run_for(Duration::from_secs(3));
     assert!(list_samples(&mut pair).ends_with(&[(2, 7), (4, 5)]), "{:?}", list_samples(&mut pair));
 }
+
+fn start_read_after_last_record(pair: &mut ShardPair, delay_ms: u64) -> u64 {
+    let call_id = pair.start_call(LEADER, api::ListCursorsRequest::default());
+    let Some(Reply::ListCursors(status)) = pair.find_reply(call_id) else { panic!("the status has failed") };
+    let from_time = status.unix_ms + delay_ms;
+    pair.start_call(LEADER, api::ReadRequest { from_time, wait_ms: 1500, ..Default::default() })
+}
+
+#[test]
+fn read_from_a_time_waits_for_the_first_record_from_that_time() {
+    let mut pair = ShardPair::start(1);
+    pair.start_call(LEADER, create_payment("before the call", 1));
+    let call_id = start_read_after_last_record(&mut pair, 300);
+    pair.start_call(LEADER, create_payment("before from_time", 1));
+    pair.run_for(Duration::from_millis(500));
+    assert_eq!(pair.find_reply(call_id), None);
+    pair.start_call(LEADER, create_payment("after from_time", 1));
+    let Some(Reply::Read(page)) = pair.find_reply(call_id) else { panic!("the read has no page") };
+    assert_eq!(Vec::from_iter(page.records.iter().map(|record| record.offset)), [4, 5]);
+
+    let call_id = start_read_after_last_record(&mut pair, 300);
+    pair.run_for(Duration::from_millis(1400));
+    assert_eq!(pair.find_reply(call_id), None);
+    pair.run_for(Duration::from_millis(300));
+    assert!(matches!(pair.find_reply(call_id), Some(Reply::Read(page)) if page.records.is_empty()));
+}
+
+/// Watches the group at its end, and returns after how many polls of 200 ms the leader reports it as lost.
+fn count_polls_until_lost(pair: &mut ShardPair, end_offset: u64) -> Option<usize> {
+    let watches = vec![api::GroupPosition { group: GROUP.0, offset: end_offset, generation: 1 }];
+    pair.start_call(LEADER, api::FetchRequest { opens_session: true, watches, ..Default::default() });
+    (0..25).position(|_| {
+        let call_id = pair.start_call(LEADER, api::FetchRequest { wait_ms: 100, ..Default::default() });
+        pair.run_for(Duration::from_millis(200) - COMMIT_TIME);
+        let Some(Reply::Fetch(reply)) = pair.find_reply(call_id) else { panic!("the poll has no reply") };
+        reply.lost_groups == [GROUP.0]
+    })
+}
+
+#[test]
+fn idle_watch_ends_only_at_a_solo_leader() {
+    assert_eq!(count_polls_until_lost(&mut ShardPair::start(1), 0), None);
+    let mut pair = ShardPair::start(1);
+    pair.fail_over_to(LEADER);
+    let poll_count = count_polls_until_lost(&mut pair, 2);
+    assert!(matches!(poll_count, Some(14..=20)), "the watch ends after {poll_count:?} polls, expected 3 to 4 s");
+}

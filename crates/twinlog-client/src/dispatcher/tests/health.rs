@@ -146,3 +146,21 @@ fn cluster_in_which_every_node_stalls_often_gets_few_additional_calls() {
     }
     assert!(client.ping_count > 100 && (3800..4800).contains(&sent_count), "4000 appends caused {sent_count} calls");
 }
+
+#[test]
+fn only_an_idle_timeout_restarts_while_replies_arrive() {
+    let mut client = TestClient::new();
+    let call_indexes = [false, true].map(|uses_idle_timeout| {
+        client.uses_idle_timeout = uses_idle_timeout;
+        client.submit_with(Some(NODE_A), ReadRequest::default().into(), 700)
+    });
+    assert_eq!(client.receive_calls(NODE_A).len(), 2);
+    for _ in 0..10 {
+        client.advance_time(500);
+        client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
+    }
+    client.advance_time(700);
+    assert_eq!(call_indexes.map(|index| client.get_result(index).is_some()), [true, false]);
+    client.advance_time(1);
+    assert_eq!(client.get_error(call_indexes[1]).code(), ErrorCode::DeadlineExceeded);
+}

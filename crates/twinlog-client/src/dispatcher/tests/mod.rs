@@ -88,6 +88,7 @@ struct TestClient {
     /// The connection ID and start time of each requested connection.
     delayed_connections: BTreeMap<u32, (u64, u64)>,
     needs_metadata: bool,
+    uses_idle_timeout: bool,
 }
 
 impl TestClient {
@@ -106,6 +107,7 @@ impl TestClient {
             connections: BTreeMap::new(),
             delayed_connections: BTreeMap::new(),
             needs_metadata: false,
+            uses_idle_timeout: false,
         }
     }
 
@@ -147,8 +149,8 @@ impl TestClient {
         let index = results.lock().unwrap().len();
         results.lock().unwrap().push(None);
         let callback = Box::new(move |result| results.lock().unwrap()[index] = Some(result));
-        let timeout = Duration::from_millis(timeout_ms);
-        self.dispatcher.submit(Submission { node_id, request, timeout, reserved_bytes: 1, callback });
+        let (timeout, is_idle_timeout) = (Duration::from_millis(timeout_ms), self.uses_idle_timeout);
+        self.dispatcher.submit(Submission { node_id, request, timeout, is_idle_timeout, reserved_bytes: 1, callback });
         self.perform_effects();
         index
     }

@@ -55,7 +55,7 @@ impl Group {
     }
 
     /// Returns whether the replica cannot serve, and hears neither from its peer nor from the witness store.
-    pub(super) fn is_cut_off(&self, context: &ShardContext) -> bool {
+    pub(crate) fn is_cut_off(&self, context: &ShardContext) -> bool {
         let is_inactive = matches!(context.get_unready_reason(), Some(UnreadyReason::Inactive(_)));
         let has_lost_peer = || self.replica.get_peer().is_none_or(|peer| context.peers.is_suspected(peer));
         (!self.can_serve_calls(context) || self.is_solo())

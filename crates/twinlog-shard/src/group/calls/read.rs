@@ -48,9 +48,9 @@ impl Group {
                 }
                 Request::Get(request) => self.serve_get(context, Call { caller, request }),
                 Request::Read(request) if request.wait_ms > 0 => {
-                    let wait = Duration::from_millis(request.wait_ms.into());
-                    let end_time = caller.deadline.min(context.now.monotonic + wait);
-                    self.calls.add_long_poll(LongPoll { end_time, call: Call { caller, request } });
+                    let start_offset = (request.from_time == 0).then_some(request.from_offset);
+                    let call = Call { caller, request };
+                    self.calls.add_long_poll(LongPoll::new(call, context.now.monotonic, start_offset));
                 }
                 Request::Read(request) => self.serve_read(context, Call { caller, request }),
                 Request::ReadEntries(request) => self.serve_entry_page(context, Call { caller, request }),
@@ -71,10 +71,9 @@ impl Group {
         if self.calls.has_long_polls() {
             let next_offset = context.get_log(self.id).get_state().get_next_offset();
             let two_copy_offset = self.get_two_copy_offset(context);
-            self.serve_long_polls(context, |LongPoll { call: Call { request, .. }, .. }| {
-                request.from_offset != next_offset
-                    || request.known_two_copy_offset.is_some_and(|known_offset| known_offset < two_copy_offset)
-            });
+            for poll in self.calls.take_long_polls(|poll| poll.is_due(next_offset, two_copy_offset)) {
+                self.serve_read(context, poll.call);
+            }
         }
     }
 
@@ -89,8 +88,10 @@ impl Group {
         });
     }
 
+    /// Answers the selected polls, even without a record.
     pub(super) fn serve_long_polls(&mut self, context: &mut ShardContext, is_due: impl Fn(&LongPoll) -> bool) {
-        for poll in self.calls.take_long_polls(is_due) {
+        for mut poll in self.calls.take_long_polls(is_due) {
+            poll.call.request.wait_ms = 0;
             self.serve_read(context, poll.call);
         }
     }
@@ -111,16 +112,25 @@ impl Group {
         }
     }
 
-    /// Continues a read whose `from_time` corresponds to `offset`.
+    /// Continues a read whose `from_time` corresponds to `offset`. If that is the end of the log, its wait continues.
     pub fn serve_read_from_time(
-        &self,
+        &mut self,
         context: &mut ShardContext,
         Call { caller, request }: Call<api::ReadRequest>,
         offset: Result<u64, StorageError>,
     ) {
-        let start_offset = context.get_log(self.id).get_state().get_start_offset();
+        let state = context.get_log(self.id).get_state();
+        let (start_offset, next_offset) = (state.get_start_offset(), state.get_next_offset());
         let error = match offset.map(|offset| offset.max(request.from_offset)) {
             Ok(from_offset) if from_offset >= start_offset => {
+                let poll = LongPoll::new(Call { caller, request }, caller.arrived_at, Some(from_offset));
+                if request.wait_ms > 0
+                    && self.replica.is_leader()
+                    && !poll.is_due(next_offset, self.get_two_copy_offset(context))
+                {
+                    self.calls.add_long_poll(poll);
+                    return self.track_waiting_calls(context);
+                }
                 let request = api::ReadRequest { from_offset, from_time: 0, ..request };
                 return self.serve_read(context, Call { caller, request });
             }
@@ -136,7 +146,7 @@ impl Group {
         context.refuse_call(caller, error.with_header(self.create_header(context)));
     }
 
-    pub fn serve_read(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ReadRequest>) {
+    pub fn serve_read(&mut self, context: &mut ShardContext, Call { caller, request }: Call<api::ReadRequest>) {
         if let Err(error) =
             self.check_generation(context, Some(request.generation).filter(|generation| *generation != 0))
         {

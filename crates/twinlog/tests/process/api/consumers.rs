@@ -119,6 +119,18 @@ async fn stream_in_a_rack_cut_names_a_node_that_continues_it() {
 }
 
 #[tokio::test]
+async fn stream_at_the_fenced_one_of_two_nodes_ends() {
+    let cluster = TestCluster::start(2, 1).await;
+    let client = cluster.connect_client().await;
+    cluster.inject("cut --from rack-a --to rack-b").await;
+    append_to_group(&client, 0, 10).await;
+    let leader_node_id = find_leader(&client).await;
+    let mut consumer = TestConsumer::start_on_node(&cluster, 1 - leader_node_id, ConsumeRequest::default()).await;
+    let error = assert_refused(consumer.receive_until(|_, _| false).await, ErrorCode::Unavailable);
+    assert_eq!(error.leader_address, cluster.get_layout().endpoints[leader_node_id as usize]);
+}
+
+#[tokio::test]
 async fn two_copies_holds_records_until_the_peer_returns() {
     let cluster = TestCluster::start(2, 1).await;
     let client = cluster.connect_client().await;
