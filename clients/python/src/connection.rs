@@ -119,7 +119,7 @@ impl Connection {
         Ok(ReplyStream::new(runtime, source))
     }
 
-    /// After an error the stream repeats that error.
+    /// After an error the stream repeats the failed calls.
     #[pyo3(signature = (*, groups=None, positions=Vec::new(), cursor=None, last_records=None, two_copies=false))]
     fn create_consumer(
         &self,
@@ -139,6 +139,7 @@ impl Connection {
         let consumer = client.consume(api::ConsumeRequest { groups, positions, cursor, last_records, two_copies });
         let source =
             stream::unfold(consumer.map_err(|error| convert_error(python, error))?, |mut consumer| async move {
+                consumer.clear_error();
                 let results = match consumer.receive_pages().await {
                     Ok(pages) => pages.into_iter().map(CallResult::Read).collect(),
                     Err(error) => vec![CallResult::Error(error)],

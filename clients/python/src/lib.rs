@@ -9,6 +9,7 @@ mod record_list;
 mod replies;
 mod reply_stream;
 mod requests;
+mod result_slot;
 mod runtime;
 mod snapshots;
 mod transfers;
@@ -25,6 +26,7 @@ mod native {
         replies::{AppendReply, Change, GetReply, HistoryReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
         reply_stream::ReplyStream,
         requests::{Condition, NewRecord, Request},
+        result_slot::ResultSlot,
         snapshots::{GroupSnapshot, Snapshot, TrialBalance},
         transfers::{Credit, Hold, Transfer},
     };

@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 import unittest
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -56,6 +57,63 @@ endpoints, options = json.loads(sys.argv[1])
 client = Client.connect(endpoints, **options)
 socket_counts = [count_sockets_after_call() for _ in range(20)]
 print(socket_counts[-1] - socket_counts[0])
+"""
+# Raises at each instruction of the package's waits in turn, as a signal handler can, while another greenlet waits too.
+INTERRUPT_PROGRAM = """
+import itertools, json, sys, threading
+from twinlog_client import Client
+
+class Interrupt(BaseException):
+    pass
+
+def count_instruction(frame, event, argument):
+    global remaining_count
+    if "_greenlets" not in frame.f_code.co_filename:
+        return None
+    frame.f_trace_opcodes = True
+    remaining_count -= 1
+    if remaining_count == 0:
+        raise Interrupt
+    return count_instruction
+
+def read_key():
+    try:
+        client.get(["erin"], group=0)
+    except Interrupt:
+        pass
+
+endpoints, options = json.loads(sys.argv[1])
+client = Client.connect(endpoints, **options)
+for instruction_count in itertools.count(1, 7):
+    remaining_count, threads = instruction_count, [threading.Thread(target=read_key, daemon=True) for _ in range(2)]
+    sys.settrace(count_instruction)
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join(30)
+    sys.settrace(None)
+    assert not any(thread.is_alive() for thread in threads), f"a call hangs after instruction {instruction_count}"
+    if remaining_count > 0:
+        break
+print(instruction_count)
+"""
+TIMEOUT_PROGRAM = """
+import gevent.monkey; gevent.monkey.patch_all()
+import gc, json, sys
+from twinlog_client import Client
+
+def count_objects_after_timeouts():
+    for _ in range(500):
+        with gevent.Timeout(0.0002, False):
+            next(pages)
+    gc.collect()
+    return len(gc.get_objects())
+
+endpoints, options = json.loads(sys.argv[1])
+pages = Client.connect(endpoints, **options).consume(groups=[12], last_records=0)
+next(pages)
+object_counts = [count_objects_after_timeouts() for _ in range(2)]
+print(object_counts[1] - object_counts[0])
 """
 
 
@@ -221,6 +279,31 @@ class ClientTest(unittest.TestCase):
         gc.disable()
         asyncio.run(check_subscription())
 
+    def test_discarded_reply_is_repeated_from_inside_another_object_or_an_enclosing_task(self) -> None:
+        async def wrap_reply(subscription: AsyncIterator[ReadReply]) -> object:
+            return "payments", {"page": await anext(subscription)}
+
+        async def pass_reply_on(subscription: AsyncIterator[ReadReply]) -> object:
+            return await asyncio.ensure_future(anext(subscription))
+
+        async def check_subscription(receive_reply: Callable[[AsyncIterator[ReadReply]], Awaitable[object]]) -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                subscription = client.subscribe(15, start_offset)
+                try:
+                    await asyncio.wait_for(asyncio.gather(receive_reply(subscription), asyncio.sleep(60)), 1)
+                    self.fail("the wait has not timed out")
+                except TimeoutError:
+                    pass
+                await client.append([NewRecord.put("", "")], group=15)
+                self.assertEqual((await anext(subscription)).records[0].offset, start_offset)
+
+        self.addCleanup(gc.enable)
+        gc.disable()
+        for receive_reply in wrap_reply, pass_reply_on:
+            with self.subTest(receive_reply.__name__):
+                asyncio.run(check_subscription(receive_reply))
+
     def test_step_directly_after_a_timeout_around_gather_repeats_the_discarded_reply(self) -> None:
         async def check_subscription() -> None:
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
@@ -300,6 +383,16 @@ class ClientTest(unittest.TestCase):
     def test_native_threads_of_gevent_leak_no_socket(self) -> None:
         command = [sys.executable, "-c", THREAD_POOL_PROGRAM, json.dumps([ENDPOINTS, OPTIONS])]
         self.assertLess(int(subprocess.check_output(command, timeout=120)), 10)
+
+    def test_exception_at_any_instruction_of_a_greenlet_leaves_no_call_waiting(self) -> None:
+        for patch in "gevent.monkey.patch_all", "eventlet.monkey_patch":
+            program = f"import {patch.rpartition('.')[0]}; {patch}()\n{INTERRUPT_PROGRAM}"
+            command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS])]
+            self.assertGreater(int(subprocess.check_output(command, timeout=300)), 100)
+
+    def test_timeouts_of_gevent_leak_no_object(self) -> None:
+        command = [sys.executable, "-c", TIMEOUT_PROGRAM, json.dumps([ENDPOINTS, OPTIONS])]
+        self.assertLess(int(subprocess.check_output(command, timeout=120)), 250)
 
     def test_failed_iterator_never_ends_as_if_it_were_complete(self) -> None:
         for iterator in self.client.subscribe(0, 0, generation=7), self.client.scan(99):

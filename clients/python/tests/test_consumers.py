@@ -1,9 +1,36 @@
 """Tests of consumers and cursors."""
 
+import json
+import re
+import subprocess
+import sys
+import time
 import unittest
+from pathlib import Path
 
 from local_cluster import ENDPOINTS, OPTIONS, start_cluster
 from twinlog_client import AsyncClient, Client, NewRecord, TwinlogError
+
+# The first commit of the documented consumer fails, as while one of its groups is unavailable.
+DOCUMENTED_CONSUMER_PROLOGUE = """
+import json, sys, time
+from twinlog_client import Client
+
+class FailingClient(Client):
+    has_failed = False
+
+    def consume(self, cursor):
+        return super().consume(groups=[10], cursor=cursor)
+
+    def commit_positions(self, name, positions):
+        positions = list(positions)
+        if positions and not self.has_failed:
+            self.has_failed, positions = True, [(99, 0, 1)]
+        super().commit_positions(name, positions)
+
+endpoints, options = json.loads(sys.argv[1])
+client, process_records = FailingClient.connect(endpoints, **options), len
+"""
 
 
 def setUpModule() -> None:
@@ -42,3 +69,19 @@ class ConsumerTest(unittest.IsolatedAsyncioTestCase):
             for _ in range(2):
                 with self.assertRaisesRegex(TwinlogError, "OFFSET_OUT_OF_RANGE"):
                     await anext(pages)
+            await client.commit_cursor("billing", (9, 1, 1))
+            self.assertEqual((await anext(pages)).next_position, (9, 1, 1))
+
+    def test_documented_consumer_commits_its_last_record_after_a_failed_commit(self) -> None:
+        client = self.enterContext(Client.connect(ENDPOINTS, **OPTIONS))
+        client.append([NewRecord.put("key", "value")], group=10)
+        document = (Path(__file__).parents[3] / "docs/reference/consumers.md").read_text()
+        program = DOCUMENTED_CONSUMER_PROLOGUE + re.findall(r"```python\n(.*?)```", document, re.DOTALL)[0]
+        command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS])]
+        consumer = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self.addCleanup(consumer.kill)
+        deadline = time.monotonic() + 60
+        while [cursor.offset for cursor in client.list_cursors(10).cursors] != [1]:
+            self.assertIsNone(consumer.poll())
+            self.assertLess(time.monotonic(), deadline, "the cursor has not reached offset 1")
+            time.sleep(0.1)

@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """The Python consumer of docs/reference/consumers.md must wait through an outage of one group, and continue the others.
 
 1. Run the first Python block of that document against four nodes and eight groups.

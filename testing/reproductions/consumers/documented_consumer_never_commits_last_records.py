@@ -1,4 +1,3 @@
-# Expected failure: the bug is open.
 """The Python loop of consumers.md does not commit the last records before an idle period, so its lag grows without bound.
 
 Steps:

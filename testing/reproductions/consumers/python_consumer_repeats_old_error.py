@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: restart_after_a_failed_read_repeats_that_read
 """After a `TwinlogError`, a Python iterator must repeat the failed step.
 
 Steps, with default settings and no fault:

@@ -1,7 +1,9 @@
 import asyncio
+import functools
 import gc
 import signal
 import sys
+import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import Self, TypeVar, Unpack
@@ -45,6 +47,11 @@ from ._options import (
 )
 
 Reply = TypeVar("Reply")
+_Page = ReadReply | ScanReply | HistoryReply
+
+_MAX_SEARCHED_OBJECT_COUNT = 256
+# The least time between two full collections for a program that stores unread replies.
+_FULL_COLLECTION_INTERVAL_S = 60
 
 _completion_queues: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[CompletionQueue]]
 _completion_queues = weakref.WeakKeyDictionary()
@@ -182,50 +189,79 @@ def _is_runner_task(task: object) -> bool:
     return getattr(signal.getsignal(signal.SIGINT), "keywords", {}).get("main_task") is task
 
 
-def _find_unclaimed_reply(task: "asyncio.Task[object] | None") -> ReadReply | ScanReply | HistoryReply | None:
-    """Returns the result of `task` if that is an unread reply to which nothing else refers."""
-    if task is None or not task.done() or task.cancelled() or getattr(task, "_exception", None) is not None:
-        return None
-    # The argument is the second reference.
-    if sys.getrefcount(task.result()) > 2:
-        return None
-    reply = task.result()
-    return reply if isinstance(reply, ReadReply | ScanReply | HistoryReply) and reply._is_unread() else None
+def _list_unclaimed_replies(task: "asyncio.Task[object]") -> list[_Page]:
+    """Returns the unread replies that are the result of the finished `task` or in it, and that have no other owner."""
+    if task.cancelled() or getattr(task, "_exception", None) is not None:
+        return []
+    replies, values = [], [task.result()]
+    for _ in range(_MAX_SEARCHED_OBJECT_COUNT):
+        # The other references are those of `values` and of the argument.
+        if values and sys.getrefcount(values[0]) <= 3:
+            if not isinstance(values[0], _Page):
+                values += gc.get_referents(values[0])
+            elif values[0]._is_unread():
+                replies.append(values[0])
+        del values[:1]
+        if not values:
+            break
+    return replies
 
 
 class _AsyncReplyIterator(AsyncIterator[Reply]):
     def __init__(self, stream: "ReplyStream[Reply]") -> None:
         self._stream = stream
         self._task_reference: Callable[[], asyncio.Task[object] | None] = lambda: None
+        # Refers to an object that the last reply owns until the program reads one of its fields.
+        self._unread_marker: Callable[[], object] = lambda: None
         self._has_runner_task = False
         self._stores_tasks = False
+        self._next_full_collection_time = 0.0
+
+    def _may_have_unclaimed_reply(self) -> bool:
+        """Returns whether the last reply is unread, and may belong only to tasks that have ended."""
+        task = self._task_reference()
+        return self._unread_marker() is not None and (
+            task is None or (task.done() and bool(_list_unclaimed_replies(task)))
+        )
 
     def _recover_unclaimed_reply(self) -> None:
         """Repeats the last reply if Ctrl-C or a timeout has left it in a task that the program cannot reach."""
-        if (reply := _find_unclaimed_reply(self._task_reference())) is None:
+        if not self._may_have_unclaimed_reply():
             self._stores_tasks = False
             return
-        if self._has_runner_task:
-            return reply._discard()
-        del reply
+        if self._has_runner_task and (task := self._task_reference()) is not None:
+            for reply in _list_unclaimed_replies(task):
+                reply._discard()
+            return
         # The traceback of the exception keeps the task in a reference cycle, which is usually young. A program that
-        # stores its tasks pays for one full collection.
-        for generation in (1,) if self._stores_tasks else (1, 2):
+        # stores its tasks pays for one full collection. If the task has passed the reply on, its owner is unknown: an
+        # enclosing task or the program.
+        is_owner_unknown = self._task_reference() is None
+        is_full = time.monotonic() >= self._next_full_collection_time if is_owner_unknown else not self._stores_tasks
+        for generation in (1, 2) if is_full else (1,):
             gc.collect(generation)
-            if self._task_reference() is None:
+            if self._unread_marker() is None:
                 return
-        self._stores_tasks = True
+        if not is_owner_unknown:
+            self._stores_tasks = True
+        elif is_full:
+            self._next_full_collection_time = time.monotonic() + _FULL_COLLECTION_INTERVAL_S
+
+    def _take_reply(self) -> Reply | None:
+        marker = functools.partial(self._task_reference)
+        self._unread_marker = weakref.ref(marker)
+        return self._stream.take_reply(marker)
 
     async def __anext__(self) -> Reply:
         task_reference = weakref.ref(asyncio.current_task())
         if task_reference() is not self._task_reference():
-            if _find_unclaimed_reply(self._task_reference()) is not None:
+            if self._may_have_unclaimed_reply():
                 # A cancelled future that has woken the caller refers to its tasks until the caller yields.
                 await asyncio.sleep(0)
             self._recover_unclaimed_reply()
             self._task_reference, self._has_runner_task = task_reference, _is_runner_task(task_reference())
         try:
-            while (reply := self._stream.take_reply(task_reference)) is None:
+            while (reply := self._take_reply()) is None:
                 await _run_operation(self._stream.fill_buffer())
             return reply
         except EOFError:

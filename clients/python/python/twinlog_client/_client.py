@@ -147,7 +147,7 @@ class Client(BaseClient):
     def _execute_request(self, request: "Request[Reply]") -> Reply:
         connection = self._get_connection()
         if is_monkey_patched():
-            return wait_in_greenlet(lambda queue, future: connection.submit_request(request, queue, future))
+            return wait_in_greenlet(lambda queue, slot: connection.submit_request(request, queue, slot))
         return connection.execute_request(request)
 
     def __enter__(self) -> Self:

@@ -1,19 +1,89 @@
-"""Waits that let the other greenlets of gevent or eventlet run. They use the patched `socket` and `threading`."""
+"""Waits that let the other greenlets of gevent or eventlet run. They use the patched `socket` and `threading`.
+
+One of a thread's waiting greenlets reads the results of all. It holds that role as a lease, and no wait is unbounded,
+because a signal handler can raise between any two instructions.
+"""
 
 import os
 import socket
 import threading
+import time
+import weakref
 from collections.abc import Callable
-from concurrent.futures import Future
 from typing import TypeVar
 
-from ._native import CompletionQueue
+from ._native import CompletionQueue, ResultSlot
 
 Result = TypeVar("Result")
 
-# The queue and its pending futures, by process ID and native thread ID. An entry exists only while a future is pending,
-# because nothing reports the end of a native thread, and a later one can get its ID.
-_pending_calls: dict[tuple[int, int], tuple[CompletionQueue, set[object]]] = {}
+# The longest delay of a greenlet whose wake-up an exception has interrupted.
+_MAX_WAIT_S = 0.5
+_LEASE_DURATION_S = 3 * _MAX_WAIT_S
+
+
+class _Waiter:
+    """Wakes one greenlet."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._lock.acquire()
+
+    def wake_greenlet(self) -> None:
+        if self._lock.locked():
+            self._lock.release()
+
+    def wait_for_wakeup(self, timeout_s: float) -> None:
+        self._lock.acquire(timeout=timeout_s)
+
+
+class _ThreadCalls:
+    """The pending calls of one native thread."""
+
+    def __init__(self) -> None:
+        self.queue = CompletionQueue()
+        self._process_id = os.getpid()
+        self._reader: _Waiter | None = None
+        self._lease_end_time = 0.0
+        self._other_waiters: set[_Waiter] = set()
+
+    def wait_for_result(self, waiter: _Waiter, slot: "ResultSlot[Result]") -> Result:
+        try:
+            while not slot.has_result():
+                # A greenlet survives `fork`, and must not consume the parent's results in the child.
+                if os.getpid() == self._process_id and time.monotonic() >= self._lease_end_time:
+                    self._other_waiters.discard(waiter)
+                    self._read_results(waiter, slot)
+                else:
+                    self._other_waiters.add(waiter)
+                    waiter.wait_for_wakeup(_MAX_WAIT_S)
+            return slot.take_result()
+        finally:
+            self._other_waiters.discard(waiter)
+            if self._reader is waiter:
+                self._reader, self._lease_end_time = None, 0.0
+            if self._reader is None and self._other_waiters:
+                self._other_waiters.pop().wake_greenlet()
+
+    def _read_results(self, waiter: _Waiter, slot: "ResultSlot[Result]") -> None:
+        """Delivers results until `slot` has one, or another greenlet has taken the expired lease."""
+        self._reader = waiter
+        with socket.fromfd(self.queue.fileno(), socket.AF_UNIX, socket.SOCK_STREAM) as queue_socket:
+            queue_socket.settimeout(_MAX_WAIT_S)
+            while self._reader is waiter and os.getpid() == self._process_id:
+                self._lease_end_time = time.monotonic() + _LEASE_DURATION_S
+                self.queue.complete_futures()
+                if slot.has_result():
+                    return
+                try:
+                    queue_socket.recv(1, socket.MSG_PEEK)
+                except TimeoutError as error:
+                    # A signal handler or a timer of the program can raise this class too.
+                    if error.args != ("timed out",):
+                        raise
+
+
+# By process ID and native thread ID. Only waiting greenlets keep an entry, because nothing reports the end of a thread.
+_thread_calls: weakref.WeakValueDictionary[tuple[int, int], _ThreadCalls] = weakref.WeakValueDictionary()
 
 
 def is_monkey_patched() -> bool:
@@ -21,25 +91,12 @@ def is_monkey_patched() -> bool:
     return socket.socket.__module__.startswith(("gevent.", "eventlet."))
 
 
-def wait_in_greenlet(start_call: Callable[[CompletionQueue, Future[Result]], None]) -> Result:
-    """Calls `start_call`, and returns the result that it passes to the future."""
+def wait_in_greenlet(start_call: Callable[[CompletionQueue, "ResultSlot[Result]"], None]) -> Result:
+    """Calls `start_call`, and returns the result that it passes to the slot."""
     thread_key = os.getpid(), threading.get_native_id()
-    queue, futures = _pending_calls.get(thread_key) or (CompletionQueue(), set())
-    future: Future[Result] = Future()
-    future.add_done_callback(futures.discard)
-    start_call(queue, future)
-    futures.add(future)
-    if thread_key not in _pending_calls:
-        _pending_calls[thread_key] = queue, futures
-        threading.Thread(target=_complete_futures, args=thread_key, name="twinlog", daemon=True).start()
-    return future.result()
-
-
-def _complete_futures(process_id: int, thread_id: int) -> None:
-    queue, futures = _pending_calls[process_id, thread_id]
-    with socket.fromfd(queue.fileno(), socket.AF_UNIX, socket.SOCK_STREAM) as reader:
-        reader.settimeout(None)
-        # A greenlet survives `fork`, and must not consume the parent's wake-ups in the child.
-        while futures and reader.recv(1, socket.MSG_PEEK) and os.getpid() == process_id:
-            queue.complete_futures()
-        del _pending_calls[process_id, thread_id]
+    if (calls := _thread_calls.get(thread_key)) is None:
+        calls = _thread_calls[thread_key] = _ThreadCalls()
+    waiter = _Waiter()
+    slot: ResultSlot[Result] = ResultSlot(waiter.wake_greenlet)
+    start_call(calls.queue, slot)
+    return calls.wait_for_result(waiter, slot)

@@ -1,5 +1,4 @@
 import asyncio
-import concurrent.futures
 from collections.abc import Callable, Sequence
 from typing import Final, Generic, Literal, TypeAlias, TypeVar, Unpack, final
 
@@ -20,7 +19,7 @@ from ._options import (
 )
 
 _Reply = TypeVar("_Reply")
-_Future: TypeAlias = asyncio.Future[_Reply] | concurrent.futures.Future[_Reply]
+_Future: TypeAlias = asyncio.Future[_Reply] | ResultSlot[_Reply]
 _Headers = Sequence[tuple[str, str | bytes]]
 
 @final
@@ -303,6 +302,12 @@ class Request(Generic[_Reply]):
 class CompletionQueue:
     def fileno(self) -> int: ...
     def complete_futures(self) -> None: ...
+
+@final
+class ResultSlot(Generic[_Reply]):
+    def __init__(self, on_result: Callable[[], None]) -> None: ...
+    def has_result(self) -> bool: ...
+    def take_result(self) -> _Reply: ...
 
 @final
 class Operation(Generic[_Reply]):
