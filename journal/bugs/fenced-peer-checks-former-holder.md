@@ -5,6 +5,6 @@ There was no takeover, and `cluster recover` reported the tail as lost and asked
 The forced recovery did read the register, so it lost no write.
 
 Polling would cost one read per group throughout a cut. Instead `recover` makes the kept replica read again, and so does a change of the node's links to the other rack.
-A peer without any healthy link there still needs `recover`. The change adds only reads, and the model has no action for it.
+A peer without any healthy link there still needed `recover`, until a [later fix](fenced-peer-misses-new-holder.md). The change adds only reads, and the model has no action for it.
 
 Tests: `peer_takes_over_from_a_holder_that_was_chosen_after_its_refusal` and `recover_finds_a_holder_that_was_chosen_after_the_refusal_of_the_peer`.

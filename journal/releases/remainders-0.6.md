@@ -11,7 +11,6 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 
 Most are from reading the code.
 
-- A forced recovery can [withdraw times that a backup has offered](../bugs/recovery-withdraws-restorable-times.md). Only a simulator seed with the unmerged fix of `dead_peer_stops_compaction_of_whole_log` shows it.
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - While a node waits for a second one after a restart of etcd, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
 - With 64 plain cursors in the destination, `--accept-incomplete` fails. The status does not say that deleting `credits-remainder` ends its alert.

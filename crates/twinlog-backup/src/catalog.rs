@@ -195,8 +195,8 @@ impl Catalog {
         let ranges = groups
             .fold(vec![self.pruned.first_logical_time..=u64::MAX], |common, (_, own)| intersect_ranges(&common, &own));
         let recoveries = self.partitions.iter().flat_map(|state| &state.log.manifest.extension.recoveries);
-        let cut_off_times = recoveries
-            .filter_map(|recovery| self.find_log_group(recovery.group)?.find_cut_off_times(recovery.generation));
+        let cut_off_times =
+            recoveries.filter_map(|recovery| self.find_log_group(recovery.group)?.find_cut_off_times(*recovery));
         cut_off_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
     }
 
@@ -204,18 +204,28 @@ impl Catalog {
         self.partitions.iter().find_map(|state| state.log.manifest.get_group(group))
     }
 
-    /// Returns the recoveries that the next log file with `manifest` must name, given `metadata` from after its entries.
-    /// A recovered group may be unreachable, and then only they keep its lost entries out of later snapshots.
-    pub(crate) fn list_recoveries(&self, manifest: &Manifest, metadata: &ClusterMetadata) -> Vec<Recovery> {
-        let is_needed = |&Recovery { group, generation }: &Recovery| {
-            manifest.get_group(group).or(self.find_log_group(group)).is_some_and(|stored| {
-                stored.series.last().is_none_or(|series| series.generation < generation)
-                    || stored.find_cut_off_times(generation).is_some()
+    /// Returns the recoveries that the log file with `manifest`, which follows `previous`, must name. `metadata` is from
+    /// after its entries. A recovered group may be unreachable, and then only they keep its lost entries out of later snapshots.
+    pub(crate) fn list_recoveries(
+        &self,
+        [previous, manifest]: [&Manifest; 2],
+        metadata: &ClusterMetadata,
+    ) -> Vec<Recovery> {
+        let is_needed = |recovery: &Recovery| {
+            manifest.get_group(recovery.group).or(self.find_log_group(recovery.group)).is_some_and(|stored| {
+                stored.series.last().is_none_or(|series| series.generation < recovery.generation)
+                    // A later file could not compute `complete_time` again.
+                    || stored.find_cut_off_times(Recovery { complete_time: 0, ..*recovery }).is_some()
             })
         };
-        let latest = metadata.generations.iter().map(|(&group, &generation)| Recovery { group, generation });
-        let recoveries = BTreeSet::from_iter(latest.chain(manifest.extension.recoveries.iter().copied()));
-        recoveries.into_iter().filter(is_needed).collect()
+        let mut ids = BTreeSet::from_iter(metadata.generations.clone());
+        ids.extend(previous.extension.recoveries.iter().map(|named| (named.group, named.generation)));
+        // A group shows its recovery before the metadata does.
+        ids.extend(
+            manifest.iterate_groups().filter_map(|(group, stored)| Some((group, stored.series.last()?.generation))),
+        );
+        let recoveries = ids.into_iter().map(|(group, generation)| previous.describe_recovery(group, generation));
+        recoveries.filter(is_needed).collect()
     }
 
     /// Hides the bases of `group` that were added after a plan with `source_id`. For the same time, a new plan then has

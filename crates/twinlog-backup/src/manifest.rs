@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twinlog_core::StoredVersion;
 use twinlog_state_machine::Command;
 
-use crate::manifest_extension::ManifestExtension;
+use crate::manifest_extension::{MAX_LOGICAL_LEAD_MS, ManifestExtension, Recovery};
 
 /// A partition has one chain of files of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,6 +116,19 @@ impl Manifest {
     pub fn iterate_groups(&self) -> impl Iterator<Item = (u32, &GroupManifest)> {
         (self.first_group..=u32::MAX).zip(&self.groups)
     }
+
+    /// Returns the recovery of `group` to `generation` as the file after this one must name it.
+    pub fn describe_recovery(&self, group: u32, generation: u64) -> Recovery {
+        let named = self.extension.recoveries.iter().filter(|named| named.group == group);
+        let named_time = named.filter(|named| named.generation >= generation).map(|named| named.complete_time).min();
+        let get_complete_time = |(other_group, stored): (u32, &GroupManifest)| {
+            // A file of release 0.5.0 can have entries of a recovery without naming it.
+            let series = stored.series.last().filter(|series| other_group != group || series.generation < generation);
+            series.map_or(0, |series| series.logical_time)
+        };
+        let complete_time = named_time.or_else(|| self.iterate_groups().map(get_complete_time).min()).unwrap_or(0);
+        Recovery { group, generation, complete_time }
+    }
 }
 
 impl GroupManifest {
@@ -127,19 +140,23 @@ impl GroupManifest {
         }
     }
 
-    /// Records that `generation` has used the logical times from `start_time` on. A series that an earlier recovery has
-    /// cut off can be further ahead, and would mix its lost entries with the later ones of other groups.
-    pub fn exclude_reused_times(&mut self, generation: u64, start_time: u64) {
-        let lost_series = self.series.iter().filter(|series| series.generation < generation);
-        self.add_lost_times(start_time..lost_series.map(|series| series.logical_time).fold(0, u64::max));
+    /// Records that the generation of `recovery` has used the logical times from `start_time` on. A series that it has cut
+    /// off can be further ahead, and would mix its lost entries with the later ones of other groups. The complete snapshots
+    /// up to the last change of that series stay, because no other snapshot has that change.
+    pub fn exclude_reused_times(&mut self, recovery: Recovery, start_time: u64) {
+        let times = find_unchanged_times(self.series.iter().filter(|series| series.generation < recovery.generation));
+        self.add_lost_times(start_time.max(times.start.min(recovery.complete_time))..times.end);
     }
 
-    /// Returns the times that follow the recovery to `generation`, and that a series without that generation has reached.
-    pub fn find_cut_off_times(&self, generation: u64) -> Option<Range<u64>> {
+    /// Returns the times that follow `recovery`, and that a series without its generation has reached. The complete
+    /// snapshots stay up to the last change of that series, and for the usual lead of a logical time.
+    pub fn find_cut_off_times(&self, recovery: Recovery) -> Option<Range<u64>> {
+        let Recovery { generation, complete_time, .. } = recovery;
         // A generation from before the series is no recovery of it.
         let is_cut_off = |series: &&Series| series.generation.max(series.first_unix_ms) < generation;
-        let end_time = self.series.iter().filter(is_cut_off).map(|series| series.logical_time).max()?;
-        (generation < end_time).then_some(generation..end_time)
+        let times = find_unchanged_times(self.series.iter().filter(is_cut_off));
+        let kept_end = complete_time.min(times.start.max(generation.saturating_add(MAX_LOGICAL_LEAD_MS)));
+        Some(generation.max(kept_end)..times.end).filter(|times| !times.is_empty())
     }
 
     /// Returns the series and the generation of the group's rows in the file with this manifest.
@@ -147,6 +164,13 @@ impl GroupManifest {
         let base = self.pending_base.as_ref().or(self.bases.last()).map(|base| (base.series, base.generation));
         base.or(self.series.last().map(|series| (series.number, series.generation))).unwrap_or_default()
     }
+}
+
+/// Returns the times that `all_series` have reached after their last change.
+fn find_unchanged_times<'a>(all_series: impl Iterator<Item = &'a Series>) -> Range<u64> {
+    all_series.fold(0..0, |times, series| {
+        times.start.max(series.changed_logical_time.saturating_add(1))..times.end.max(series.logical_time)
+    })
 }
 
 /// Returns the logical time that `command` itself sets, or 0.

@@ -36,12 +36,15 @@ pub(crate) struct ManifestExtension {
 }
 
 /// A forced recovery. Its generation is its Unix time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+#[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Recovery {
     #[prost(uint32, tag = "1")]
     pub group: u32,
     #[prost(uint64, tag = "2")]
     pub generation: u64,
+    /// The earlier snapshots of this partition were complete before any of its files showed the recovery.
+    #[prost(uint64, tag = "3")]
+    pub complete_time: u64,
 }
 
 /// A jump of a group's time, which the clocks of both racks have made.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: backfill_waits_for_the_checkpoints_of_a_slow_holder
 """A backfill ignores the holder's window. It fills that node's memory, so the leader replaces it and starts again.
 
 Steps, on 4 nodes with one group and memory_budget_mb = 128:

@@ -1,4 +1,4 @@
-# Expected failure: the delay of compaction holds the whole log of the group
+# Covered by: trim_frees_the_entries_that_a_failed_peer_has_and_keeps_the_later_ones
 """While its peer is down, a trim frees nothing of a group's log, not even the entries that the peer has.
 
 Steps, on 4 nodes without transfers. Group 0 is on nodes 0 and 1:

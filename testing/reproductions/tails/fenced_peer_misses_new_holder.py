@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: peer_without_a_link_to_the_other_rack_finds_the_new_holder
 """With `shard.tail_takeover`, a fenced peer keeps waiting for a former holder, although the new one has a complete tail.
 
 Steps, on 6 nodes with 1 group and `shard.tail_takeover=true`:

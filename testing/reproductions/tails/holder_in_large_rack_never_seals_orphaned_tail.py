@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: holder_in_a_large_rack_seals_the_tail_of_a_dead_survivor
 """In a rack of four or more nodes, a holder never seals the tail of a dead survivor, so its power loss at any later time
 makes the tail incomplete.
 

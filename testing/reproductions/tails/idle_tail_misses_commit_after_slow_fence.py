@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: idle_tail_learns_of_its_commit_after_a_slow_fence
 """After a fence that takes 300 ms, the holder of an idle group never learns of its commit, so a rebooted peer cannot take over.
 
 Steps, on 4 nodes with 4 idle groups and default settings:

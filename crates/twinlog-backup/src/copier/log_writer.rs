@@ -99,7 +99,7 @@ impl LogWriter {
                 file.record_lead(group, lead).await?;
             }
         }
-        record_metadata(context, &mut manifest, &groups, start_time).await?;
+        record_metadata(context, &previous.manifest, &mut manifest, &groups, start_time).await?;
         if !context.append_file(chain, &previous, manifest, items).await? {
             return Ok(RoundResult::create_for_conflict());
         }
@@ -152,7 +152,9 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
         }
         stored.series.push(part.series);
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
-        part.generation_times.iter().for_each(|(generation, time)| stored.exclude_reused_times(*generation, *time));
+        for (generation, time) in &part.generation_times {
+            stored.exclude_reused_times(previous.manifest.describe_recovery(group, *generation), *time);
+        }
         part.take_skipped_times().for_each(|times| manifest.extension.add_skipped_times(times));
         part.clock_steps.iter().for_each(|reading| manifest.extension.add_clock_reading(group, *reading));
         if let Some(offset_ms) = part.clock_offset_ms {
@@ -166,6 +168,7 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
 /// Reads the metadata after the entries, so that no snapshot of the file follows a recovery or a setting that it lacks.
 async fn record_metadata(
     context: &CopierContext,
+    previous: &Manifest,
     manifest: &mut Manifest,
     groups: &[GroupRound<'_>],
     start_time: Instant,
@@ -173,7 +176,8 @@ async fn record_metadata(
     let parts = || groups.iter().filter_map(|group| group.part.as_ref());
     let Some(start_unix_ms) = parts().map(|part| part.status.unix_ms).max() else { return Ok(()) };
     let metadata = context.cluster.fetch_metadata().await.context("cannot read the cluster's settings")?;
-    manifest.extension.recoveries = context.progress.borrow().get_catalog().list_recoveries(manifest, &metadata);
+    manifest.extension.recoveries =
+        context.progress.borrow().get_catalog().list_recoveries([previous, manifest], &metadata);
     if manifest.file_id.partition > 0 {
         return Ok(());
     }

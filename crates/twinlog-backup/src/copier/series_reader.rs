@@ -181,7 +181,9 @@ impl SeriesReader {
         };
         let mut part = SeriesPart::new(series, status);
         // Compaction can have dropped the first entries after the recovery, whose generation is its Unix time.
-        part.generation_times.extend((generation > previous.first_unix_ms).then_some((generation, generation)));
+        if generation > previous.first_unix_ms && part.status.first_lost_index <= series.compacted_index {
+            part.generation_times.push((generation, generation));
+        }
         Ok(part)
     }
 

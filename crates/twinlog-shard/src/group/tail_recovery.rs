@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use twinlog_consensus::{
-    LogPosition, MonotonicTime, Replica, ReplicaId, SealedTail, TailCheck, TailCheckResult, TailRequest,
+    BlockedReason, LogPosition, MonotonicTime, NodeId, Replica, ReplicaId, SealedTail, TailCheck, TailCheckResult,
+    TailRequest,
 };
 use twinlog_proto::v1 as api;
 use twinlog_state_machine::get_command_bytes;
@@ -115,6 +116,13 @@ impl Group {
             wait.dropped_size = Some(size);
         }
         is_admitted
+    }
+
+    /// Returns the node of the peer if that is suspected, and has fenced this replica.
+    pub(crate) fn find_suspected_survivor(&self, context: &ShardContext) -> Option<NodeId> {
+        let peer = self.replica.get_peer().filter(|peer| context.peers.is_suspected(*peer))?;
+        let is_fenced = || matches!(self.replica.get_status().blocked_reason, Some(BlockedReason::Fenced { .. }));
+        (self.replica.get_tail_check().is_some() || is_fenced()).then_some(peer.node_id)
     }
 
     /// Makes a replica that its register has refused read that again, because it may name another tail by now.

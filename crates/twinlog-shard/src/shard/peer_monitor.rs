@@ -128,14 +128,15 @@ impl Shard {
         node_ids
             .extend(self.groups.list_groups().filter_map(|group| Some(group.replica.get_awaited_holder()?.node_id)));
         node_ids.extend(context.holder_candidates.list_node_ids().chain(context.holder.list_queried_node_ids()));
+        node_ids.extend(context.link_changes.get_survivor_neighbors());
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
             context.add_peer(node_id, grace);
         }
-        context
-            .peers
-            .nodes
-            .retain(|id, peer| node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some());
+        let leader_node_ids = BTreeSet::from_iter(context.holder.list_leaders().iter().map(|leader| leader.node_id));
+        context.peers.nodes.retain(|id, peer| {
+            node_ids.contains(id) || leader_node_ids.contains(id) || peer.link.is_some() || peer.bulk_link_id.is_some()
+        });
         for (node_id, peer) in &mut context.peers.nodes {
             peer.shares_placement = paired_node_ids.contains(&node_id.0);
         }

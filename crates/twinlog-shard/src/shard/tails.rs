@@ -128,12 +128,16 @@ impl Shard {
                 }
             });
         }
-        if context.link_changes.poll_change(now, &context.peers) {
-            self.groups.for_each_group(|group| {
-                if group.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer)) {
-                    group.repeat_tail_check(context);
-                }
-            });
+        if context.link_changes.start_scan(now) {
+            let survivor = self.groups.list_groups().find_map(|group| group.find_suspected_survivor(context));
+            context.peers.is_outdated |= context.link_changes.set_survivor(&context.metadata, survivor);
+            if context.link_changes.poll_read(now, &context.peers) {
+                self.groups.for_each_group(|group| {
+                    if group.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer)) {
+                        group.repeat_tail_check(context);
+                    }
+                });
+            }
         }
         // The first call to a witness that has become slow times out early.
         let is_witness_available = context.witness.get_rollback_guard().get_store_loss().is_none()

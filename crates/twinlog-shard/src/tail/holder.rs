@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use twinlog_consensus::{
-    GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, NodeId, ProcessId, RecordPurpose, Register, TailKey,
-    TailReply, TailReplyBody, TailRequest, Verification, WriteId,
+    GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, NodeId, ProcessId, RecordPurpose, Register, ReplicaId,
+    TailKey, TailReply, TailReplyBody, TailRequest, Verification, WriteId,
 };
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
@@ -185,12 +185,17 @@ impl HolderDriver {
         self.cleanup.start_scan(now)
     }
 
+    /// Returns the leaders of the open tails. The node must time their silence, also if it does not dial them.
+    pub fn list_leaders(&self) -> BTreeSet<ReplicaId> {
+        self.holder.iterate_tails().filter_map(|tail| Some(tail.leader?.replica_id)).collect()
+    }
+
     /// Seals the tails of failed leaders, which then stay verified across a reboot (T3).
     pub fn seal_orphaned_tails(&mut self, io: HolderIo) {
-        let leaders = self.holder.iterate_tails().filter_map(|tail| Some(tail.leader?.replica_id));
-        let failed_leaders: BTreeSet<_> = leaders
-            .filter(|leader| io.peers.get_failure(*leader).is_some_and(|failure| failure.duration >= ORPHAN_TIMEOUT))
-            .collect();
+        let mut failed_leaders = self.list_leaders();
+        failed_leaders
+            .retain(|leader| io.peers.get_failure(*leader).is_some_and(|failure| failure.duration >= ORPHAN_TIMEOUT));
+        io.peers.is_outdated |= !failed_leaders.is_empty();
         self.step_holder(io, |holder, context| {
             holder.seal_open_tails(context, |leader| failed_leaders.contains(&leader.replica_id))
         });

@@ -35,6 +35,8 @@ struct Shortage {
 pub(super) struct TrimLimits {
     /// The remaining ticks for which each group's trimmed entries must stay.
     holds: BTreeMap<GroupId, u32>,
+    /// The index after which each group's trimmed entries must stay, and the remaining ticks.
+    suffix_holds: BTreeMap<GroupId, (LogIndex, u32)>,
     /// The groups that have an outgoing transfer.
     sending_group_ids: BTreeSet<GroupId>,
     shortages: BTreeMap<GroupId, Shortage>,
@@ -48,12 +50,22 @@ impl TrimLimits {
     }
 
     pub fn has_holds(&self) -> bool {
-        !self.holds.is_empty() || !self.sending_group_ids.is_empty()
+        !self.holds.is_empty() || !self.suffix_holds.is_empty() || !self.sending_group_ids.is_empty()
     }
 
     pub fn extend_hold(&mut self, group_id: GroupId, min_tick_count: u32) {
         let tick_count = self.holds.entry(group_id).or_default();
         *tick_count = min_tick_count.max(*tick_count);
+    }
+
+    /// Holds only the trimmed entries after `index`, for `tick_count` ticks.
+    pub fn hold_entries_after(&mut self, group_id: GroupId, index: LogIndex, tick_count: u32) {
+        self.suffix_holds.insert(group_id, (index, tick_count));
+    }
+
+    /// Returns the `index` of a running [`Self::hold_entries_after`].
+    pub fn get_suffix_hold_index(&self, group_id: GroupId) -> Option<LogIndex> {
+        self.suffix_holds.get(&group_id).map(|(index, _)| *index)
     }
 
     /// Holds the group's trimmed entries until [`Self::end_transfer`].
@@ -70,15 +82,18 @@ impl TrimLimits {
         self.holds.remove(&group_id);
     }
 
-    /// Calls [`Self::release_hold`] for all groups, and returns those.
+    /// Ends every hold that has a tick count, and returns the groups.
     pub fn release_all_holds(&mut self) -> impl Iterator<Item = GroupId> + use<> {
-        std::mem::take(&mut self.holds).into_keys()
+        std::mem::take(&mut self.holds).into_keys().chain(std::mem::take(&mut self.suffix_holds).into_keys())
     }
 
     /// Returns the groups whose hold has ended.
     pub fn advance_tick(&mut self) -> Vec<GroupId> {
         self.holds.values_mut().for_each(|tick_count| *tick_count -= 1);
-        self.holds.extract_if(.., |_, tick_count| *tick_count == 0).map(|(group_id, _)| group_id).collect()
+        self.suffix_holds.values_mut().for_each(|(_, tick_count)| *tick_count -= 1);
+        let ended = self.holds.extract_if(.., |_, tick_count| *tick_count == 0).map(|(group_id, _)| group_id);
+        let ended_suffixes = self.suffix_holds.extract_if(.., |_, (_, tick_count)| *tick_count == 0);
+        ended.chain(ended_suffixes.map(|(group_id, _)| group_id)).collect()
     }
 
     /// Drops what offers have shown about a replica that is removed.

@@ -46,9 +46,12 @@ fn start_protected_group_at(
 /// Trims the log of A, and ends the delay of its compaction by a temporarily full disk.
 fn trim_and_compact_log(simulation: &mut Simulation) -> TestResult {
     simulation.trim_all_groups()?;
-    let full_disk = simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes: 0 });
-    simulation.run_for(SECOND * 10)?;
-    simulation.end_fault(full_disk);
+    // The entries that B has can free enough space for the delay to continue, so the disk fills a second time.
+    for _ in 0..2 {
+        let full_disk = simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes: 0 });
+        simulation.run_for(SECOND * 10)?;
+        simulation.end_fault(full_disk);
+    }
     simulation.set_disk_capacity(NODE_A, None);
     simulation.run_for(SECOND * 5)
 }
@@ -113,7 +116,6 @@ fn trim_after_the_approval_to_stop_a_holder_does_not_end_the_protection() -> Tes
 }
 
 #[test]
-#[ignore = "expected failure: the delay of compaction holds the whole log of the group"]
 fn trim_frees_the_entries_that_a_failed_peer_has_and_keeps_the_later_ones() -> TestResult {
     let config = SimulationConfig {
         has_two_copy_appends: false,

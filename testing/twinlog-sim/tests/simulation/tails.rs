@@ -1,5 +1,7 @@
 //! Tail replicas, in a rack of three nodes.
 
+mod protection;
+
 use std::time::Duration;
 
 use twinlog_cluster::{MetadataChange, MoveGoal};

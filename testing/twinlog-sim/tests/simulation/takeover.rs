@@ -26,11 +26,16 @@ fn create_config(seed: u64, node_count: u32, request_rate: f64) -> SimulationCon
 
 /// Returns the percentage of the groups that commit alone in each rack.
 fn measure_solo_percentages(simulation: &Simulation) -> [usize; 2] {
+    measure_percentages(simulation, |mode| mode == CommitMode::Solo)
+}
+
+/// Returns the percentage of the groups that have a leader in each rack whose mode meets `is_counted`.
+fn measure_percentages(simulation: &Simulation, is_counted: impl Fn(CommitMode) -> bool) -> [usize; 2] {
     let mut counts = [0; 2];
     for (group, placement) in simulation.get_metadata().list_placements() {
         for node_id in placement.list_node_ids() {
             let mode = simulation.get_replica(node_id, group).and_then(Replica::get_commit_mode);
-            counts[node_id as usize % 2] += usize::from(mode == Some(CommitMode::Solo));
+            counts[node_id as usize % 2] += usize::from(mode.is_some_and(&is_counted));
         }
     }
     counts.map(|count| count * 100 / simulation.get_metadata().get_group_count())
@@ -171,9 +176,16 @@ fn one_rack_takes_over_in_a_one_way_cut() -> TestResult {
         simulation
             .run_until("a rack has the claim", SECOND, |simulation| Ok(simulation.get_takeover_claim().is_some()))?;
         let winner = simulation.get_takeover_claim().unwrap().rack.clone();
-        simulation.run_for(SECOND * 3)?;
+        let (end_time, rack) = (simulation.get_time() + SECOND * 3, usize::from(winner == "rack-1"));
+        simulation.run_until("the winner has every group", SECOND * 3, |simulation| {
+            Ok(measure_solo_percentages(simulation)[rack] == 100)
+        })?;
+        simulation.run_for(end_time.saturating_sub(simulation.get_time()))?;
         assert_eq!(simulation.get_takeover_claim().unwrap().rack, winner, "seed {seed}");
-        assert!(measure_solo_percentages(&simulation).contains(&100), "seed {seed}");
+        // A leader may be fencing again, because it replaces a slow holder.
+        let is_alone = |mode| matches!(mode, CommitMode::Solo | CommitMode::Fencing);
+        assert_eq!(measure_percentages(&simulation, is_alone)[rack], 100, "seed {seed}");
+        assert_eq!(measure_solo_percentages(&simulation)[1 - rack], 0, "seed {seed}");
     }
     Ok(())
 }

@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{Entry, EntryPayload, HolderProgress, LogIndex};
+use twinlog_consensus::{Entry, EntryPayload, HolderProgress, LogIndex, ProcessId};
 use twinlog_storage::{Lookup, StorageError};
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::interface::LinkId;
 
 /// The size of one part. It prolongs one loop iteration and one flush of the holder.
 pub(super) const PART_BYTES: usize = 128 << 10;
 const FIRST_PART_ENTRY_COUNT: usize = 256;
 /// What an entry counts for, beside its command.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
+/// No part starts while the holder has this much unflushed. It also withholds its window while its memory is full.
+const WINDOW_BYTES: u64 = 1 << 20;
+const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Group {
     /// Returns the progress of a tail that needs a backfill and can get one.
@@ -44,6 +48,9 @@ impl Group {
         let Some(progress) = self.find_incomplete_tail(context) else {
             return context.catch_up.backfills.remove_current_group();
         };
+        if await_backfill_window(context, progress.holder).is_none() {
+            return;
+        }
         let entry_count = self.tail.backfill_entry_count.unwrap_or(FIRST_PART_ENTRY_COUNT).max(1);
         let previous_index = LogIndex(progress.base_index.0.saturating_sub(entry_count as u64));
         // One read has entries of either the memory or the disk.
@@ -86,6 +93,16 @@ impl Group {
             Err(_) => self.tail.backfill_entry_count = Some((progress.base_index.0 - base_index.0) as usize / 2),
         }
     }
+}
+
+/// Returns the link to `holder` if its window has space for a part. Otherwise it delays the next part.
+pub(super) fn await_backfill_window(context: &mut ShardContext, holder: ProcessId) -> Option<LinkId> {
+    let link = context.peers.get_link(holder.replica_id.node_id);
+    let link_id = link.filter(|link| link.get_bytes_in_flight() < WINDOW_BYTES).map(|link| link.id);
+    if link_id.is_none() {
+        context.catch_up.backfills.delay_next_part(context.now.monotonic, WINDOW_POLL_INTERVAL);
+    }
+    link_id
 }
 
 /// Delays the next part by the time that `entries` take at the rate limit, and returns their size.

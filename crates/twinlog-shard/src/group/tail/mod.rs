@@ -38,6 +38,8 @@ const HOLDER_ROUND_TRIPS: u32 = 4;
 pub(super) struct TailStream {
     /// The connection that has carried the requests so far.
     link_id: Option<LinkId>,
+    /// The commit index in the last append.
+    sent_commit_index: LogIndex,
     replacement: Option<Box<Replacement>>,
     /// One for each holder that has tails of this replica.
     started_tails: SmallVec<[StartedTail; 1]>,
@@ -85,6 +87,9 @@ impl Group {
     /// Sends the holder the entries, the read round and the release that it is due.
     pub(super) fn replicate_to_holder(&mut self, context: &mut ShardContext) {
         let Some(holder) = self.prepare_holder_link(context) else { return };
+        if self.tail.sent_commit_index != self.replica.get_commit_index() {
+            self.schedule_commit_notice(context);
+        }
         while let Some(HolderProgress { is_append_due: true, next_index, .. }) = self.replica.get_holder_progress() {
             let mut entries = Entries::new();
             if next_index <= self.replica.get_log().get_last_index() {
@@ -99,7 +104,6 @@ impl Group {
                         .fail_node(format!("group {}: uncommitted entry {next_index} is not in memory", self.id));
                 };
                 entries.extend(buffer.drain(..));
-                self.schedule_commit_notice(context);
             }
             if !self.send_tail_append(context, holder, entries) {
                 return;
@@ -109,7 +113,8 @@ impl Group {
 
     /// Sends the commit index of an idle log, up to which the holder can trim and a candidate can apply its entries.
     pub(super) fn send_commit_to_holder(&mut self, context: &mut ShardContext) {
-        if let Some(holder) = self.prepare_holder_link(context) {
+        let holder = self.prepare_holder_link(context);
+        if let Some(holder) = holder.filter(|_| self.tail.sent_commit_index != self.replica.get_commit_index()) {
             self.send_tail_append(context, holder, Entries::new());
         }
     }
@@ -166,6 +171,7 @@ impl Group {
                 return false;
             }
         };
+        self.tail.sent_commit_index = self.replica.get_commit_index();
         if let Some(last_index) = last_index {
             self.tail.started_tails.retain(|started| started.holder != holder.replica_id);
             self.tail.started_tails.push(StartedTail {

@@ -1,18 +1,12 @@
 //! Moves a tail away from a holder that stops or drains (T6), or to the other rack (T10). The next holder gets the committed entries before the
 //! fence names it, so they stay protected.
 
-use std::time::Duration;
-
 use twinlog_consensus::{Entry, Epoch, LogIndex, ProcessId, Replica};
 
-use super::backfill::{PART_BYTES, charge_part};
+use super::backfill::{PART_BYTES, await_backfill_window, charge_part};
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::interface::LinkId;
-
-/// No part starts while the next holder has this much unflushed.
-const WINDOW_BYTES: u64 = 1 << 20;
-const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What one connection has carried in one epoch.
 pub(super) struct Prefill {
@@ -47,10 +41,7 @@ impl Group {
     }
 
     pub(super) fn start_prefill_part(&mut self, context: &mut ShardContext, holder: ProcessId) {
-        let link = context.peers.get_link(holder.replica_id.node_id);
-        let Some(link_id) = link.filter(|link| link.get_bytes_in_flight() < WINDOW_BYTES).map(|link| link.id) else {
-            return context.catch_up.backfills.delay_next_part(context.now.monotonic, WINDOW_POLL_INTERVAL);
-        };
+        let Some(link_id) = await_backfill_window(context, holder) else { return };
         let (epoch, paced_index) = (self.replica.get_epoch(), self.replica.get_commit_index());
         let next_index = self.replica.get_replicated_index().get_next();
         self.tail.prefill.take_if(|prefill| (prefill.link_id, prefill.epoch) != (link_id, epoch));

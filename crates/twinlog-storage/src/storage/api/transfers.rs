@@ -1,7 +1,7 @@
 //! Starts and installs snapshots, and passes the messages of peers to the parts that they concern.
 
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, NodeId};
+use twinlog_consensus::{GroupId, LogIndex, NodeId};
 
 use crate::disk::layout::losses::Losses;
 use crate::orphans::entry_search::LostEntries;
@@ -39,16 +39,17 @@ impl Storage {
         Ok(sequence)
     }
 
-    /// Keeps the trimmed entries of the groups in `backlogs` sendable for about two more seconds. Each has the size of the
-    /// entries that matter. The delay ends when the usable space falls below both their sum and `tail_disk_percent` of the disk.
-    pub fn delay_compaction(&mut self, backlogs: &[(GroupId, u64)]) {
+    /// Keeps the trimmed entries of the groups in `backlogs` sendable for about two more seconds. Each has the index after
+    /// which the entries must stay, and their size. The delay ends when the usable space falls below both the sum of the sizes
+    /// and `tail_disk_percent` of the disk.
+    pub fn delay_compaction(&mut self, backlogs: &[(GroupId, LogIndex, u64)]) {
         const DELAY_TICK_COUNT: u32 = 4;
         let (space, config) = (&self.context.space, &self.context.disk.config);
-        let backlog_bytes: u64 = backlogs.iter().map(|(_, byte_count)| byte_count).sum();
+        let backlog_bytes: u64 = backlogs.iter().map(|(.., byte_count)| byte_count).sum();
         let min_usable_bytes = backlog_bytes.min(space.get_capacity_bytes() / 100 * config.tail_disk_percent);
         if u64::try_from(space.get_usable_bytes()).is_ok_and(|usable_bytes| usable_bytes > min_usable_bytes) {
-            for (group_id, _) in backlogs {
-                self.context.trim_limits.extend_hold(*group_id, DELAY_TICK_COUNT);
+            for &(group_id, index, _) in backlogs {
+                self.context.trim_limits.hold_entries_after(group_id, index, DELAY_TICK_COUNT);
                 self.context.timers.request_poll();
             }
         }

@@ -261,7 +261,9 @@ impl Compactor {
                 if pass.is_none() && is_disk_full && (!is_critical || context.space.follows_trim()) {
                     pass = plan_speculative_pass(layout, trim_offset, incarnation);
                 }
-                task = pass.map(|pass| plan_compaction_step(layout, pass, log.has_holding_cursor(), config));
+                let max_index = get_max_compactable_index(context, group_id);
+                task = pass
+                    .and_then(|pass| plan_compaction_step(layout, pass, max_index, log.has_holding_cursor(), config));
                 self.passes.extend(pass.map(|pass| (group_id, pass)));
             }
             if task.is_none() && !is_held {
@@ -377,6 +379,7 @@ impl Compactor {
             return;
         }
         let is_held = is_compaction_held(context, group_id);
+        let max_index = get_max_compactable_index(context, group_id);
         let max_trim_offset = context.get_log(group_id).map_or(0, |log| context.trim_limits.get_known_trim_offset(log));
         let Some(log) = context.replicas.get_incarnation(group_id, planned.incarnation) else { return };
         if matches!(&planned.task, Task::MergeRuns(positions) if positions.len() == planned.layout.runs.len()) {
@@ -402,7 +405,10 @@ impl Compactor {
         };
         // A transfer that started meanwhile needs the compacted prefix as it was, and a forced recovery voids a trim
         // that only an offer has named.
-        let pass = self.passes.remove(&group_id).filter(|pass| !is_held && pass.trim_offset <= max_trim_offset);
+        let pass = self
+            .passes
+            .remove(&group_id)
+            .filter(|pass| !is_held && compacted_index <= max_index && pass.trim_offset <= max_trim_offset);
         let Some(pass) = pass.filter(|_| log.update_layout(|layout| output.apply(&planned.layout, layout))) else {
             return;
         };
@@ -429,9 +435,17 @@ impl Compactor {
 
 /// Returns whether the group's trimmed entries are kept for a peer. None are while space is short.
 fn is_compaction_held(context: &Context, group_id: GroupId) -> bool {
-    let lacks_space =
-        context.space.is_full() || context.get_log(group_id).is_some_and(|log| context.trim_limits.has_shortage(log));
-    context.trim_limits.is_held(group_id) && !lacks_space
+    context.trim_limits.is_held(group_id) && !is_space_short(context, group_id)
+}
+
+/// Returns the index after which the group's trimmed entries are kept for a tail. None are while space is short.
+fn get_max_compactable_index(context: &Context, group_id: GroupId) -> LogIndex {
+    let hold_index = context.trim_limits.get_suffix_hold_index(group_id);
+    hold_index.filter(|_| !is_space_short(context, group_id)).unwrap_or(LogIndex(u64::MAX))
+}
+
+fn is_space_short(context: &Context, group_id: GroupId) -> bool {
+    context.space.is_full() || context.get_log(group_id).is_some_and(|log| context.trim_limits.has_shortage(log))
 }
 
 /// Returns whether `planned` is a merge that may drop forgotten idempotency keys from a prefix that a peer receives.

@@ -177,19 +177,27 @@ fn needs_full_pass(layout: &Layout, trim_offset: u64) -> bool {
     trimmed_count > 0 && (has_grown || trimmed_count >= TRIMMED_PER_RETAINED_RECORD * retained_count)
 }
 
+/// Returns `None` if the next segment of `pass` has an entry after `max_index`.
 pub(super) fn plan_compaction_step(
     layout: &Layout,
     pass: CompactionPass,
+    max_index: LogIndex,
     keeps_later_entries: bool,
     config: &StorageConfig,
-) -> Task {
+) -> Option<Task> {
     let start = layout.find_segment_after(pass.done_index);
+    let is_held = |position: usize| layout.segments.get(position).is_some_and(|segment| segment.last_index > max_index);
+    if is_held(start) {
+        return None;
+    }
     let is_known = |position| position < layout.find_segment_after(pass.last_known_index);
     let positions = select_step(layout, start, config, |position| {
-        is_known(position) == is_known(start) && is_worth_compacting(layout, position, pass.trim_offset)
+        !is_held(position)
+            && is_known(position) == is_known(start)
+            && is_worth_compacting(layout, position, pass.trim_offset)
     });
     let tombstones = if is_known(start) { pass.tombstones } else { Tombstones::Keep };
-    Task::Compact { positions, trim_offset: pass.trim_offset, tombstones, keeps_later_entries }
+    Some(Task::Compact { positions, trim_offset: pass.trim_offset, tombstones, keeps_later_entries })
 }
 
 fn can_merge(layout: &Layout, first_position: usize, last_position: usize) -> bool {

@@ -181,6 +181,51 @@ fn lost_series_of_an_unreachable_group_ends_at_its_recovery() -> TestResult {
 }
 
 #[test]
+fn recovery_keeps_the_times_that_were_restorable_with_a_lost_record_ahead_of_the_clock() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.back_up_disk(NODE_B);
+    let logical_time = simulation.get_unix_ms() + HOUR_MS;
+    execute_request(&mut simulation, SealRequest { logical_time, ..Default::default() })?;
+    append_record(&mut simulation)?;
+    simulation.run_backup_once()?;
+    let (record_time, next_offset) = (logical_time + 1, simulation.restore_states(None)?[0].get_next_offset());
+    recover_from_node_b(&mut simulation)?;
+    (0..2).try_for_each(|_| append_record(&mut simulation))?;
+    let later_time = take_quiet_time(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert!(is_restorable(&simulation, record_time)?);
+    assert!(!contains_time(simulation.load_backup_catalog()?.get_selectable_times(), later_time));
+    assert_eq!(simulation.restore_states(Some(record_time))?[0].get_next_offset(), next_offset);
+    simulation.restore_states(None).map(drop)
+}
+
+#[test]
+fn recovery_of_an_unreachable_group_keeps_the_times_that_were_restorable() -> TestResult {
+    let config = SimulationConfig { has_client_trims: false, request_rate: 0.0, ..SimulationConfig::new(1, 4, 2) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 7)?;
+    simulation.back_up_disk(NODE_B);
+    let logical_time = simulation.get_unix_ms() + HOUR_MS;
+    execute_request(&mut simulation, SealRequest { logical_time, ..Default::default() })?;
+    append_record(&mut simulation)?;
+    simulation.run_backup_once()?;
+    let times = simulation.load_backup_catalog()?.get_restorable_times();
+    assert!(contains_time(times.clone(), logical_time + 1), "{times:?}");
+    recover_from_node_b(&mut simulation)?;
+    simulation.run_until("the metadata has the recovery", SETTLE_TIMEOUT, |simulation| {
+        Ok(!simulation.get_metadata().generations.is_empty())
+    })?;
+    for node_id in [NODE_A, NODE_B] {
+        simulation.start_fault(Fault::Kill { node_id });
+    }
+    let request = AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+    assert!(matches!(simulation.execute_request(1, request.into())?, Some(CallResult::Append(_))));
+    simulation.run_backup_once().expect_err("group 0 is down");
+    assert_eq!(simulation.load_backup_catalog()?.get_restorable_times(), times);
+    Ok(())
+}
+
+#[test]
 fn times_that_a_clock_jump_has_skipped_cannot_be_selected() -> TestResult {
     for runs_during_jump in [false, true] {
         let mut simulation = start_idle_cluster()?;
