@@ -30,8 +30,17 @@ impl Manifest {
         }
         let removed_lists =
             metadata.access_lists.iter().filter(|(_, list)| list.removed && list.version > stored.version);
+        let (mut dated_lists, undated_lists): (Vec<_>, Vec<_>) = removed_lists.partition(|(name, list)| {
+            (1..logical_time).contains(&list.removal_unix_ms) && !has_access_list(&stored, name)
+        });
+        dated_lists.sort_by_key(|(_, list)| list.removal_unix_ms);
+        for (name, list) in dated_lists {
+            let access_lists = [(name.clone(), AccessList::default())].into();
+            let settings = ClusterMetadata { retention: metadata.retention, access_lists, ..Default::default() };
+            self.add_former_settings(settings, list.removal_unix_ms);
+        }
         let mut access_lists =
-            BTreeMap::from_iter(removed_lists.map(|(name, _)| (name.clone(), AccessList::default())));
+            BTreeMap::from_iter(undated_lists.into_iter().map(|(name, _)| (name.clone(), AccessList::default())));
         let stored_policy = (!self.settings.is_empty()).then(|| stored.get_retention());
         let policy = stored_policy.into_iter().chain(unseen_policy).reduce(select_longer_limits);
         access_lists.extend(
@@ -40,11 +49,15 @@ impl Manifest {
         if policy.is_some() || !access_lists.is_empty() {
             let settings =
                 ClusterMetadata { retention: policy.or(metadata.retention), access_lists, ..Default::default() };
-            let end_time = logical_time.max(self.get_settings_time());
-            self.extension.former_settings.push(FormerSettings { end_time, settings });
+            self.add_former_settings(settings, logical_time);
         }
         self.settings = ClusterMetadata { version: metadata.version, ..settings }.encode_to_vec();
         Ok(())
+    }
+
+    fn add_former_settings(&mut self, settings: ClusterMetadata, end_time: u64) {
+        let end_time = end_time.max(self.get_settings_time());
+        self.extension.former_settings.push(FormerSettings { end_time, settings });
     }
 
     /// Returns the time of the earliest snapshot that needs only the latest settings.
@@ -121,6 +134,21 @@ mod tests {
         manifest.update_settings(&ClusterMetadata { version: 3, access_lists, ..Default::default() }, 200).unwrap();
         let is_required = |time| has_access_list(&manifest.get_required_settings(time).unwrap(), "points");
         assert_eq!([199, 200].map(is_required), [true, false]);
+    }
+
+    #[test]
+    fn access_list_that_precedes_the_first_round_is_required_until_its_removal() {
+        let create_list = |(name, removal_unix_ms): (&str, u64)| {
+            (name.to_owned(), AccessList { removed: true, version: 3, removal_unix_ms, ..Default::default() })
+        };
+        let access_lists = [("a", 120), ("b", 50), ("undated", 0)].map(create_list).into();
+        let mut manifest = create_manifest();
+        manifest.update_settings(&ClusterMetadata { version: 3, access_lists, ..Default::default() }, 200).unwrap();
+        let count_required_lists = |time| {
+            let settings = manifest.get_required_settings(time).unwrap();
+            settings.access_lists.values().filter(|list| !list.removed).count()
+        };
+        assert_eq!([49, 50, 119, 120, 199, 200].map(count_required_lists), [3, 2, 2, 1, 1, 0]);
     }
 
     #[test]

@@ -32,7 +32,8 @@ define_counters! {
     acknowledged_credits,
     /// Credits from any group that a leader has added to a balance.
     applied_credits,
-    rejected_credits,
+    /// The gauge `rejected_credits` counts those that await their refund.
+    credit_rejections,
     /// Deliveries that the node could not log.
     rejected_deliveries,
     channel_messages,

@@ -1,4 +1,4 @@
-# Expected failure: the metadata has no time of an edit, so a backup cannot tell that a list was removed before its snapshot.
+# Covered by: access_list_that_precedes_the_first_round_is_required_until_its_removal
 """`restore --until` demands an access list that was removed before its snapshot, and that list denies every client.
 
 Steps, on clusters with TLS and default settings:

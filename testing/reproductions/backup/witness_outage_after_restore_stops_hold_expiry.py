@@ -3,16 +3,20 @@
 
 Steps, with default settings:
 1. Take a backup, and start a cluster with --for-restore. Kill its witness once all groups are paired.
-   --control leaves it running.
+   --control leaves it running. --one-leader instead cuts only the leader of group 1 off from it.
 2. Restore the backup. If that fails and names the witness, start the witness, and wait until the nodes reach it.
+   --interrupt first kills a run after its summary. The status must then show an unfinished restore.
 3. Open a new hold of 2 s, and capture it 12 s later.
 
 Expected: the capture fails with HOLD_NOT_OPEN. Duration: about 20 s.
 """
 
+import subprocess
+import sys
 import time
 
 from backup_support import BackupCluster, CallError, create_restore_target
+from command_support import start_twinlog, stop_process
 from support import IS_CONTROL, log_pb2, report_result
 
 HOLD_TIMEOUT_S, CAPTURE_DELAY_S = 2, 12
@@ -28,8 +32,20 @@ with BackupCluster(group_count=2) as source, create_restore_target(2, node_count
     send_transfer(source, b"deposit", payer=log_pb2.Payer(key=b"bank", minimum=-50), credits=[credit])
     source.run_backup_once(url)
     target.wait_until_paired()
-    if not IS_CONTROL:
+    if "--one-leader" in sys.argv:
+        for group in range(2):
+            target.run_command("cluster", "move-leader", group, "--to", group)
+        target.wait_until_paired()
+        target.inject_fault("cut", "--from", "node:1", "--to", "witness")
+    elif not IS_CONTROL:
         target.inject_fault("kill", "--target", "witness")
+    if "--interrupt" in sys.argv:
+        process = start_twinlog("backup", "restore", "--from", url, cluster=target, stdout=subprocess.PIPE, text=True)
+        process.stdout.readline()
+        time.sleep(2)
+        stop_process(process)
+        if "UNFINISHED RESTORE" not in target.run_command("cluster", "status"):
+            report_result("an unfinished restore", "the status shows none", False)
     result = target.restore_backup(url, "--timeout", "10s", check=False)
     if result.returncode:
         assert "witness store" in result.stderr, result.stderr

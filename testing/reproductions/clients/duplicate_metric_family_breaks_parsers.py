@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: each_metric_family_has_one_type
 """A node's /metrics has two families named twinlog_rejected_credits, a counter and a gauge, which OpenMetrics forbids.
 
 `promtool check metrics`, and other parsers that check the format, then reject the whole response.

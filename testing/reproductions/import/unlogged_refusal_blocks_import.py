@@ -1,4 +1,4 @@
-# Expected failure: since 0.6.0, that refusal is not final until the group has two copies again.
+# Covered by: batch_that_a_successor_has_refused_for_two_copies_is_appended_with_one
 """After a failover, an import that began with --min-copies 2 cannot continue with --min-copies 1.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: writes_that_the_destination_keeps_up_with_are_no_copy_progress
 """A placement command never reaches `--stall-timeout` while clients write to the destination of a stalled move.
 
 The controller polls once a minute, which only widens the window between the switch of a move and its end.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: replacement_of_a_rack_stores_the_limits_of_its_drains
 """The controller ignores `--max-moves` of `replace-rack`, although that command drains the old nodes.
 
 1. Store 6 MB in each of 12 groups. Delay the flushes of the new nodes, so that the moves can be observed.

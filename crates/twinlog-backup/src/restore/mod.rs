@@ -86,7 +86,7 @@ impl Backup {
         let backup_hash = xxh3_64(self.get_descriptor().backup_id.as_bytes());
         let begun_source = replies.iter().find_map(get_source);
         if let Some(source) = begun_source {
-            check_continuation(source, &replies, backup_hash, options.until)?;
+            check_continuation(target, source, &replies, backup_hash, options.until)?;
             return Ok((source, self.plan_for_target(target, source.logical_time, &replies).await?));
         }
         let plan = self.plan_new_restore(target, options).await?;
@@ -162,7 +162,10 @@ async fn reject_foreign_data(target: &Target, replies: &[RestoreReply]) -> Resul
     if let Some(source) = replies.iter().find_map(get_source)
         && replies.iter().all(|reply| reply.state.is_none_or(can_cancel))
     {
-        target.send_to_all_groups(create_request(RestoreStep::Cancel, source)).await?;
+        // Another run can have loaded or opened a group since `replies`.
+        if let Err(error) = target.send_to_all_groups(create_request(RestoreStep::Cancel, source)).await {
+            tracing::warn!(problem = format!("{error:#}"), "cannot unlock the other groups");
+        }
     }
     let end_offset = replies[group].end_offset;
     bail!("the cluster has data: group {group} has records up to offset {end_offset}. Restore into a new cluster")
@@ -170,6 +173,7 @@ async fn reject_foreign_data(target: &Target, replies: &[RestoreReply]) -> Resul
 
 /// Fails unless the restore of `source` is the requested one, and unfinished.
 fn check_continuation(
+    target: &Target,
     source: RestoreSource,
     replies: &[RestoreReply],
     backup_hash: u64,
@@ -178,8 +182,9 @@ fn check_continuation(
     let time = format_logical_time(source.logical_time);
     let backup = if source.backup_hash == backup_hash { "this backup" } else { "another backup" };
     ensure!(
-        replies.iter().any(|reply| reply.unfinished),
-        "the cluster has data: its restore of {backup} to {time} is complete. Restore into a new cluster"
+        replies.iter().any(|reply| reply.unfinished) || target.client.get_metadata().created_for_restore,
+        "the cluster has data: its restore of {backup} to {time} is complete, and `twinlog credits pending` lists the credits that \
+         are still in transit. For another restore, use a new cluster"
     );
     ensure!(
         source.backup_hash == backup_hash && until.is_none_or(|until| until == source.logical_time),

@@ -25,8 +25,13 @@ pub enum AccessChange {
 
 impl AccessChange {
     /// A change that repeats an earlier one is an edit too, so that it wins against the edits that the store has lost, and
-    /// its confirmation shows that each node knows which nodes have been removed since.
-    pub(crate) fn apply_to(&self, metadata: &mut ClusterMetadata, name: &str) -> Result<(), ClusterError> {
+    /// its confirmation shows that each node knows which nodes have been removed since. `unix_ms` is 0 if unknown.
+    pub(crate) fn apply_to(
+        &self,
+        metadata: &mut ClusterMetadata,
+        name: &str,
+        unix_ms: u64,
+    ) -> Result<(), ClusterError> {
         let require = |condition: bool, reason: String| {
             condition.then_some(()).ok_or(ClusterError::InvalidAccessChange { reason })
         };
@@ -82,7 +87,8 @@ impl AccessChange {
         if !has_version_6 {
             grant_versions.clear();
         }
-        let list = AccessList { grants, grant_versions, version, removed, restricts_ids };
+        let removal_unix_ms = if removed && has_version_6 { unix_ms } else { 0 };
+        let list = AccessList { grants, grant_versions, version, removed, restricts_ids, removal_unix_ms };
         metadata.access_lists.insert(name.to_owned(), list);
         if has_version_6 {
             prune_removed_lists(metadata);
@@ -123,7 +129,7 @@ mod tests {
 
     fn edit_access(previous: &ClusterMetadata, name: &str, change: AccessChange) -> Result<ClusterMetadata, String> {
         let mut metadata = ClusterMetadata { format_version: previous.format_version.max(5), ..previous.clone() };
-        change.apply_to(&mut metadata, name).map_err(|error| error.to_string())?;
+        change.apply_to(&mut metadata, name, 1000).map_err(|error| error.to_string())?;
         complete_edit(&mut metadata, previous);
         Ok(metadata)
     }
@@ -140,6 +146,17 @@ mod tests {
         assert_eq!(merge_metadata(cache, &rebuilt).unwrap().find_access_list("team").unwrap().grants, []);
         let removed = edit_access(&rebuilt, "team", AccessChange::Remove).unwrap();
         assert_eq!((removed.find_access_list("team"), merge_metadata(cache, &removed)), (None, None));
+    }
+
+    #[test]
+    fn removal_has_its_time_from_format_version_6() {
+        for (format_version, expected_unix_ms) in [(5, 0), (6, 1000)] {
+            let metadata = ClusterMetadata { format_version, ..create_metadata(1, 1) };
+            let restricted = edit_access(&metadata, "team", AccessChange::WithdrawAll).unwrap();
+            let removed = edit_access(&restricted, "team", AccessChange::Remove).unwrap();
+            let times_ms = [restricted, removed].map(|metadata| metadata.access_lists["team"].removal_unix_ms);
+            assert_eq!(times_ms, [0, expected_unix_ms]);
+        }
     }
 
     #[test]

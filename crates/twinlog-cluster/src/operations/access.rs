@@ -11,7 +11,12 @@ impl ClusterEditor {
     /// Applies `change` to the list of `name`, and returns the new metadata. Each node checks its own clients, so this
     /// fails after the edit unless all nodes have confirmed it.
     pub async fn change_access(&self, name: &str, change: &AccessChange) -> Result<ClusterMetadata, ClusterError> {
-        let (metadata, ()) = self.edit_metadata(|metadata, _| change.apply_to(metadata, name)).await?;
+        let edit = self.edit_metadata(|metadata, reports| {
+            // A restore compares this with the times of records, so the operator's clock must not count.
+            let unix_ms = reports.values().flatten().map(|status| status.unix_ms).max().unwrap_or(0);
+            change.apply_to(metadata, name, unix_ms)
+        });
+        let (metadata, ()) = edit.await?;
         let mut node_ids = self.list_outdated_nodes(&metadata, |_| true).await;
         if !node_ids.is_empty() {
             self.distribute_metadata(&metadata, |node_id| node_ids.contains(&node_id)).await;

@@ -121,12 +121,33 @@ pub struct MovePlan {
     /// The failed and slow nodes that a rebalance leaves out.
     #[serde(skip)]
     pub omitted_node_ids: BTreeSet<u32>,
-    /// Changes whenever the destination of a running move receives data.
+    /// By group, the state of the destination of each running move.
     #[serde(skip)]
-    pub copy_progress: u64,
+    pub copies: BTreeMap<usize, CopyState>,
     /// The moving groups whose destination reports that it has joined the pair, and so can lead.
     #[serde(skip)]
     pub switched_groups: BTreeSet<u32>,
+}
+
+/// How far the destination of a move is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyState {
+    stored_bytes: u64,
+    last_index: u64,
+    leader_last_index: u64,
+}
+
+impl MovePlan {
+    /// Returns whether a destination has received data since `previous`, other than the writes that it keeps up with.
+    pub fn has_copied_since(&self, previous: &Self) -> bool {
+        self.copies.iter().any(|(group, copy)| {
+            previous.copies.get(group).is_none_or(|earlier| {
+                let has_new_writes = copy.leader_last_index != earlier.leader_last_index;
+                (copy.stored_bytes, copy.last_index) != (earlier.stored_bytes, earlier.last_index)
+                    && (copy.last_index < earlier.leader_last_index || !has_new_writes)
+            })
+        })
+    }
 }
 
 /// Returns the placement that follows that of `metadata`: completed moves end and new ones start.
@@ -159,7 +180,7 @@ pub fn plan_moves(
         planner.balance_preferred_leaders(&racks.0[0].node_ids);
     }
     let switched_groups = list_switched_groups(metadata, &replicas_by_group);
-    Ok(MovePlan { copy_progress: planner.measure_copy_progress(), switched_groups, ..planner.plan })
+    Ok(MovePlan { copies: planner.list_copy_states(), switched_groups, ..planner.plan })
 }
 
 fn list_switched_groups(metadata: &ClusterMetadata, replicas_by_group: &[GroupReplicas]) -> BTreeSet<u32> {
@@ -363,12 +384,14 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn measure_copy_progress(&self) -> u64 {
-        let measure_group = |(group, placement): (usize, &GroupPlacement)| {
+    fn list_copy_states(&self) -> BTreeMap<usize, CopyState> {
+        let find_copy_state = |(group, placement): (usize, &GroupPlacement)| {
             let node_id = placement.leaving_node_id.map(|_| placement.secondary_node_id)?;
-            self.replicas_by_group[group].get(&node_id).map(|replica| replica.stored_bytes + replica.last_index)
+            let &&ReplicaStatus { stored_bytes, last_index, .. } = self.replicas_by_group[group].get(&node_id)?;
+            let leader_last_index = self.leaders[group].map_or(0, |(_, leader)| leader.last_index);
+            Some((group, CopyState { stored_bytes, last_index, leader_last_index }))
         };
-        self.plan.groups.iter().enumerate().filter_map(measure_group).sum()
+        self.plan.groups.iter().enumerate().filter_map(find_copy_state).collect()
     }
 
     fn evacuate_node(&mut self, node_id: u32) {
@@ -633,6 +656,25 @@ mod tests {
                 plan_moves(&metadata, &reports, &MoveGoal::default(), limits).unwrap().running_count,
                 expected_count
             );
+        }
+    }
+
+    #[test]
+    fn writes_that_the_destination_keeps_up_with_are_no_copy_progress() {
+        let create_plan = |(stored_bytes, last_index, leader_last_index)| MovePlan {
+            copies: [(0, CopyState { stored_bytes, last_index, leader_last_index })].into(),
+            ..MovePlan::default()
+        };
+        let cases = [
+            ("a destination that leads", (10, 100, 100), (11, 105, 105), false),
+            ("a destination that follows the writes", (10, 99, 100), (11, 104, 105), false),
+            ("a destination that receives nothing", (10, 50, 100), (10, 50, 105), false),
+            ("a catch-up", (10, 50, 100), (11, 60, 105), true),
+            ("a snapshot", (10, 0, 100), (11, 0, 105), true),
+            ("a repair of an idle group", (10, 100, 100), (11, 100, 100), true),
+        ];
+        for (name, previous, current, expected) in cases {
+            assert_eq!(create_plan(current).has_copied_since(&create_plan(previous)), expected, "{name}");
         }
     }
 

@@ -18,6 +18,8 @@ pub struct TransferSummary {
     pub unchecked_group_count: u64,
     /// The groups that await a restore, or the rest of one.
     pub unrestored_group_count: u64,
+    /// The groups that expire no hold until their leader learns of the end of a restore.
+    pub stopped_time_group_count: u64,
     pub stopped_channel_count: u64,
     /// At most 100 for each node.
     pub stopped_channels: Vec<ChannelSummary>,
@@ -45,6 +47,7 @@ pub(super) fn summarize_transfers(reports: &NodeReports) -> TransferSummary {
         has_transfers |= node.ledger_group_count > 0;
         sum.unchecked_group_count += node.unchecked_group_count;
         sum.unrestored_group_count += node.unrestored_group_count;
+        sum.stopped_time_group_count += node.stopped_time_group_count;
         sum.stopped_channel_count += node.stopped_channel_count;
         sum.stopped_channels.extend(node.stopped_channels.iter().map(|channel| ChannelSummary {
             source_group: channel.source_group,

@@ -842,7 +842,7 @@ fn count_credits_that_wait_for_the_peer(seed: u64) -> Result<usize, Violation> {
     wait_until_paired(&mut simulation)?;
     simulation.run_for(5 * SECOND)?;
     assert_eq!(
-        (simulation.count_credits_in_transit(), simulation.sum_metric("rejected_credits")?),
+        (simulation.count_credits_in_transit(), simulation.sum_metric("credit_rejections")?),
         (0, 0),
         "seed {seed}"
     );

@@ -228,7 +228,7 @@ impl ShardContext {
     pub(super) fn add_transaction_counts(&mut self, counts: TransactionCounts) {
         self.counters.sent_credits += counts.sent_credits;
         self.counters.applied_credits += counts.applied_credits;
-        self.counters.rejected_credits += counts.rejected_credits;
+        self.counters.credit_rejections += counts.rejected_credits;
         self.counters.opened_holds += counts.opened_holds;
         self.counters.expired_holds += counts.expired_holds;
     }

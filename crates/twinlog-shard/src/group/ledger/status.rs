@@ -40,6 +40,7 @@ impl Group {
         status.unchecked_group_count += u64::from((is_unchecked || has_remainder) && context.allows_transfers());
         let is_unfinished = self.leader_state.as_ref().is_some_and(|leader| leader.state.has_unfinished_restore());
         status.unrestored_group_count += u64::from(is_unfinished || self.awaits_restore(context));
+        status.stopped_time_group_count += u64::from(self.leader_state.is_some() && self.is_time_stopped(context));
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return };
         let (state, unix_ms) = (leader.state.get_ledger(), context.clock.estimate_unix_ms(context.now));
         let raise_age = |age_ms: &mut u64, timestamp_ms: Option<u64>| {

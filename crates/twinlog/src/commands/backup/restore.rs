@@ -1,5 +1,6 @@
 //! `twinlog backup restore`.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +11,8 @@ use twinlog_backup::{
     RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
 };
 use twinlog_client::Client;
-use twinlog_proto::v1::{RestoreReply, RestoreRequest};
+use twinlog_cluster::AdminClient;
+use twinlog_proto::v1::{NodeDescriptor, RestoreReply, RestoreRequest};
 
 use super::common::StoreArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
@@ -110,17 +112,38 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     wait_for_recorded_end(&client, deadline).await
 }
 
-/// Waits until the metadata has lost `created_for_restore`. The time of the restored groups stands still until then.
+/// Waits until the metadata of each node with a replica has lost `created_for_restore`. Until then, the time of the groups
+/// that it leads stands still.
 async fn wait_for_recorded_end(client: &Client, deadline: Instant) -> anyhow::Result<()> {
-    while !client.refresh_metadata().await.is_ok_and(|metadata| !metadata.created_for_restore) {
+    let wait_for_next_poll = async |subject: &str| {
         ensure!(
             Instant::now() < deadline,
-            "the groups are restored, but no hold expires until the nodes have recorded that in the witness store. Keep the \
-             applications stopped until `twinlog cluster status` shows that the nodes reach the store again"
+            "the groups are restored, but no hold expires until {subject} that in the witness store. Keep the applications \
+             stopped until `twinlog cluster status` shows that all nodes reach the store again"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+        Ok(())
+    };
+    let metadata = loop {
+        match client.refresh_metadata().await {
+            Ok(metadata) if !metadata.created_for_restore => break metadata,
+            _ => wait_for_next_poll("the nodes have recorded").await?,
+        }
+    };
+    let admin = AdminClient::new(client.get_config().network.clone());
+    let node_ids = BTreeSet::from_iter(metadata.groups.iter().flat_map(|placement| placement.list_node_ids()));
+    let wait_for_node = async |node: &NodeDescriptor| {
+        while !admin
+            .get_node_info(&node.client_address)
+            .await
+            .is_ok_and(|info| info.metadata_version >= metadata.version)
+        {
+            wait_for_next_poll(&format!("node {} has read", node.node_id)).await?;
+        }
+        Ok(())
+    };
+    let nodes = metadata.nodes.iter().filter(|node| node_ids.contains(&node.node_id));
+    stream::iter(nodes).map(Ok).try_for_each_concurrent(CONCURRENT_GROUP_COUNT, wait_for_node).await
 }
 
 /// Waits until the credits that `group` has debited so far have arrived. The repeat of a payment can depend on them.

@@ -145,6 +145,48 @@ impl Procedure {
             ..Self::default()
         }
     }
+
+    fn new_rack_replacement(
+        mut metadata: ClusterMetadata,
+        rack: &str,
+        new_nodes: Vec<NodeInfo>,
+    ) -> anyhow::Result<Self> {
+        let change = MetadataChange::ReplaceRack { rack: rack.to_owned(), new_nodes: new_nodes.clone() };
+        change.apply_to(&mut metadata)?;
+        // After a finished run, a new node can be draining for its maintenance.
+        let is_new = |node_id| new_nodes.iter().any(|info| info.node_id == node_id);
+        metadata.nodes.retain(|node| {
+            node.rack == new_nodes[0].rack && node.state() == NodeState::Draining && !is_new(node.node_id)
+        });
+        let last_changes =
+            metadata.nodes.iter().map(|node| MetadataChange::RemoveNode { node_id: node.node_id }).collect();
+        Ok(Self { first_changes: vec![change], last_changes, ..Self::default() })
+    }
+
+    fn list_leaving_nodes(&self) -> BTreeSet<u32> {
+        let find_node_id = |change: &MetadataChange| match change {
+            MetadataChange::DrainNode { node_id } | MetadataChange::RemoveNode { node_id } => Some(*node_id),
+            _ => None,
+        };
+        self.first_changes.iter().chain(&self.last_changes).filter_map(find_node_id).collect()
+    }
+
+    /// Returns `change`, and the limits of the drains that it starts. The controller must never see one without the other.
+    fn add_drain_limits(
+        &self,
+        change: &MetadataChange,
+        max_moves: Option<NonZeroUsize>,
+        max_moves_per_node: Option<NonZeroUsize>,
+    ) -> Vec<MetadataChange> {
+        let mut changes = vec![change.clone()];
+        if matches!(change, MetadataChange::DrainNode { .. } | MetadataChange::ReplaceRack { .. }) {
+            let [max_moves, max_moves_per_node] = [max_moves, max_moves_per_node]
+                .map(|limit| limit.map_or(0, |limit| u32::try_from(limit.get()).unwrap_or(0)));
+            let limit_drain = |node_id| MetadataChange::LimitDrain { node_id, max_moves, max_moves_per_node };
+            changes.extend(self.list_leaving_nodes().into_iter().map(limit_drain));
+        }
+        changes
+    }
 }
 
 pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()> {
@@ -170,13 +212,9 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     }
     let previous_groups = editor.load_metadata().await?.metadata.groups;
     for change in &procedure.first_changes {
-        let mut changes = vec![change.clone()];
-        if let &MetadataChange::DrainNode { node_id } = change {
-            let [max_moves, max_moves_per_node] = [options.max_moves, options.max_moves_per_node]
-                .map(|limit| limit.map_or(0, |limit| u32::try_from(limit.get()).unwrap_or(0)));
-            changes.push(MetadataChange::LimitDrain { node_id, max_moves, max_moves_per_node });
-        }
-        editor.apply_changes(&changes).await?;
+        editor
+            .apply_changes(&procedure.add_drain_limits(change, options.max_moves, options.max_moves_per_node))
+            .await?;
         let new_nodes = match change {
             MetadataChange::AddNode(info) => slice::from_ref(info),
             MetadataChange::ReplaceRack { new_nodes, .. } => new_nodes,
@@ -186,12 +224,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
     wait_for_moves(&editor, &procedure.goal, options, planned_count).await?;
-    let leaving_node_ids =
-        procedure.first_changes.iter().chain(&procedure.last_changes).filter_map(|change| match change {
-            MetadataChange::DrainNode { node_id } | MetadataChange::RemoveNode { node_id } => Some(*node_id),
-            _ => None,
-        });
-    let leaving_node_ids = leaving_node_ids.collect();
+    let leaving_node_ids = procedure.list_leaving_nodes();
     wait_for_tails(&editor, options, &leaving_node_ids).await?;
     let metadata = match &procedure.last_changes[..] {
         [] => editor.load_metadata().await?.metadata,
@@ -268,14 +301,7 @@ async fn create_procedure(command: &Command, editor: &ClusterEditor) -> anyhow::
         Command::EvacuateRack { rack, .. } => procedure.goal.lost_node_ids = editor.list_lost_nodes(rack).await?,
         Command::ReplaceRack { rack, addresses, .. } => {
             let new_nodes = editor.get_joining_nodes(addresses).await?;
-            let new_rack = new_nodes[0].rack.clone();
-            let change = MetadataChange::ReplaceRack { rack: rack.clone(), new_nodes };
-            let mut metadata = editor.load_metadata().await?.metadata;
-            change.apply_to(&mut metadata)?;
-            metadata.nodes.retain(|node| node.rack == new_rack && node.state() == NodeState::Draining);
-            procedure.first_changes.push(change);
-            procedure.last_changes =
-                metadata.nodes.iter().map(|node| MetadataChange::RemoveNode { node_id: node.node_id }).collect();
+            procedure = Procedure::new_rack_replacement(editor.load_metadata().await?.metadata, rack, new_nodes)?;
         }
         &Command::MoveGroup { group, to_node_id, .. } => {
             procedure.goal.requested_move = Some(RequestedMove { group, to_node_id });
@@ -424,7 +450,7 @@ async fn wait_for_moves(
         max_moves: options.max_moves.map_or(defaults.max_moves, NonZeroUsize::get),
     };
     let (mut activity_time, mut next_progress_time) = (Instant::now(), Instant::now());
-    let (mut previous_progress, mut poll_interval) = (None, MIN_MOVE_POLL_INTERVAL);
+    let (mut previous, mut poll_interval) = ((0, MovePlan::default()), MIN_MOVE_POLL_INTERVAL);
     loop {
         let plan = editor.advance_moves(goal, limits).await?;
         let (running_count, waiting_count) =
@@ -437,10 +463,9 @@ async fn wait_for_moves(
             warn_of_omitted_nodes(&plan);
             return Ok(());
         }
-        let progress = (running_count, plan.copy_progress);
-        if (previous_progress.replace(progress) != Some(progress) && running_count > 0)
-            || !plan.started_moves.is_empty()
-        {
+        let (previous_running_count, previous_plan) = &previous;
+        let has_advanced = running_count != *previous_running_count || plan.has_copied_since(previous_plan);
+        if (has_advanced && running_count > 0) || !plan.started_moves.is_empty() {
             activity_time = Instant::now();
         }
         ensure!(
@@ -465,7 +490,53 @@ async fn wait_for_moves(
             let done_count = move_count.saturating_sub(running_count + waiting_count);
             eprintln!("moved {done_count} of {move_count} replicas: {running_count} copying, {waiting_count} waiting");
         }
+        previous = (running_count, plan);
         tokio::time::sleep(poll_interval).await;
         poll_interval = POLL_INTERVAL.min(poll_interval * 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_proto::v1::NodeDescriptor;
+
+    use super::*;
+
+    /// Returns the IDs of the nodes that `replace-rack old` with `--max-moves 3` removes, and applies its first edit.
+    fn start_rack_replacement(metadata: &mut ClusterMetadata) -> Vec<u32> {
+        let new_nodes = Vec::from([3, 4].map(|node_id| NodeInfo {
+            node_id,
+            rack: "new".into(),
+            client_address: format!("node-{node_id}:1"),
+            peer_address: format!("node-{node_id}:2"),
+            ..NodeInfo::default()
+        }));
+        let procedure = Procedure::new_rack_replacement(metadata.clone(), "old", new_nodes).unwrap();
+        for change in procedure.add_drain_limits(&procedure.first_changes[0], NonZeroUsize::new(3), None) {
+            change.apply_to(metadata).unwrap();
+        }
+        procedure.list_leaving_nodes().into_iter().collect()
+    }
+
+    fn create_metadata() -> ClusterMetadata {
+        let create_node =
+            |(node_id, rack): (u32, &str)| NodeDescriptor { node_id, rack: rack.into(), ..Default::default() };
+        let nodes = (0..).zip(["other", "old", "old"]).map(create_node).collect();
+        ClusterMetadata { nodes, ..Default::default() }
+    }
+
+    #[test]
+    fn replacement_of_a_rack_stores_the_limits_of_its_drains() {
+        let mut metadata = create_metadata();
+        assert_eq!(start_rack_replacement(&mut metadata), [1, 2]);
+        assert_eq!(Vec::from_iter(metadata.nodes.iter().map(|node| node.drain_max_moves)), [0, 3, 3, 0, 0]);
+    }
+
+    #[test]
+    fn repeated_replacement_of_a_rack_removes_no_new_node() {
+        let mut metadata = create_metadata();
+        start_rack_replacement(&mut metadata);
+        MetadataChange::DrainNode { node_id: 4 }.apply_to(&mut metadata).unwrap();
+        assert_eq!(start_rack_replacement(&mut metadata), [1, 2]);
     }
 }

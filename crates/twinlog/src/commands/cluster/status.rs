@@ -134,10 +134,15 @@ fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: u
             "UNFINISHED RESTORE: {} groups reject clients or await the repair of credits\n  action: run `twinlog backup restore`",
             transfers.unrestored_group_count
         ))?;
+    } else if transfers.stopped_time_group_count > 0 {
+        print_line(format_args!(
+            "UNFINISHED RESTORE: {} groups expire no hold\n  action: keep the applications stopped until their leaders reach the witness store",
+            transfers.stopped_time_group_count
+        ))?;
     }
     if transfers.unchecked_group_count > 0 {
         print_line(format_args!(
-            "UNCHECKED: {} groups had a forced recovery, so the trial balance can be wrong\n  action: run `twinlog credits repair`",
+            "UNCHECKED: {} groups had a forced recovery, so the trial balance can be wrong\n  action: run `twinlog credits repair`, which also names the groups that an incomplete repair has left unchecked",
             transfers.unchecked_group_count
         ))?;
     }

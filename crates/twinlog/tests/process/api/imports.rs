@@ -46,6 +46,14 @@ fn kill_child(mut child: Child) {
     child.wait().unwrap();
 }
 
+fn replace_pending_producer(shell: &Shell, producer_id: &str) {
+    let mut entries = fs::read_dir(shell.cluster.get_directory().join("state/twinlog/imports")).unwrap();
+    let path = entries.find_map(|entry| Some(entry.unwrap().path()).filter(|path| path.is_file())).unwrap();
+    let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    progress["pending"]["producer_id"] = producer_id.into();
+    fs::write(path, progress.to_string()).unwrap();
+}
+
 async fn assert_log_values(client: &Client, expected_numbers: impl Iterator<Item = u64>) {
     let values = list_values(&read_log(client, 0).await);
     let expected_values: Vec<_> = expected_numbers.map(|number| number.to_string()).collect();
@@ -390,16 +398,29 @@ async fn lines_of_an_earlier_run_need_min_copies() {
 }
 
 #[tokio::test]
+async fn batch_that_a_successor_has_refused_for_two_copies_is_appended_with_one() {
+    let shell = Shell::start().await;
+    let client = shell.cluster.connect_client().await;
+    kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
+    // With another producer in the progress file, the pending batch has reached no node.
+    replace_pending_producer(&shell, "unsent");
+    let leader_id = find_leader(&client).await;
+    shell.cluster.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    shell.cluster.inject(&format!("kill --target node:{leader_id}")).await;
+    let input = format_lines(0..20);
+    let output = shell.run_with_input(&format!("{APPEND_PIPE} --resume --min-copies 2"), input.as_bytes());
+    assert_failure(&output, "min_copies is 2");
+    shell.get_bytes(&format!("{APPEND_PIPE} --resume --min-copies 1"), input.as_bytes());
+    assert_log_values(&client, (0..10).chain(0..20)).await;
+}
+
+#[tokio::test]
 async fn equal_append_of_another_writer_is_not_taken_for_a_refused_batch() {
     let shell = start_with_short_producer_timeout().await;
     let client = shell.cluster.connect_client().await;
     kill_child(start_piped_append(&shell, &client, APPEND_PIPE).await);
     // With another producer in the progress file, the appended batch is another writer's, and the reply below is lost.
-    let mut entries = fs::read_dir(shell.cluster.get_directory().join("state/twinlog/imports")).unwrap();
-    let path = entries.find_map(|entry| Some(entry.unwrap().path()).filter(|path| path.is_file())).unwrap();
-    let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    progress["pending"]["producer_id"] = "refused".into();
-    fs::write(path, progress.to_string()).unwrap();
+    replace_pending_producer(&shell, "refused");
     let refused_append = AppendRequest {
         producer_id: "refused".to_owned(),
         sequence: 1,

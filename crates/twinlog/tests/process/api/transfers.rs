@@ -364,3 +364,12 @@ async fn credits_and_remainders_that_a_recovered_group_rejects_have_its_generati
     let credit_index = holds.iter().position(|hold| hold.amount == 30).unwrap();
     assert!(output.trim_end().ends_with(&format!("held there as {}", ids[credit_index])), "{output}");
 }
+
+#[tokio::test]
+async fn each_metric_family_has_one_type() {
+    let metrics = TestCluster::start(2, 1).await.fetch_monitoring_page(0, "/metrics").await;
+    let mut names = Vec::from_iter(metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()));
+    names.sort_unstable();
+    assert!(names.contains(&"twinlog_rejected_credits"), "{metrics}");
+    assert_eq!(names.windows(2).find(|pair| pair[0] == pair[1]), None);
+}

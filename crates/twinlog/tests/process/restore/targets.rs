@@ -140,7 +140,19 @@ async fn restore_fails_until_the_store_has_recorded_its_end() {
     target.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
     let outage = target.inject("cut --from nodes --to witness").await;
     assert_failure(backup.start_restore(&target, &["--timeout", "20s"]), "no hold expires until").await;
+    target.wait_for_status("an unfinished restore", |status| status.transfers.stopped_time_group_count == 1).await;
+    assert_failure(backup.start_restore(&target, &["--timeout", "10s"]), "no hold expires until").await;
     target.undo_fault(outage).await.unwrap();
     let is_recorded = async || !target.connect_client().await.get_metadata().created_for_restore;
     wait_until("the store to record the end of the restore", CONDITION_TIMEOUT, is_recorded).await.unwrap();
+}
+
+#[tokio::test]
+async fn restore_fails_until_each_node_knows_of_its_end() {
+    let directory = TempDir::new().unwrap();
+    let (backup, target) = (create_backup(&directory).await, start_locked_cluster(1).await);
+    target.wait_until_paired(CONDITION_TIMEOUT).await.unwrap();
+    assert!(target.run_command(&["cluster", "move-leader", "0", "--to", "0"]).status.success());
+    target.inject("cut --from node:1 --to witness").await;
+    assert_failure(backup.start_restore(&target, &["--timeout", "20s"]), "no hold expires until node 1 has read").await;
 }
