@@ -1,7 +1,10 @@
-# A late consumer repeats old records after a clock correction and a failover (open)
+# A late consumer repeated old records after a clock correction and a failover
 
 - **Found by:** A model tester of the fix for late consumers.
-- **Symptom:** With `last_records = 0`, it got records from 20 s before its start. Nothing is skipped.
-- **Cause:** The timestamps are in the future, and the new leader had lagged or restarted, so its [samples](late-consumer-start-skips-records-after-clock-step.md) are too low or missing.
-- **State:** Not tried. A leader could log a time mark every second while its timestamps are in the future.
-- **Test:** The script of this name, which is expected to fail.
+- **Symptom:** With `last_records = 0`, it got records from 20 s before its start. Nothing was skipped.
+- **Cause:** The timestamps were in the future, and the new leader had lagged or restarted, so its [samples](late-consumer-start-skips-records-after-clock-step.md) were too low or missing.
+- **Fix:** The time marks are replicated, and already bound the age of entries for retention. While the timestamps are in the future, a leader logs a mark at each maintenance
+  that follows another entry, and the status has `age_bounds`. The client searches from the first timestamp that may be younger than its start. No stored format changes.
+- **Cost:** One mark per busy group every 5 s in that state. The bound is conservative, so the start can still be early by a maintenance interval, the error of ages and a quarter of the delay.
+  An exact start would need the real time in each append, whose timestamp cannot decrease.
+- **Test:** `successor_dates_the_records_whose_timestamps_are_in_the_future` and `late_status_searches_after_the_future_timestamps_that_precede_the_start`.

@@ -1,4 +1,4 @@
-# Expected failure: a replica samples only its own end, which a lag or a restart leaves too low.
+# Covered by: successor_dates_the_records_whose_timestamps_are_in_the_future
 """After a correction of the clocks, a late consumer repeats the records that the group's new leader has received late.
 
 Steps, on 2 nodes with default settings:

@@ -374,8 +374,11 @@ impl ConsumerState {
             // The clocks may have stepped before or after the start, so the earliest of their times applies.
             let samples = status.end_samples[older_count.saturating_sub(1)..].iter();
             let sample_times_ms = samples.map(|sample| (sample.unix_ms + sample.age_ms).saturating_sub(delay_ms));
+            let age_bound = status.age_bounds.iter().find(|bound| bound.age_ms >= delay_ms);
             *initial_end = start_ms.map_or(InitialEnd::Known(end), |start_ms| InitialEnd::AtTime {
-                from_time: sample_times_ms.fold(start_ms, u64::min),
+                from_time: sample_times_ms
+                    .fold(start_ms, u64::min)
+                    .max(age_bound.map_or(0, |bound| bound.timestamp_ms)),
                 min_offset,
             });
         }

@@ -109,6 +109,19 @@ fn late_status_finds_the_end_of_its_start_across_a_step_of_the_clocks() {
 }
 
 #[test]
+fn late_status_searches_after_the_future_timestamps_that_precede_the_start() {
+    let mut state = start_consumer_at_last_records(0);
+    state.set_result_age(START_TOLERANCE + Duration::from_secs(5));
+    let create_bound = |(age_ms, timestamp_ms)| twinlog_proto::v1::AgeBound { age_ms, timestamp_ms };
+    let age_bounds = [(4999, 900_003), (6000, 900_002), (60_000, 900_001)].map(create_bound).into();
+    let header = Some(ReplyHeader { generation: 1, ..Default::default() });
+    let status = ListCursorsReply { header, end_offset: 1050, unix_ms: 100_000, age_bounds, ..Default::default() };
+    state.handle_result(CallId::Status { group: 0 }, CallResult::ListCursors(status.into())).unwrap();
+    let request = state.take_calls().pop().unwrap().request;
+    assert!(matches!(&request, Request::Read(read) if read.from_time == 900_002), "{request:?}");
+}
+
+#[test]
 fn failed_first_read_keeps_the_start_until_a_trim_passes_new_records() {
     let mut state = start_consumer_at_last_records(10);
     for (offsets, expected_offset) in [(0..50, 40), (0..1050, 40), (45..1050, 45)] {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
 use twinlog_core::ClusterVersion;
+use twinlog_proto::v1::AgeBound;
 use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
 
 use super::Group;
@@ -13,6 +14,11 @@ use crate::time::{ACCURATE_MARK_INTERVAL_MS, GroupTime};
 
 /// Otherwise marks determine all ages, and the shortest configured age spans this many.
 const MARKS_PER_AGE: u64 = 16;
+/// A timestamp counts as in the future from this lead on. A failover between synchronized clocks causes less.
+const MIN_FUTURE_LEAD_MS: u64 = 1000;
+/// The range of the ages of [`AgeBound`], each of which is a quarter above the previous one.
+const MIN_BOUND_AGE_MS: u64 = 250;
+const MAX_BOUND_AGE_MS: u64 = 24 * 60 * 60 * 1000;
 
 impl Group {
     /// Returns the Unix time in ms with which the leader stamps its next entry. It may first log an entry that has no
@@ -60,6 +66,26 @@ impl Group {
         self.get_age_limit(context, age).timestamp_ms.max(suggested_ms)
     }
 
+    /// Returns which timestamps certainly have which age, if they are in the future. Unlike a replica's own samples, the
+    /// marks survive a restart and a catch-up.
+    pub(crate) fn list_age_bounds(&self, context: &ShardContext) -> Vec<AgeBound> {
+        if !self.has_future_timestamps(context) {
+            return Vec::new();
+        }
+        let ages_ms = std::iter::successors(Some(MIN_BOUND_AGE_MS), |age_ms| Some(age_ms * 5 / 4));
+        let create_bound = |age_ms| AgeBound {
+            age_ms,
+            timestamp_ms: self.get_age_limit(context, Duration::from_millis(age_ms)).timestamp_ms,
+        };
+        let bounds = Vec::from_iter(ages_ms.take_while(|age_ms| *age_ms <= MAX_BOUND_AGE_MS).map(create_bound));
+        bounds.chunk_by(|left, right| left.timestamp_ms == right.timestamp_ms).map(|run| run[run.len() - 1]).collect()
+    }
+
+    fn has_future_timestamps(&self, context: &ShardContext) -> bool {
+        let last_timestamp_ms = self.get_newest_state(context).get_last_timestamp_ms();
+        last_timestamp_ms > context.clock.estimate_unix_ms(context.now) + MIN_FUTURE_LEAD_MS
+    }
+
     /// Notes what this replica has committed by now. Each maintenance of each replica calls it.
     pub(crate) fn observe_time(&mut self, context: &ShardContext) {
         let (log, uptime_ms) = (context.get_log(self.id), context.clock.get_uptime_ms(context.now));
@@ -88,6 +114,10 @@ impl Group {
             context.storage.is_free_space_nearly_used()
                 || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
         };
+        // Only a later mark dates an entry whose timestamp is in the future, which a consumer's start depends on.
+        if !is_last_entry && logs_clock_readings(context) && self.has_future_timestamps(context) && !lacks_space() {
+            interval_ms = 0;
+        }
         // The first command of a tail epoch would keep the peer from taking over if this node fails (T5).
         // Only a step of the clocks is worth that, because a peer that has rebooted would count it as age.
         let has_step = || context.clock.has_confirmed_step() && self.get_group_time(context).step_ms > 0;

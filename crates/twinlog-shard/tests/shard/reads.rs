@@ -63,6 +63,28 @@ fn cursor_list_has_the_earlier_ends_of_the_log_after_a_step_of_the_clocks() {
     assert!(list_samples(&mut pair).ends_with(&[(2, 7), (4, 5)]), "{:?}", list_samples(&mut pair));
 }
 
+#[test]
+fn successor_dates_the_records_whose_timestamps_are_in_the_future() {
+    let mut pair = ShardPair::start(1);
+    for (clock_error_ms, idempotency_key) in [(3_600_000, "ahead"), (0, "old")] {
+        pair.clock_error_ms = clock_error_ms;
+        pair.run_for(Duration::from_secs(6));
+        pair.start_call(LEADER, create_payment(idempotency_key, 1));
+    }
+    pair.run_for(Duration::from_secs(15));
+    pair.start_call(LEADER, create_payment("new", 1));
+    pair.run_for(Duration::from_secs(2));
+    pair.fail_over_to(FOLLOWER);
+    let call_id = pair.start_call(FOLLOWER, api::ListCursorsRequest::default());
+    pair.run_for(FAILOVER_TIME);
+    let Some(Reply::ListCursors(status)) = pair.find_reply(call_id) else { panic!("the status has failed") };
+    let bound = *status.age_bounds.iter().find(|bound| bound.age_ms >= 4000).expect("the status has age_bounds");
+    let call_id = pair.start_call(FOLLOWER, api::ReadRequest { from_time: bound.timestamp_ms, ..Default::default() });
+    pair.run_for(FAILOVER_TIME);
+    let Some(Reply::Read(page)) = pair.find_reply(call_id) else { panic!("the read has no page") };
+    assert_eq!(page.records[0].offset, 4);
+}
+
 fn start_read_after_last_record(pair: &mut ShardPair, delay_ms: u64) -> u64 {
     let call_id = pair.start_call(LEADER, api::ListCursorsRequest::default());
     let Some(Reply::ListCursors(status)) = pair.find_reply(call_id) else { panic!("the status has failed") };

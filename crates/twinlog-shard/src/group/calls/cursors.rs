@@ -139,6 +139,7 @@ impl Group {
             two_copy_offset: self.get_two_copy_offset(context),
             unix_ms,
             end_samples: self.end_samples.describe_samples(monotonic_ms, unix_ms, state.get_last_timestamp_ms()),
+            age_bounds: self.list_age_bounds(context),
         };
         context.send_reply(call.caller, Reply::ListCursors(reply.into()));
     }
