@@ -8,3 +8,5 @@
 - **Cost:** One mark per busy group every 5 s in that state. The bound is conservative, so the start can still be early by a maintenance interval, the error of ages and a quarter of the delay.
   An exact start would need the real time in each append, whose timestamp cannot decrease.
 - **Test:** `successor_dates_the_records_whose_timestamps_are_in_the_future` and `late_status_searches_after_the_future_timestamps_that_precede_the_start`.
+- **Changed test:** `reboot_of_a_solo_leader_whose_timestamps_are_in_the_future_expires_no_hold` ignored the 15 s that its appends take, and so required a hold of 30 s to last 45 to 50 s.
+  With the further marks, a reboot loses less time, and the hold expires after 33.3 s. The test now requires 30 to 35 s of true time.

@@ -14,12 +14,10 @@ Most are from reading the code.
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - While a node waits for a second one after a restart of etcd, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
 - With 64 plain cursors in the destination, `--accept-incomplete` fails. The status does not say that deleting `credits-remainder` ends its alert.
-- `tail --cursor --count` waits without end after a reader's `shutdown(SHUT_RD)` with unread data.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
 - `tail --cursor` can skip what the reader of its pipe has buffered. `last_records` counts from up to 250 ms after the call.
-- A client without a call or a consumer finds no node after all nodes are replaced. A fix broke `only_a_lasting_stall_requests_metadata`.
 - A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during a jump that the copier's clock shares,
   and during one of up to 2.5 s.
 - A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.

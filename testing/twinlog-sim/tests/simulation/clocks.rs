@@ -173,12 +173,15 @@ fn reboot_of_a_solo_leader_whose_timestamps_are_in_the_future_expires_no_hold() 
     set_clocks(&mut simulation, YEAR_MS)?;
     fill_segments(&mut simulation)?;
     set_clocks(&mut simulation, 0)?;
+    let deadline = simulation.get_time() + HOLD_TIMEOUT;
     open_hold(&mut simulation, "order")?;
     simulation.start_fault(Fault::Kill { node_id: NODE_B });
     simulation.run_for(SECOND * 7)?;
     fill_segments(&mut simulation)?;
     simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND);
-    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 7, 1)
+    let remaining_duration = deadline - simulation.get_time();
+    assert!(remaining_duration > SECOND * 5, "the hold must outlast the reboot, but has only {remaining_duration:?}");
+    expect_expiries(&mut simulation, remaining_duration, 1)
 }
 
 #[test]
