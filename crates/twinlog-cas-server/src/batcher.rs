@@ -98,13 +98,13 @@ async fn execute_batches<F: Future<Output = Reply>>(
 }
 
 fn send_replies(callers: Vec<(usize, oneshot::Sender<Reply>)>, reply: Reply) {
-    let Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes }) = reply else {
+    let Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term }) = reply else {
         return callers.into_iter().for_each(|(_, caller)| drop(caller.send(reply.clone())));
     };
     let mut remaining_outcomes = outcomes.into_iter();
     for (operation_count, caller) in callers {
         let outcomes = limit_reply_size(remaining_outcomes.by_ref().take(operation_count));
-        drop(caller.send(Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes })));
+        drop(caller.send(Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term })));
     }
 }
 
@@ -129,7 +129,7 @@ mod tests {
             let echo_value =
                 |operation: WitnessOperation| WitnessOutcome { value: operation.value, ..Default::default() };
             let outcomes = batch.operations.into_iter().map(echo_value).collect();
-            Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes: None })
+            Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, ..Default::default() })
         });
         let submit_request = async |(index, &(time_ms, is_deferrable)): (usize, &(u64, bool))| {
             sleep(Duration::from_millis(time_ms)).await;

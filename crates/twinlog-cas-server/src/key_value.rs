@@ -73,6 +73,7 @@ impl KeyValueMap {
         WitnessOutcomes {
             outcomes: outcomes.collect(),
             unix_ms: None,
+            term: None,
             free_bytes: Some(MAX_STORE_BYTES.saturating_sub(self.stored_bytes) as u64),
         }
     }

@@ -53,8 +53,8 @@ pub struct WitnessConfig {
     /// (journal/protocol/false-verdicts.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keep_etcd_history: bool,
-    /// Lets a node that starts after a restart of etcd call registers although no other node has attested that etcd. It ends
-    /// the wait of the only remaining node, and is off because it also admits an etcd that was restored from a backup
+    /// Lets a node that starts after a restart of the store call registers although no other node has attested it. It ends
+    /// the wait of the only remaining node, and is off because it also admits a store that was restored from a backup
     /// (journal/bugs/restored-store-elects-fenced-replica.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_restarted_store: bool,

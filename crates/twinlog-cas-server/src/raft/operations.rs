@@ -29,7 +29,10 @@ impl BatchExecutor {
     /// restarted process leads only in a new term, and the read waits for that term's first entry.
     pub async fn execute_reads(self, batch: WitnessOperations) -> Reply {
         match timeout(COMMIT_TIMEOUT, self.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
-            Ok(Ok(_)) => create_reply(self.state_machine.read_values(batch)),
+            Ok(Ok(read_log_id)) => {
+                let term = Some(read_log_id.committed_leader_id().term);
+                create_reply(WitnessOutcomes { term, ..self.state_machine.read_values(batch) })
+            }
             Ok(Err(_)) => Reply::NotLeader(WitnessEmpty {}),
             Err(elapsed) => create_timeout_reply(elapsed),
         }

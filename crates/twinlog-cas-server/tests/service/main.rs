@@ -163,6 +163,21 @@ async fn increment_counter(store: &Arc<dyn Store>) -> u64 {
     retry_until_some("a write succeeds", async || try_increment_counter(store).await.ok().flatten()).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_of_the_service_changes_its_term() {
+    let mut test_service = TestService::start().await;
+    let store = test_service.connect();
+    let read_term = || retry_until_some("the service names a term", async || store.read_term().await.ok().flatten());
+    let first_term = read_term().await;
+    for index in 0..PROCESS_COUNT {
+        test_service.service.stop_server(index).await.unwrap();
+    }
+    for index in 0..PROCESS_COUNT {
+        test_service.service.start_server(index).await.unwrap();
+    }
+    assert!(read_term().await > first_term);
+}
+
 #[tokio::test]
 async fn each_process_can_be_lost_while_clients_race() {
     let mut test = TestService::start().await;

@@ -19,8 +19,8 @@ pub use session::{HealthCheck, Session};
 use tokio::{sync::watch, time::timeout};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
-    WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcome, WitnessStatus, witness_operation,
-    witness_outcome, witness_reply, witness_request,
+    WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcome, WitnessOutcomes, WitnessStatus,
+    witness_operation, witness_outcome, witness_reply, witness_request,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -88,12 +88,22 @@ impl CasStore {
         let written_versions: Vec<_> =
             operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
-        let (request, sent_at) =
-            (witness_request::Kind::Execute(WitnessOperations { operations, is_deferrable }), Instant::now());
+        let reply = self.execute_request(WitnessOperations { operations, is_deferrable }).await?;
+        Ok(reply
+            .outcomes
+            .into_iter()
+            .zip(written_versions)
+            .map(|(outcome, version)| decode_outcome(outcome, version))
+            .collect())
+    }
+
+    async fn execute_request(&self, request: WitnessOperations) -> Result<WitnessOutcomes, StoreError> {
+        let (operation_count, sent_at) = (request.operations.len(), Instant::now());
+        let request = witness_request::Kind::Execute(request);
         let witness_reply::Kind::Outcomes(reply) = self.operation_session.send_request(request).await? else {
             return Err(StoreError::new_mismatch());
         };
-        if reply.outcomes.len() != written_versions.len() {
+        if reply.outcomes.len() != operation_count {
             return Err(StoreError::new_mismatch());
         }
         if let Some(unix_ms) = reply.unix_ms {
@@ -102,12 +112,7 @@ impl CasStore {
         if let Some(free_bytes) = reply.free_bytes {
             self.free_bytes.store(free_bytes, Ordering::Relaxed);
         }
-        Ok(reply
-            .outcomes
-            .into_iter()
-            .zip(written_versions)
-            .map(|(outcome, version)| decode_outcome(outcome, version))
-            .collect())
+        Ok(reply)
     }
 
     fn encode_operation(&self, (key, operation): (Key, Operation)) -> WitnessOperation {
@@ -168,6 +173,14 @@ impl Store for CasStore {
             "all {PROCESS_COUNT} processes must run and be among the endpoints, so that their release is known"
         ));
         Err(StoreError::Unavailable(reasons.join("; ")))
+    }
+
+    /// A restarted process leads only in a new term. One of release 0.5.0 names none, and counts as always being in the same
+    /// term, so that the nodes still attest the terms after its upgrade.
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+        let operations = vec![self.encode_operation((Key::Named("probe".into()), Operation::Read))];
+        let reply = self.execute_request(WitnessOperations { operations, is_deferrable: false }).await?;
+        Ok(Some(reply.term.unwrap_or(u64::MAX)))
     }
 
     fn find_capacity_problem(&self) -> Option<String> {
