@@ -1,6 +1,6 @@
 //! How far the backup is behind the cluster, as the rounds of one copier show it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -51,6 +51,8 @@ pub(super) struct Progress {
     groups: Vec<GroupProgress>,
     /// By the directory of the chain.
     problems: BTreeMap<String, String>,
+    /// The partitions that have not finished a round of their bases, which may start one.
+    unchecked_partitions: BTreeSet<u32>,
     status: CopierStatus,
 }
 
@@ -65,6 +67,7 @@ impl Progress {
             catalog: Catalog { partitions, pruned: PruneMarker::default(), problems: Vec::new() },
             groups: vec![GroupProgress::default(); backup.get_descriptor().group_count as usize],
             problems: BTreeMap::new(),
+            unchecked_partitions: (0..backup.count_partitions()).collect(),
             status: CopierStatus::default(),
         }
     }
@@ -109,6 +112,9 @@ impl Progress {
 
     /// Updates the status after a round of `chain`.
     pub fn finish_round(&mut self, chain: &Chain, problem: Option<String>) {
+        if chain.kind == ChainKind::Base {
+            self.unchecked_partitions.remove(&chain.partition);
+        }
         match problem {
             Some(problem) => self.problems.insert(chain.get_directory(), problem),
             None => self.problems.remove(&chain.get_directory()),
@@ -156,6 +162,7 @@ impl Progress {
         let mut bases = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
         self.get_initial_time()
             .is_some_and(|time| self.status.restorable_time >= Some(time.max(self.get_min_latest_time())))
+            && self.unchecked_partitions.is_empty()
             && bases.all(|group| group.pending_base.is_none())
     }
 

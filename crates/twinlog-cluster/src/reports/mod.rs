@@ -86,7 +86,20 @@ pub(crate) fn is_placed(metadata: &ClusterMetadata, replica: &ReplicaStatus) -> 
 
 /// Returns true if both replicas of the pair count toward commits, and neither is known to be damaged.
 pub(crate) fn has_two_intact_copies(replicas: &GroupReplicas, leader: &ReplicaStatus) -> bool {
-    leader.state() == GroupState::Paired && !leader.pair_node_ids.iter().any(|node_id| is_damaged(replicas, *node_id))
+    let lacks_records = |node_id: &u32| {
+        is_damaged(replicas, *node_id) || replicas.get(node_id).is_some_and(|replica| has_own_loss(replica, leader))
+    };
+    leader.state() == GroupState::Paired && !leader.pair_node_ids.iter().any(lacks_records)
+}
+
+/// Returns whether `replica` has lost a range of which `leader` has every record. It does not know that until it asks again.
+fn has_own_loss(replica: &ReplicaStatus, leader: &ReplicaStatus) -> bool {
+    replica.lost_ranges.iter().filter(|range| range.end_offset > leader.start_offset).any(|range| {
+        leader
+            .lost_ranges
+            .iter()
+            .all(|other| other.end_offset <= range.start_offset || range.end_offset <= other.start_offset)
+    })
 }
 
 pub(crate) fn is_damaged(replicas: &GroupReplicas, node_id: u32) -> bool {

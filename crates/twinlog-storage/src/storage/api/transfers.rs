@@ -31,11 +31,16 @@ impl Storage {
     /// Atomically replaces the whole log and the applied state with the staged snapshot, which must
     /// not end before the applied index. Keeps the hard state.
     pub fn install_snapshot(&mut self, group_id: GroupId) -> Result<WriteSequence, StorageError> {
+        let sender = self.fetcher.get_download(group_id).map(|download| download.peer);
         let sequence =
             self.snapshots.install_snapshot(&mut self.context, &mut self.wal, &mut self.fetcher, group_id)?;
         self.sender.cancel_transfer(&mut self.context, group_id);
         self.compactor.check_key_runs(&mut self.context, group_id);
         self.repair.watch_new_losses(&mut self.context, group_id);
+        // The sender has the same lost ranges, and has asked this replica for them before its offer.
+        if let Some(sender) = sender.filter(|_| self.get_lost_entries(group_id).is_some()) {
+            self.repair.record_rejected_probe(group_id, sender);
+        }
         Ok(sequence)
     }
 
