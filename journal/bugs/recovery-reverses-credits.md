@@ -5,6 +5,10 @@ Found by a model tester that reproduced the known bugs. One node was down, and t
 The debit's second copy was a tail in its survivor's rack. A group with transfers now keeps its tail [in the other rack](../ledger/holder-in-the-other-rack.md) while that is reachable.
 The reversal remains for a debit whose tail had to be in the lost rack, above all in a rack cut and the catch-up after it.
 
+`rack_loss_during_cut_reverses_credit` is expected to fail. In a complete cut, the other rack has the same state with and without the transfer. So after the loss of the first rack,
+no rule can restore a credit that was applied during the cut. The only fix is that credits wait for the end of the cut, which `tail_disk_percent = 0` does. It is no default,
+because credits are required to flow in a cut. The reproduction cuts only the payer's node, so a relay through the holder could pass it, but not the complete cut.
+
 Cost: format version 6, up to three more connections per node, and a commit on one copy crosses the racks. A rack cut beside a dead node stops the credits of its groups until their tails are backfilled.
 
 Tests: `credits_flow_beside_a_dead_node_and_survive_the_loss_of_the_other_rack` and `tail_of_a_dead_node_follows_a_rack_cut_and_its_end`.

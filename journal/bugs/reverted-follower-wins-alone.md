@@ -23,3 +23,11 @@ It restores the inode and the change time too. `memory_image_of_follower_wins_al
 The follower's memory, disk and record are equal. In A it must take over, since the suspension can be too short to notice and the crash is one ordinary fault.
 The leader could write its peer's stamp into its own record. That would shorten the window of a follower without the witness to one period, and was not built. Only a write to the store
 before each paired commit would close it, and a pair must commit without the witness.
+
+The second premise is that a follower takes over after one crash of its leader. A rule that is safe in B must refuse that in A, and A with a suspension of no length is just that crash.
+Two rules would narrow the window, and were not built:
+
+| Rule | Why it is no fix |
+|---|---|
+| A follower that has restarted wins only after it has heard from its leader | It passes the reproduction, which can only imitate an image by a restart. An image with memory does not restart. |
+| A follower refuses if its monotonic clock has fallen behind the store's clock, or if the hypervisor's generation ID has changed | Both rely on the hypervisor, which can advance the clock and need not have such an ID. No promise may depend on a clock. |

@@ -8,4 +8,6 @@
   store in between, and a reboot clears the restart markers. So the disks and the store are equal, and A is a power loss of the whole site, which must resume without an operator.
 - **Window:** One intact disk, a restart marker, a later WAL frame or a later node record shows the loss. Each commit on one copy has
   such a record. Only a store write for each paired commit would close the window, and would stop a healthy pair in a witness outage.
+- **Redundancy does not help:** The second copy of each WAL page is written by the same flush, and reverts with it. So does any further flush, file or delay before the
+  acknowledgement, since B can revert all writes after the cut. Only the payer has a trace, and the reader can be another client.
 - **Test:** The reproduction of this name, which is expected to fail.

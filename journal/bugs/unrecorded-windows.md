@@ -30,4 +30,7 @@ each paired commit that no third party has recorded. With two nodes that is the 
 
 A durable mark "I have lost the witness", with an operator after a joint reboot that finds one, would not close this. The copy can precede the mark, and a site whose
 witness loses power first would need that operator. In a larger cluster a third node could keep the counter during a witness outage, which would shorten the window
-from that outage to one period. That was not built.
+from that outage to one period. That was not built, and the reproduction has no third node.
+
+The proof makes no assumption about the cost, the formats or the protocol. It allows any state on the nodes' disks and in the store. Only the payer has a trace of B, and the reader
+at step 3 can be another client, so positions that clients present cannot close it. What falls is a premise: a rule that is safe in B stops a pair without the witness, or A without an operator.
