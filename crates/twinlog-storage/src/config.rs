@@ -10,6 +10,7 @@ pub struct StorageConfig {
     /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
     pub checkpoint_bytes: u64,
     /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`.
+    /// Both count one copy of a mirrored file.
     pub min_wal_file_bytes: u64,
     pub max_wal_file_bytes: u64,
     /// The size up to which a group's segments are merged.

@@ -26,7 +26,7 @@ LIBRARY_SOURCE = """
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t position) {
     struct stat status;
-    if (position <= POSITION && POSITION < position + length && fstat(descriptor, &status) == 0 && status.st_ino == INODE) {
+    if (position <= LAST_POSITION && POSITION < position + length && fstat(descriptor, &status) == 0 && status.st_ino == INODE) {
         errno = EIO;
         return -1;
     }
@@ -47,7 +47,8 @@ with StorageCluster(settings=["storage.min_free_disk_mb=32"]) as cluster:
     if "--control" not in sys.argv:
         cluster.fill_disk(0, 0)
     cluster.library_path = cluster.directory / "bad_sector.so"
-    definitions = [f"-DINODE={path.stat().st_ino}", f"-DPOSITION={position}"]
+    last_position = wal_support.list_copy_positions(path, position)[-1]
+    definitions = [f"-DINODE={path.stat().st_ino}", f"-DPOSITION={position}", f"-DLAST_POSITION={last_position}"]
     command = ["cc", "-shared", "-fPIC", *definitions, "-o", cluster.library_path, "-xc", "-"]
     subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
     cluster.start_node(1)

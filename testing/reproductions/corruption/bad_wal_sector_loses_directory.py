@@ -9,7 +9,6 @@ Steps:
 3. Follow the runbook's "Lost survivor": keep node 0 if it runs. Otherwise keep node 1, and dump the disk of node 0.
 """
 
-import os
 import subprocess
 import sys
 import time
@@ -28,7 +27,7 @@ LIBRARY_SOURCE = """
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t position) {
     struct stat status;
-    if (position <= POSITION && POSITION < position + length && fstat(descriptor, &status) == 0 && status.st_ino == INODE) {
+    if (position <= LAST_POSITION && POSITION < position + length && fstat(descriptor, &status) == 0 && status.st_ino == INODE) {
         errno = EIO;
         return -1;
     }
@@ -46,11 +45,11 @@ with StorageCluster() as cluster:
     cluster.stop_process("node-0")
     path, position = wal_support.find_bytes(cluster.get_data_directory(0), b"<value-0050>")
     if "--control" in sys.argv:
-        with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), bytes(PAGE_BYTES), position - position % PAGE_BYTES)
+        wal_support.overwrite_copies(path, position - position % PAGE_BYTES, bytes(PAGE_BYTES))
     else:
         cluster.library_path = cluster.directory / "bad_sector.so"
-        definitions = [f"-DINODE={path.stat().st_ino}", f"-DPOSITION={position}"]
+        last_position = wal_support.list_copy_positions(path, position)[-1]
+        definitions = [f"-DINODE={path.stat().st_ino}", f"-DPOSITION={position}", f"-DLAST_POSITION={last_position}"]
         command = ["cc", "-shared", "-fPIC", *definitions, "-o", cluster.library_path, "-xc", "-"]
         subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
     cluster.start_node(1)

@@ -17,8 +17,9 @@ Duration: about 20 s.
 
 import os
 
-from rollback_support import IS_CONTROL, FaultCluster, flip_bit, report_balance
+from rollback_support import IS_CONTROL, FaultCluster, report_balance
 from support import wait_until
+from wal_support import flip_bit_of_copies
 
 with FaultCluster() as cluster:
     cluster.start_led_by_node_0()
@@ -38,7 +39,7 @@ with FaultCluster() as cluster:
     )
     path, position = cluster.find_wal_bytes(0, idempotency_key)
     if not IS_CONTROL:
-        flip_bit(path, position)
+        flip_bit_of_copies(path, position)
     cluster.set_cuts(0)
     cluster.start_node(0)
     print("node 0 alone answers (generation, balance):", cluster.read_balance(0, 8))

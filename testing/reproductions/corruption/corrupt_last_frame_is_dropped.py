@@ -14,8 +14,9 @@ import os
 import shutil
 import time
 
-from rollback_support import IS_CONTROL, FaultCluster, flip_bit
+from rollback_support import IS_CONTROL, FaultCluster
 from support import append_with_retries, create_payment, create_stub, log_pb2, report_result
+from wal_support import flip_bit_of_copies
 
 PAYMENT_COUNT = 20
 
@@ -39,7 +40,7 @@ with FaultCluster() as cluster:
     else:
         raise AssertionError("in 5 attempts, the last frame never had several payments")
     shutil.rmtree(cluster.directory / "node-1")
-    flip_bit(*cluster.find_wal_bytes(0, keys[last_reply.id]))
+    flip_bit_of_copies(*cluster.find_wal_bytes(0, keys[last_reply.id]))
     for node_id in range(2):
         cluster.start_node(node_id)
     time.sleep(5)

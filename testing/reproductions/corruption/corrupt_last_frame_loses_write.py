@@ -13,7 +13,8 @@ Duration: about 10 s.
 
 import os
 
-from rollback_support import IS_CONTROL, FaultCluster, flip_bit, report_balance
+from rollback_support import IS_CONTROL, FaultCluster, report_balance
+from wal_support import flip_bit_of_copies
 
 with FaultCluster() as cluster:
     cluster.start_led_by_node_0()
@@ -30,7 +31,7 @@ with FaultCluster() as cluster:
     cluster.cut_power("node-0")
     path, position = cluster.find_wal_bytes(0, idempotency_key)
     if not IS_CONTROL:
-        flip_bit(path, position)
+        flip_bit_of_copies(path, position)
     cluster.start_node(0)
     state = cluster.read_balance(0)
     cluster.print_log_lines("WAL|corrupt|torn")

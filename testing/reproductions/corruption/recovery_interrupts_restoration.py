@@ -45,9 +45,7 @@ with Cluster() as cluster:
     for path, position in [
         wal_support.find_bytes(follower_directory, b"<%04d>" % offset) for offset in CORRUPT_OFFSETS
     ]:
-        with open(path, "r+b") as file:
-            file.seek(position)
-            file.write(b"!")
+        wal_support.overwrite_copies(path, position, b"!")
     shutil.rmtree(leader_directory)
     (cluster.directory / "backup").rename(leader_directory)
     for node_id in (leader_id, follower_id):

@@ -37,9 +37,7 @@ with Cluster(settings=["storage.checkpoint_mb=4"]) as cluster:
         cluster.append_records([{"key": b"filler", "value": os.urandom(400_000)}])
     assert wait_until(is_checkpointed, 20), "node 0 has no segment after 20 s"
     path, position = wal_support.find_bytes(cluster.directory / "node-1", format_marker(WAL_OFFSET))
-    with open(path, "r+b") as file:
-        file.seek(position)
-        file.write(b"=")
+    wal_support.overwrite_copies(path, position, b"=")
     cluster.corrupt_value(0, "*.data", format_marker(SEGMENT_OFFSET))
     cluster.start_node(1)
     cluster.read_records()  # The read finds the corrupt block, unless the catch-up has found it.

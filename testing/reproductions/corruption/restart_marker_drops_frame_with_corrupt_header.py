@@ -9,8 +9,9 @@ Steps, on 2 nodes with 1 group and default settings:
 Expected: the balance has the payment, since all of its records are intact. Duration: about 15 s.
 """
 
-from rollback_support import IS_CONTROL, FaultCluster, flip_bit
+from rollback_support import IS_CONTROL, FaultCluster
 from support import report_result
+from wal_support import flip_bit_of_copies
 
 with FaultCluster() as cluster:
     cluster.start_led_by_node_0()
@@ -23,7 +24,7 @@ with FaultCluster() as cluster:
         cluster.stop_process("node-1")
     path, position, frame = cluster.list_wal_frames(0)[-1]
     assert b"last-payment" in frame, "the last frame lacks the payment"
-    flip_bit(path, position + 20)
+    flip_bit_of_copies(path, position + 20)
     cluster.set_cuts(0)
     cluster.start_node(0)
     print("before the recovery:", cluster.read_balance(0, 3))

@@ -1,13 +1,11 @@
-# Expected failure: see journal/open-problems.md.
+# Covered by: corrupt_or_unreadable_wal_page_costs_no_entry
 """A WAL record that is corrupt on both replicas takes all later records out of the group, although they are intact.
 
 Steps:
 1. Append 100 records, and kill both nodes.
 2. Corrupt record 20 in both WALs. With --control, corrupt record 40 on node 1 instead.
-3. Start both nodes, force a recovery, and get the key of the last record.
+3. Start both nodes, force a recovery unless the group pairs by itself, and get the key of the last record.
 """
-
-import time
 
 import wal_support
 from file_fault_support import IS_CONTROL, Cluster
@@ -27,10 +25,9 @@ with Cluster() as cluster:
     for node_id, offset in enumerate((20, 40 if IS_CONTROL else 20)):
         flip_bit(*wal_support.find_bytes(cluster.directory / f"node-{node_id}", b"<value-%04d>" % offset))
         cluster.start_node(node_id)
-    wait_until(lambda: "restored entries" in (cluster.directory / "node-1.log").read_text(), 10)
-    time.sleep(2)
-    arguments = ["--group", 0, "--keep-node", 1, "--accept-data-loss"]
-    assert wait_until(lambda: cluster.run_command("cluster", "recover", *arguments).returncode == 0, 30)
+    if not cluster.wait_until_paired(12):
+        arguments = ["--group", 0, "--keep-node", 1, "--accept-data-loss"]
+        assert wait_until(lambda: cluster.run_command("cluster", "recover", *arguments).returncode == 0, 30)
     reply = cluster.call_with_retries("Get", log_pb2.GetRequest(group=0, keys=[record["key"]]))
 value = reply.results[0].record.value
 report_result(f"the value {record['value']}", f"{value}, end_offset {reply.end_offset}", value == record["value"])

@@ -18,9 +18,7 @@ RECORD_COUNT = 300
 
 def corrupt_value(cluster, node_id, value):
     path, position = wal_support.find_bytes(cluster.directory / f"node-{node_id}", value)
-    with open(path, "r+b") as file:
-        file.seek(position)
-        file.write(bytes([value[0] ^ 0xFF]))
+    wal_support.overwrite_copies(path, position, bytes([value[0] ^ 0xFF]))
 
 
 with Cluster() as cluster:

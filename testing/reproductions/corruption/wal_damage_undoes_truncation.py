@@ -64,9 +64,7 @@ with Cluster() as cluster:
     time.sleep(1.5)
     for node_id in (kept_id, lost_id):
         cluster.stop_process(f"node-{node_id}")
-    with open(path, "r+b") as file:
-        file.seek(position + 16)
-        file.write(b"corrupt!" * 9)
+    wal_support.overwrite_copies(path, position + 16, b"corrupt!" * 9)
     cluster.start_node(kept_id)
     time.sleep(8)
     arguments = ["--group", 0, "--keep-node", kept_id, "--stopped-node", lost_id, "--accept-data-loss"]

@@ -8,7 +8,6 @@ Steps (needs root, for a tmpfs):
 """
 
 import contextlib
-import os
 import sys
 import time
 
@@ -36,8 +35,7 @@ with StorageCluster(settings=["storage.min_free_disk_mb=32"]) as cluster:
     cluster.stop_process("node-1")
     if "--control" not in sys.argv:
         path, position = wal_support.find_bytes(cluster.get_data_directory(1), b"<marker>")
-        with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), b"=", position)
+        wal_support.overwrite_copies(path, position, b"=")
     cluster.start_node(1)
     time.sleep(3)
     cluster.trim_to_end(1)

@@ -6,7 +6,6 @@ Steps (needs root, for a tmpfs):
 3. Set a retention of 10 MB, and append 400 MB to group 1, at 20 MB/s. The disk of node 0 has 460 MiB.
 """
 
-import os
 import sys
 import time
 
@@ -27,8 +26,7 @@ with StorageCluster(settings=["storage.min_free_disk_mb=32", "shard.maintenance_
     cluster.stop_process("node-0")
     if "--control" not in sys.argv:
         path, position = wal_support.find_bytes(cluster.get_data_directory(0), b"<marker>")
-        with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), b"=", position)
+        wal_support.overwrite_copies(path, position, b"=")
     for node_id in (0, 1):
         cluster.start_node(node_id, "--set", "storage.checkpoint_mb=8")
     flags = ["--yes", "--retention-size", "10MB", *cluster.store_flags]

@@ -8,7 +8,6 @@ Steps:
 5. Start both, and force a recovery that keeps node 0, which has the longer log.
 """
 
-import os
 import time
 
 import wal_support
@@ -39,8 +38,7 @@ with Cluster() as cluster:
     cluster.stop_process("node-0")
     for node_id, offset in ((0, 50), (1, 10)):
         path, position = wal_support.find_bytes(cluster.directory / f"node-{node_id}", b"<value-%04d>" % offset)
-        with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), b"=", position)
+        wal_support.overwrite_copies(path, position, b"=")
         cluster.start_node(node_id)
     time.sleep(8)
     print(cluster.run_checked(*RECOVER_ARGUMENTS))

@@ -7,7 +7,6 @@ Steps:
 4. Start both nodes, and force a recovery that keeps the better log.
 """
 
-import os
 import time
 
 import wal_support
@@ -46,9 +45,8 @@ with Cluster() as cluster:
         for offset in (25 if IS_CONTROL else 10, 30)
     )
     for path, position, _ in frames[first_index : last_index + 1]:
-        with open(path, "r+b") as file:
-            # Recovery would rebuild the header of a frame whose first record has an intact one.
-            os.pwrite(file.fileno(), b"corrupt!" * 9, position)
+        # Recovery would rebuild the header of a frame whose first record has an intact one.
+        wal_support.overwrite_copies(path, position, b"corrupt!" * 9)
     for node_id in (0, 1):
         cluster.start_node(node_id)
     wait_until(lambda: "restored entries" in (cluster.directory / "node-0.log").read_text(), 15)

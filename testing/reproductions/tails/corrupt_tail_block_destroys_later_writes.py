@@ -3,7 +3,7 @@
 
 Steps, on 4 nodes with one group and default settings:
 1. Kill the follower. Append 80 MB, so that a checkpoint of the holder writes a tail file. Then send 5 payments.
-2. The disk of the survivor fails. Flip one bit in the first record of the tail file. --control leaves out that bit.
+2. The disk of the survivor fails. Corrupt 64 KiB of the first record of the tail file. --control leaves that out.
 3. Start the follower, and the survivor on an empty disk. Recover the group, and wait for the pairing.
 
 Expected: only the corrupt block is lost. The payments, which are intact in the holder's WAL, are in the recovered
@@ -48,7 +48,10 @@ with DiskCluster(4) as cluster:
     shutil.rmtree(cluster.directory / "node-0")
     (tail_path,) = (cluster.directory / "node-2").glob("*.data")
     if not IS_CONTROL:
-        flip_bit(tail_path, tail_path.read_bytes().index(values[0][:64]))
+        # The parity of the file corrects up to 32 sectors of 256 KiB.
+        first_position = tail_path.read_bytes().index(values[0][:64])
+        for position in range(first_position, first_position + (64 << 10), 512):
+            flip_bit(tail_path, position)
     cluster.start_node(0)
     cluster.start_node(follower_id)
     time.sleep(4)

@@ -18,7 +18,7 @@ const STORAGE_OVERHEAD_PERCENT: u64 = 50;
 /// The row of a key with a balance, and its share of the filters.
 const KEY_INDEX_BYTES: u64 = 48;
 /// With the default settings, the WAL and the reserve file of an empty node grow by up to this size.
-const MAX_WAL_BYTES: u64 = 160 << 20;
+const MAX_WAL_BYTES: u64 = 290 << 20;
 
 pub(super) fn check_identity(metadata: &ClusterMetadata, backup: &Descriptor) -> Result<()> {
     ensure!(
@@ -121,7 +121,7 @@ fn estimate_node_bytes(groups: &[(u32, u64)], key_counts: &KeyCounts) -> u64 {
     let key_count: u64 = groups.iter().map(|(group, _)| key_counts.estimate_key_count(*group)).sum();
     command_bytes * (100 + STORAGE_OVERHEAD_PERCENT) / 100
         + key_count.saturating_mul(KEY_INDEX_BYTES)
-        + MAX_WAL_BYTES.min(2 * command_bytes)
+        + MAX_WAL_BYTES.min(3 * command_bytes)
 }
 
 pub(super) async fn check_disk_space(client: &Client, plan: &RestorePlan, key_counts: &KeyCounts) -> Result<()> {

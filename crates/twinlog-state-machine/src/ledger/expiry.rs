@@ -92,6 +92,13 @@ impl HoldExpiry {
         self.batch_time_ms = hold_time_ms;
     }
 
+    /// Leaves up to `max_timer_count` timers of each queue in the batch.
+    pub fn shorten_batch(&mut self, max_timer_count: u64) {
+        for TimerQueue { numbers, .. } in &mut self.batch {
+            numbers.end = numbers.end.min(numbers.start + max_timer_count);
+        }
+    }
+
     /// Visits the keys that the batch needs, as far as `rows` show them.
     pub fn visit_keys(&self, rows: &Rows, mut visit: impl FnMut(RowKey)) {
         self.overdue_hold_id.iter().for_each(|hold_id| visit(RowKey::for_hold(hold_id)));

@@ -5,6 +5,7 @@ use std::{io, sync::Arc, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 
 use super::pacing::PacedDisk;
+use super::parity::{ParityEncoder, read_corrected_range};
 use super::{Disk, ReadError, ReadErrorKind};
 use crate::file_system::{AlignedBuffer, DATA_FILE_EXTENSION, is_file_error};
 use crate::{DecodeError, File, OpenMode, PAGE_BYTES};
@@ -78,6 +79,13 @@ impl ExtentReader {
         Ok(Self { file: file.map_err(|error| extent.describe_open_error(&error))?, extent, contents: None })
     }
 
+    /// Preloads an extent of a tail file, as the parity of the file corrects it. Returns `None` if the file has none.
+    pub fn open_corrected(disk: &Disk, extent: Extent) -> Option<Self> {
+        let reader = Self::open(disk, extent).ok()?;
+        let range = extent.position as usize..extent.position.checked_add(extent.length)? as usize;
+        Some(Self { contents: Some(read_corrected_range(&*reader.file, range)?), ..reader })
+    }
+
     /// Reads the whole extent, so that no further read goes to the file.
     pub fn preload_extent(&mut self) -> Result<(), ReadError> {
         self.contents = Some(self.read_range(0, self.extent.length)?);
@@ -116,12 +124,28 @@ pub(crate) struct DataWriter<'a> {
     buffer: AlignedBuffer,
     extent_start: u64,
     created_file_ids: Vec<u64>,
+    parity: Option<ParityEncoder>,
 }
 
 impl<'a> DataWriter<'a> {
     pub fn new(disk: &'a PacedDisk, mode: OpenMode) -> Self {
         let buffer = AlignedBuffer::default();
-        Self { disk, mode, file: None, buffer, extent_start: 0, created_file_ids: Vec::new() }
+        Self { disk, mode, file: None, buffer, extent_start: 0, created_file_ids: Vec::new(), parity: None }
+    }
+
+    /// Starts to compute the parity of the next file, which [`Self::append_parity`] must end.
+    pub fn start_parity(&mut self) {
+        debug_assert!(self.file.is_none());
+        self.parity = Some(ParityEncoder::default());
+    }
+
+    /// Appends the parity, if it was started. Returns the ID and the length of the current file.
+    pub async fn append_parity(&mut self) -> io::Result<Option<(u64, u64)>> {
+        for part in self.parity.take().map(ParityEncoder::finish_file).unwrap_or_default().chunks(WRITE_BYTES) {
+            self.append_bytes(part)?;
+            self.disk.yield_if_due().await;
+        }
+        Ok(self.file.as_ref().map(|(file_id, _)| (*file_id, self.buffer.get_end_position())))
     }
 
     /// Starts an extent. What was appended to an unfinished one becomes unused space.
@@ -147,6 +171,7 @@ impl<'a> DataWriter<'a> {
                 &self.file.insert((file_id, file)).1
             }
         };
+        self.parity.iter_mut().for_each(|parity| parity.append_bytes(bytes));
         let mut remaining = bytes;
         while !remaining.is_empty() {
             let (part, rest) = remaining.split_at(remaining.len().min(WRITE_BYTES - self.buffer.get_length()));

@@ -12,6 +12,7 @@ pub(crate) mod manifest;
 pub(crate) mod node_file;
 pub(crate) mod open_files;
 pub(crate) mod pacing;
+mod parity;
 pub(crate) mod read_retry;
 pub(crate) mod reserve_file;
 pub(crate) mod rewrite;

@@ -22,8 +22,8 @@ pub(crate) fn compute_metadata_bytes(config: &StorageConfig, manifest_bytes: u64
 pub(crate) fn compute_size(config: &StorageConfig, data_bytes: u64, manifest_bytes: u64) -> u64 {
     let step_bytes = data_bytes.min(config.segment_bytes + config.segment_bytes / 4);
     let unit_bytes = get_unit_bytes(config);
-    // Rounding keeps the size from changing with every manifest.
-    (compute_metadata_bytes(config, manifest_bytes) + 4 * unit_bytes + step_bytes).next_multiple_of(unit_bytes)
+    // Seals take up to two units in each copy of the WAL. Rounding keeps the size from changing with every manifest.
+    (compute_metadata_bytes(config, manifest_bytes) + 6 * unit_bytes + step_bytes).next_multiple_of(unit_bytes)
 }
 
 fn get_unit_bytes(config: &StorageConfig) -> u64 {

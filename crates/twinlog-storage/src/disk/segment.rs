@@ -334,7 +334,7 @@ impl Scan {
         Ok(())
     }
 
-    fn visit_segment<E: From<ReadError>>(
+    pub(super) fn visit_segment<E: From<ReadError>>(
         self,
         reader: &ExtentReader,
         blocks: &[Block],

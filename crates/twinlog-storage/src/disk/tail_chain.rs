@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use twinlog_consensus::{Entries, LogIndex};
+use twinlog_consensus::{Entries, Entry, LogIndex};
 
 use crate::codec::{DecodeError, Decoder, compute_checksum, encode_value, get_payload_bytes, put_value, read_value};
 use crate::disk::data_file::{DataWriter, Extent, ExtentReader};
@@ -84,6 +84,15 @@ impl LinkLocation {
         let extent = create_extent(self.extent);
         let bytes = ExtentReader::open_with_mode(disk, extent, OpenMode::ReadRandom)?.read_range(0, extent.length)?;
         self.decode_link(&bytes).map_err(|error| extent.describe_corruption(error))
+    }
+
+    /// Like [`Self::read_link`], with the parity of the file if necessary.
+    fn read_corrected_link(self, disk: &Disk) -> Result<Link, ReadError> {
+        self.read_link(disk).or_else(|error| {
+            let reader = ExtentReader::open_corrected(disk, create_extent(self.extent));
+            let bytes = reader.and_then(|reader| reader.read_range(0, reader.extent.length).ok());
+            bytes.and_then(|bytes| self.decode_link(&bytes).ok()).ok_or(error)
+        })
     }
 
     /// A valid link refers only to earlier bytes, so every chain ends.
@@ -222,7 +231,7 @@ impl Chain {
         Ok(())
     }
 
-    /// Reads every entry from the device.
+    /// Reads every entry from the device. It fails for corruption that the parity could correct, so that the tail is replaced.
     pub async fn verify(self, disk: &PacedDisk) -> Result<(), ReadError> {
         let mut unverified_count = self.last_index.0.saturating_sub(self.first_index.0) + 1;
         let mut next_link = Some(self.head);
@@ -244,6 +253,30 @@ impl Chain {
     fn describe_gap(self) -> ReadError {
         self.get_head_extent().describe_corruption(DecodeError("the chain of a tail lacks entries"))
     }
+}
+
+/// Visits the entries of `segment` from `first_index` on. After a failed read it continues with the parity of the file.
+fn visit_corrected_entries(
+    disk: &Disk,
+    segment: Segment,
+    first_index: LogIndex,
+    expected_bytes: u64,
+    mut visit: impl FnMut(Entry) -> ControlFlow<()>,
+) -> Result<(), ReadError> {
+    let mut next_index = first_index;
+    let scan = Scan { expected_bytes, ..Scan::new_from_index(first_index) };
+    let result = scan.visit_entries::<ReadError>(disk, &[segment], |entry| {
+        next_index = entry.index.get_next();
+        Ok(visit(entry))
+    });
+    result.or_else(|error| {
+        let Some(reader) = ExtentReader::open_corrected(disk, segment.extent) else { return Err(error) };
+        let scan = Scan::new_from_index(next_index);
+        let blocks = read_index(&reader, &segment);
+        let result = blocks.and_then(|blocks| scan.visit_segment(&reader, &blocks, &mut |entry| Ok(visit(entry))));
+        // The first error tells an unreadable page from a corrupt one.
+        result.map(drop).map_err(|_| error)
+    })
 }
 
 /// Reads a chain, and keeps the links that it has passed for the next read.
@@ -272,13 +305,12 @@ impl ChainReader {
             if remaining_bytes == 0 || (!entries.is_empty() && next_index > self.chain.last_index) {
                 break;
             }
-            let scan = Scan { expected_bytes: remaining_bytes, ..Scan::new_from_index(next_index) };
             let Some(segment) = self.find_segment(disk, next_index).transpose() else { break };
             let result = segment.and_then(|segment| {
-                scan.visit_entries(disk, &[segment.into()], |entry| {
+                visit_corrected_entries(disk, segment.into(), next_index, remaining_bytes, |entry| {
                     remaining_bytes = remaining_bytes.saturating_sub(get_payload_bytes(&entry) as u64);
                     entries.push(entry);
-                    Ok(if remaining_bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+                    if remaining_bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
                 })
             });
             match result {
@@ -298,7 +330,10 @@ impl ChainReader {
             Some(segment) if segment.first_index > index => return Ok(segment.first_index),
             Some(segment) => Segment::from(*segment),
         };
-        let blocks = match ExtentReader::open(disk, segment.extent).and_then(|reader| read_index(&reader, &segment)) {
+        let reader = ExtentReader::open_corrected(disk, segment.extent);
+        let corrected_blocks = reader.and_then(|reader| read_index(&reader, &segment).ok());
+        let read_blocks = || ExtentReader::open(disk, segment.extent).and_then(|reader| read_index(&reader, &segment));
+        let blocks = match corrected_blocks.map_or_else(read_blocks, Ok) {
             Err(error) if error.kind == ReadErrorKind::Corrupt => Vec::new(),
             result => result?,
         };
@@ -315,7 +350,7 @@ impl ChainReader {
                 return Ok(Some(*segment));
             }
             searched_count = self.segments.len();
-            match self.next_link.ok_or_else(|| self.chain.describe_gap())?.read_link(disk) {
+            match self.next_link.ok_or_else(|| self.chain.describe_gap())?.read_corrected_link(disk) {
                 Ok(link) => {
                     self.segments.extend(link.segments);
                     (self.next_link, self.fallback) = (link.previous, link.fallback);

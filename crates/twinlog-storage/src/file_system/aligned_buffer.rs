@@ -20,6 +20,13 @@ impl AlignedBuffer {
         Self { file_position, ..Self::default() }
     }
 
+    /// Like [`Self::new_at`], with memory for `capacity` bytes.
+    pub fn with_capacity(file_position: u64, capacity: usize) -> Self {
+        let mut buffer = Self::new_at(file_position);
+        buffer.reallocate(capacity);
+        buffer
+    }
+
     pub fn get_length(&self) -> usize {
         self.allocation.len() - self.start
     }
@@ -48,26 +55,27 @@ impl AlignedBuffer {
     /// Writes everything, padded with zeros to a whole page. A partial last page stays buffered, so
     /// that the next write repeats it. After a failure the buffer is unchanged.
     pub fn write_padded(&mut self, file: &dyn File) -> io::Result<()> {
-        self.write_sealed(file, |_, _| {})
+        self.write_padded_with(|pages, position| file.write_at(pages, position))
     }
 
-    /// Like [`Self::write_padded`]. First `seal` gets the padded bytes and their position in the file.
-    pub fn write_sealed(&mut self, file: &dyn File, seal: impl FnOnce(&mut [u8], u64)) -> io::Result<()> {
+    /// Like [`Self::write_padded`]. `write_pages` gets the padded bytes and their position, unless there are none.
+    pub fn write_padded_with(&mut self, write_pages: impl FnOnce(&mut [u8], u64) -> io::Result<()>) -> io::Result<()> {
         let length = self.get_length();
         self.allocation.resize(self.start + length.next_multiple_of(PAGE_BYTES), 0);
-        seal(&mut self.allocation[self.start..], self.file_position);
-        let result = self.write_prefix(file, self.get_length());
+        let result =
+            if length == 0 { Ok(()) } else { write_pages(&mut self.allocation[self.start..], self.file_position) };
         self.allocation.truncate(self.start + length);
         result.map(|()| self.drop_whole_pages())
     }
 
     /// Writes the whole pages, and keeps the rest buffered.
     pub fn write_whole_pages(&mut self, file: &dyn File) -> io::Result<()> {
-        self.write_prefix(file, self.get_length() / PAGE_BYTES * PAGE_BYTES).map(|()| self.drop_whole_pages())
-    }
-
-    fn write_prefix(&self, file: &dyn File, length: usize) -> io::Result<()> {
-        if length == 0 { Ok(()) } else { file.write_at(&self.allocation[self.start..][..length], self.file_position) }
+        let length = self.get_length() / PAGE_BYTES * PAGE_BYTES;
+        if length > 0 {
+            file.write_at(&self.allocation[self.start..][..length], self.file_position)?;
+        }
+        self.drop_whole_pages();
+        Ok(())
     }
 
     fn drop_whole_pages(&mut self) {

@@ -219,11 +219,26 @@ impl SimulatedFileSystem {
             image.0.into_iter().map(|(name, contents)| (name, Arc::new(Mutex::new(create_inode(contents))))).collect();
     }
 
-    /// Inverts one bit of the byte at `position`. Returns false if there is no such byte.
+    /// Inverts one bit of the byte at `position`, in both copies if a WAL file has two. Returns false if there is no such byte.
     pub fn flip_bit(&self, name: &str, position: usize) -> bool {
+        let Ok(inode) = lock(&self.disk).get_inode(name) else { return false };
+        if name.ends_with(".wal") && is_mirrored_page(&lock(&inode).contents, position) {
+            self.flip_bit_of_one_copy(name, position ^ PAGE_BYTES);
+        }
+        self.flip_bit_of_one_copy(name, position)
+    }
+
+    /// Like [`Self::flip_bit`], and leaves the other copy of a WAL page intact.
+    pub fn flip_bit_of_one_copy(&self, name: &str, position: usize) -> bool {
         let Ok(inode) = lock(&self.disk).get_inode(name) else { return false };
         lock(&inode).contents.get_mut(position).map(|byte| *byte ^= 1 << (position % 8)).is_some()
     }
+}
+
+/// Returns whether the page of `position` in the WAL file with `contents` has an equal copy, at `position ^ PAGE_BYTES`.
+pub fn is_mirrored_page(contents: &[u8], position: usize) -> bool {
+    let pages = contents.chunks_exact(2 * PAGE_BYTES).nth(position / (2 * PAGE_BYTES));
+    pages.is_some_and(|pages| pages[..PAGE_BYTES] == pages[PAGE_BYTES..])
 }
 
 impl FileSystem for SimulatedFileSystem {

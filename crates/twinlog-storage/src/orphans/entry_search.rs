@@ -68,14 +68,21 @@ fn has_intact_data(entry: &Entry) -> bool {
 pub(super) async fn may_have_entries(disk: &PacedDisk, name: &str, lost_entries: &[LostEntries]) -> io::Result<bool> {
     // Only the magic in the node file, which may be lost, tells the encoding of a WAL file.
     let is_wal_file = name.split('.').nth(1) == Some(wal::FILE_EXTENSION);
-    Ok(search_file(disk, name, FileEncoding::Plain, lost_entries).await?
-        || (is_wal_file && search_file(disk, name, FileEncoding::Sectors, lost_entries).await?))
+    let wal_copies = [(FileEncoding::Sectors, 0), (FileEncoding::Mirrored, 0), (FileEncoding::Mirrored, 1)];
+    let copies = [(FileEncoding::Plain, 0)].into_iter().chain(wal_copies.into_iter().filter(|_| is_wal_file));
+    for (encoding, copy_index) in copies {
+        if search_file(disk, name, encoding, copy_index, lost_entries).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn search_file(
     disk: &PacedDisk,
     name: &str,
     encoding: FileEncoding,
+    copy_index: u64,
     lost_entries: &[LostEntries],
 ) -> io::Result<bool> {
     let file = disk.file_system.open_file(name, OpenMode::Read)?;
@@ -83,9 +90,8 @@ async fn search_file(
     let read_bytes = |position: u64, length: u64| {
         let [start, end] =
             [position, position + length].map(|position| encoding.advance_position(0, position as usize));
-        let mut bytes = vec![0; end.min(size).saturating_sub(start) as usize];
-        disk.charge_bytes(bytes.len() as u64);
-        file.read_at(&mut bytes, start.min(size))?;
+        let mut bytes = encoding.read_copy(&*file, size, copy_index, start..end)?;
+        disk.charge_bytes(bytes.len() as u64 * encoding.get_copy_count());
         encoding.remove_trailers(&mut bytes, start);
         io::Result::Ok(bytes)
     };

@@ -7,6 +7,7 @@ mod replay;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -42,7 +43,7 @@ pub(crate) struct RecoveredDirectory {
     /// Set if the absence, the size or a sector checksum of a WAL file up to this one shows that writes may be lost.
     pub last_defective_file_number: Option<u64>,
     pub last_sequence: WriteSequence,
-    /// True if any write was lost to corruption.
+    /// True if corruption has destroyed a write, or one of its copies.
     pub has_corruption: bool,
     /// True if writes of unknown groups were lost.
     pub has_gap: bool,
@@ -95,13 +96,19 @@ pub(crate) fn recover_directory(
     replay.load_manifest(manifest).map_err(describe_corruption)?;
     let mut reader = WalReader::new(identity.wal_magic, wal_start.sequence, |item| replay.apply_item(item));
     let mut unreadable_pages = Vec::new();
-    let mut validities = BTreeMap::new();
+    let (mut validities, mut has_single_copy_write) = (BTreeMap::new(), false);
     for file in wal_files.iter_mut().filter(|file| file.number >= wal_start.file_number) {
         let contents = read_wal_file(&**file_system, *file, &mut unreadable_pages)?;
         let (stream, validity) = decode_file(contents, identity.wal_magic);
         (file.encoding, file.is_formatted) = (validity.get_encoding(), validity.are_all_valid());
         reader.read_file(file.number, &stream, file.encoding);
-        if file.encoding == FileEncoding::Sectors {
+        let sector_count =
+            validity.count_single_copy_sectors(reader.find_next_frame_position(file.number).unwrap_or(stream.len()));
+        if sector_count > 0 {
+            tracing::warn!(file_number = file.number, sector_count, "using the second copy of corrupt WAL sectors");
+            has_single_copy_write = true;
+        }
+        if file.encoding.has_trailers() {
             validities.insert(file.number, validity);
         }
     }
@@ -109,11 +116,11 @@ pub(crate) fn recover_directory(
         validities.get(&file_number).map_or(reader.has_end_frame(), |validity| !validity.is_range_valid(range))
     });
     let first_number = reader.get_last_file_number().unwrap_or(wal_start.file_number);
+    unreadable_pages.retain(|page| !page.has_valid_copy(&validities));
     let may_hide_last_frames = unreadable_pages.iter().any(|page| {
         let encoding = validities.get(&page.file_number).map(SectorValidity::get_encoding).unwrap_or_default();
-        let page_capacity = encoding.get_page_capacity();
-        let position = page.position / PAGE_BYTES * page_capacity;
-        let overlaps_header = |start| position < start + FRAME_HEADER_BYTES && start < position + page_capacity;
+        let range = page.get_stream_range(encoding);
+        let overlaps_header = |start| range.start < start + FRAME_HEADER_BYTES && start < range.end;
         page.file_number >= first_number
             && reader.find_next_frame_position(page.file_number).is_none_or(overlaps_header)
     });
@@ -171,7 +178,7 @@ pub(crate) fn recover_directory(
         wal_tail,
         last_defective_file_number,
         last_sequence,
-        has_corruption,
+        has_corruption: has_corruption || has_single_copy_write,
         has_gap,
     })
 }
@@ -180,6 +187,28 @@ struct UnreadablePage {
     file_number: u64,
     position: usize,
     error: io::Error,
+}
+
+impl UnreadablePage {
+    fn has_valid_copy(&self, validities: &BTreeMap<u64, SectorValidity>) -> bool {
+        let Some(validity) = validities.get(&self.file_number) else { return false };
+        let is_mirrored = |validity: &SectorValidity| validity.get_encoding() == FileEncoding::Mirrored;
+        if is_mirrored(validity) {
+            return validity.is_range_valid(self.get_stream_range(FileEncoding::Mirrored));
+        }
+        // A file after a mirrored one is unused if the other page of the pair shows no mirrored write.
+        let other_range = get_page_range((self.position / PAGE_BYTES) ^ 1, FileEncoding::Sectors);
+        validities.range(..self.file_number).any(|(_, earlier)| is_mirrored(earlier))
+            && validity.is_range_valid(other_range)
+    }
+
+    fn get_stream_range(&self, encoding: FileEncoding) -> Range<usize> {
+        get_page_range(self.position / PAGE_BYTES / encoding.get_copy_count() as usize, encoding)
+    }
+}
+
+fn get_page_range(page_index: usize, encoding: FileEncoding) -> Range<usize> {
+    page_index * encoding.get_page_capacity()..(page_index + 1) * encoding.get_page_capacity()
 }
 
 /// Returns the contents of `file`, with zeros for the pages that it adds to `unreadable_pages`.

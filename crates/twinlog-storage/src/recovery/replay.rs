@@ -14,7 +14,6 @@ use crate::memory::ReplicaTable;
 use crate::tails::TailTable;
 use crate::wal::format::{NO_GROUP, WalRecord, decode_tail_group};
 use crate::wal::reader::WalItem;
-use crate::wal::sectors::FileEncoding;
 use crate::{DecodeError, DiskStatus, WriteSequence};
 
 pub(super) struct ReplayResult {
@@ -87,7 +86,7 @@ impl Replay {
     pub fn apply_item(&mut self, item: WalItem) {
         self.references.apply_item(&item);
         match item {
-            WalItem::FileStart(encoding) => self.has_log_end_records = encoding == FileEncoding::Sectors,
+            WalItem::FileStart(encoding) => self.has_log_end_records = encoding.has_trailers(),
             WalItem::Gap(sequences) => {
                 let (first_sequence, last_sequence) = sequences.into_inner();
                 tracing::warn!(last_sequence = last_sequence.0, "WAL records of unknown groups are damaged or missing");

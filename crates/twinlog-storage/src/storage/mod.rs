@@ -166,7 +166,11 @@ impl Storage {
     fn poll_parts(&mut self) {
         let lacks_space = self.lacks_space();
         self.wal.start_due_jobs(&mut self.context, lacks_space, self.checkpointer.is_running());
-        space_checks::start_due_jobs(&mut self.context, self.checkpointer.get_written_bytes());
+        space_checks::start_due_jobs(
+            &mut self.context,
+            self.checkpointer.get_written_bytes(),
+            self.wal.count_unflushed_file_bytes(),
+        );
         self.reads.start_due_jobs(&mut self.context);
         self.tail_manager.start_due_jobs(&mut self.context, lacks_space);
         self.checkpointer.start_due_jobs(&mut self.context, &self.wal, &mut self.manifest_writer);

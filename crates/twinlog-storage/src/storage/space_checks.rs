@@ -22,8 +22,9 @@ pub(super) enum SpaceCompletion {
     },
 }
 
-/// `checkpointed_bytes` counts the payload bytes of the memtable that are in segments already.
-pub(super) fn start_due_jobs(context: &mut Context, checkpointed_bytes: &Arc<AtomicU64>) {
+/// `checkpointed_bytes` counts the payload bytes of the memtable that are in segments already. The writes that wait
+/// for a flush are going to take `unflushed_wal_bytes`.
+pub(super) fn start_due_jobs(context: &mut Context, checkpointed_bytes: &Arc<AtomicU64>, unflushed_wal_bytes: u64) {
     context.update_full_state();
     if let Some(change) = context.space.start_reserve_change() {
         context.jobs.start_paced_job(IoClass::Checkpoint, "resize reserve file", move |disk| async move {
@@ -42,7 +43,8 @@ pub(super) fn start_due_jobs(context: &mut Context, checkpointed_bytes: &Arc<Ato
     if context.space.start_check_if_due(&context.timers) {
         // A checkpoint puts the entries that are not applied into both copies of the manifest.
         let memtable_bytes = 2 * context.replicas.get_memtable_bytes() - context.replicas.get_applied_memtable_bytes()
-            + context.replicas.tails.get_memory_bytes();
+            + context.replicas.tails.get_memory_bytes()
+            + unflushed_wal_bytes;
         let checkpointed_bytes = checkpointed_bytes.clone();
         context.jobs.start_job(JobClass::Background, "check free space", move |disk| SpaceCompletion::Measured {
             unwritten_memtable_bytes: memtable_bytes.saturating_sub(checkpointed_bytes.load(Relaxed)),

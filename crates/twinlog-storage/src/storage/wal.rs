@@ -16,8 +16,9 @@ use crate::disk::pacing::PacedDisk;
 use crate::recovery::RecoveredDirectory;
 use crate::wal::format::WalRecord;
 use crate::wal::format_file_name;
+use crate::wal::sectors::FileEncoding;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
-use crate::{Event, JobClass, StorageError, WriteSequence};
+use crate::{Event, JobClass, PAGE_BYTES, StorageError, WriteSequence};
 
 /// After this long without a write, an empty frame marks the last one as complete. Without it,
 /// a lost sector of that frame would look like a torn write after a reboot.
@@ -82,7 +83,7 @@ impl Wal {
         let (current_file, files) = (writer.get_file_info(), directory.wal_files.iter().copied());
         let first_needed_file_number = directory.wal_start.file_number;
         let needed_files = files.clone().filter(|file| file.number >= first_needed_file_number);
-        let logged_bytes = needed_files.map(|file| file.size).sum::<u64>() / 2;
+        let logged_bytes = needed_files.map(|file| file.size / file.encoding.get_copy_count()).sum::<u64>() / 2;
         Self {
             records: Vec::new(),
             spare_records: Vec::new(),
@@ -115,6 +116,11 @@ impl Wal {
         self.logged_bytes
     }
 
+    /// Returns the space that records of `byte_count` bytes take in the WAL, and again in a segment.
+    pub fn estimate_disk_bytes(&self, byte_count: u64) -> u64 {
+        (self.current_file.encoding.get_copy_count() + 1) * byte_count
+    }
+
     pub fn is_waiting_for_space(&self) -> bool {
         self.is_waiting_for_space
     }
@@ -126,6 +132,11 @@ impl Wal {
 
     pub fn get_unflushed_bytes(&self) -> u64 {
         self.records.len() as u64 + self.flush.map_or(0, |(_, byte_count)| byte_count)
+    }
+
+    /// Like [`Self::get_unflushed_bytes`], with all copies.
+    pub fn count_unflushed_file_bytes(&self) -> u64 {
+        self.current_file.encoding.get_copy_count() * self.get_unflushed_bytes()
     }
 
     /// Returns a file that no later write precedes.
@@ -183,8 +194,7 @@ impl Wal {
         record.encode(group_id, &mut self.records);
         let byte_count = (self.records.len() - previous_length) as u64;
         self.logged_bytes += byte_count;
-        // The record takes space in the WAL, and again in a segment.
-        context.space.record_consumption(2 * byte_count);
+        context.space.record_consumption(self.estimate_disk_bytes(byte_count));
         context.timers.request_poll();
         self.last_sequence = self.get_next_sequence();
         self.last_sequence
@@ -265,14 +275,18 @@ impl Wal {
             self.flush = Some((context.timers.get_time(), batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = self.is_current_file_lost();
-            let needs_file = std::mem::take(&mut self.is_switch_requested) || !writer.has_space(batch);
-            let encoding = self.current_file.encoding;
-            if let Some(file) = self.prepared_file.take_if(|file| needs_file || file.info.encoding != encoding) {
+            let encoding = FileEncoding::select_for_version(context.get_format_version());
+            writer.raise_encoding(encoding);
+            let needs_file = std::mem::take(&mut self.is_switch_requested)
+                || !writer.has_space(batch)
+                || writer.get_file_info().encoding < encoding;
+            if let Some(file) = self.prepared_file.take_if(|_| needs_file) {
                 if !is_lost {
                     self.full_files.push_back(writer.get_file_info());
                 }
                 self.current_file = file.info;
                 writer.switch_file(file, self.durable_sequence, is_lost);
+                writer.raise_encoding(encoding);
                 if is_lost {
                     context.request_checkpoint();
                 }
@@ -342,11 +356,15 @@ impl Wal {
             // Otherwise the size would include a frame that is not written.
             self.current_file = writer.get_file_info();
         }
+        let buffered_bytes = writer.count_buffered_bytes();
         self.writer = Some(writer);
         if self.is_waiting_for_space {
             context.report_full_disk();
             // A trim is logged behind these writes.
-            context.space.release_reserve(self.get_unflushed_bytes(), u64::MAX);
+            let needed_bytes = buffered_bytes + self.current_file.encoding.get_copy_count() * self.records.len() as u64;
+            // The release adds two pages for the padding, which `buffered_bytes` includes.
+            let peak_bytes = needed_bytes.saturating_sub(2 * PAGE_BYTES as u64).max(self.get_unflushed_bytes());
+            context.space.release_reserve(peak_bytes, u64::MAX);
         }
     }
 
@@ -362,7 +380,8 @@ impl Wal {
     /// others.
     fn delete_unused_wal_files(&mut self, context: &mut Context, is_checkpoint_running: bool) {
         let first_needed_number = self.first_needed_file_number;
-        let max_spare_size = 2 * context.disk.config.min_wal_file_bytes;
+        let (min_size, max_size) = get_file_size_limits(context);
+        let max_spare_size = 2 * min_size;
         let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
         loop {
             let has_spare = self.full_files.get(1).is_some_and(is_unused);
@@ -379,7 +398,7 @@ impl Wal {
             delete_wal_file(context, file.info);
         }
         // The current file can grow to any size during a burst.
-        if self.current_file.size > context.disk.config.max_wal_file_bytes {
+        if self.current_file.size > max_size {
             self.request_file_switch(context);
         }
         if self.full_files.back().is_some_and(|file| !is_unused(file))
@@ -392,10 +411,9 @@ impl Wal {
 
     /// Prepares the next file. Files grow with the WAL, so that a node with little load stays small.
     fn start_file_preparation(&mut self, context: &mut Context, lacks_space: bool) {
-        let config = &context.disk.config;
         let number = self.current_file.number + 1;
-        let max_size = if lacks_space { config.min_wal_file_bytes } else { config.max_wal_file_bytes };
-        let size = (self.get_file_bytes() / 2).clamp(config.min_wal_file_bytes, max_size);
+        let (min_size, max_size) = get_file_size_limits(context);
+        let size = if lacks_space { min_size } else { (self.get_file_bytes() / 2).clamp(min_size, max_size) };
         let inherited = self.inherited_files.pop_front();
         // Small files are kept too: deleting a file delays flushes.
         let unused_count = self.full_files.partition_point(|file| file.number < self.first_needed_file_number);
@@ -406,7 +424,7 @@ impl Wal {
         let prepare = move |disk: PacedDisk| async move {
             let file_system = &*disk.file_system;
             let file = match (inherited, recycled) {
-                (Some(file), _) => WalFile::inherit(&disk, file, disk.config.min_wal_file_bytes).await,
+                (Some(file), _) => WalFile::inherit(&disk, file, min_size).await,
                 (None, Some(file)) => WalFile::recycle(file_system, file, number),
                 (None, None) => WalFile::create(&disk, number, size).await,
             };
@@ -433,6 +451,12 @@ impl Wal {
         while self.write_record(context, group_id, &record) < sequence {}
         Ok(sequence)
     }
+}
+
+/// Returns the sizes of the smallest and the largest new file, with all copies.
+fn get_file_size_limits(context: &Context) -> (u64, u64) {
+    let (encoding, config) = (FileEncoding::select_for_version(context.get_format_version()), &context.disk.config);
+    (encoding.compute_file_size(config.min_wal_file_bytes), encoding.compute_file_size(config.max_wal_file_bytes))
 }
 
 fn delete_wal_file(context: &mut Context, file: WalFileInfo) {

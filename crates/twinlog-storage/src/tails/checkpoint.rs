@@ -6,12 +6,12 @@ use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 use twinlog_state_machine::EntrySummary;
 
-use crate::WriteSequence;
 use crate::codec::decode_entries;
 use crate::disk::data_file::DataWriter;
 use crate::disk::segment::SegmentBuilder;
 use crate::disk::tail_chain::Chain;
 use crate::disk::tail_format::{CheckpointedTail, TailFile};
+use crate::{ClusterVersion, WriteSequence};
 
 /// Consecutive encoded entries.
 #[derive(Clone, Default)]
@@ -41,6 +41,9 @@ impl TailCapture {
     pub async fn write_file(self, writer: &mut DataWriter<'_>) -> io::Result<WrittenTails> {
         let mut written =
             WrittenTails { sequence: self.sequence, tails: Vec::with_capacity(self.tails.len()), file: None };
+        if writer.disk.node_file.get_format_version() >= ClusterVersion::V6 {
+            writer.start_parity();
+        }
         for (tail, mut chunks) in self.tails {
             chunks.sort_unstable_by_key(|chunk| chunk.first_index);
             let (mut builder, mut last_index) = (SegmentBuilder::new(writer, 0), LogIndex(0));
@@ -60,11 +63,9 @@ impl TailCapture {
             }
             let segments = builder.finish()?;
             let chain = Chain::write_link(writer, tail.chain, &segments, tail.stored.commit.index)?;
-            if let Some(link) = chain.filter(|_| !segments.is_empty()).map(Chain::get_head_extent) {
-                written.file = Some(TailFile { file_id: link.file_id, length: link.position + link.length });
-            }
             written.tails.push(CheckpointedTail { chain, ..tail });
         }
+        written.file = writer.append_parity().await?.map(|(file_id, length)| TailFile { file_id, length });
         writer.close_file().map(|()| written)
     }
 }

@@ -2,35 +2,89 @@
 //!
 //! A sector is valid before any frame is written to it, and the disk writes it atomically. So a power loss leaves only
 //! valid sectors, old or new. The frames lie in the *stream*, which is the file without the trailers of its sectors.
+//!
+//! From format version 6 a file is *mirrored*: it has each page twice in a row, and recovery takes each sector from a valid
+//! copy. Positions in this module refer to a single copy. An erased sector has the trailer of version 4 in any file, so the
+//! first frame decides the encoding, and no file is formatted again for it.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 
-use crate::PAGE_BYTES;
 use crate::codec::compute_bound_checksum;
 use crate::file_system::AlignedBuffer;
+use crate::{ClusterVersion, File, PAGE_BYTES};
 
 const SECTOR_BYTES: usize = 512;
 const TRAILER_BYTES: usize = 8;
 const PAYLOAD_BYTES: usize = SECTOR_BYTES - TRAILER_BYTES;
+const PAGE_SECTOR_COUNT: usize = PAGE_BYTES / SECTOR_BYTES;
+/// Set in the position to which the checksum of a mirrored sector is bound.
+const MIRRORED_FLAG: u64 = 1 << 63;
 
-/// How a WAL file holds its stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// How a WAL file holds its stream, from the oldest encoding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileEncoding {
     #[default]
     Plain,
     Sectors,
+    Mirrored,
 }
 
 impl FileEncoding {
+    pub fn select_for_version(version: ClusterVersion) -> Self {
+        if version >= ClusterVersion::V6 { Self::Mirrored } else { Self::Sectors }
+    }
+
+    pub fn has_trailers(self) -> bool {
+        self != Self::Plain
+    }
+
+    /// Returns how often the file has each page.
+    pub fn get_copy_count(self) -> u64 {
+        if self == Self::Mirrored { 2 } else { 1 }
+    }
+
+    /// Returns the size of a file in which each copy has `length` bytes.
+    pub fn compute_file_size(self, length: u64) -> u64 {
+        length.next_multiple_of(PAGE_BYTES as u64) * self.get_copy_count()
+    }
+
+    /// Seals `pages`, which start at `position`, and writes all their copies with one call.
+    pub fn write_pages(self, file: &dyn File, pages: &mut [u8], position: u64, magic: [u8; 8]) -> io::Result<()> {
+        match self {
+            Self::Plain => {}
+            Self::Sectors => seal_sectors(pages, position, magic),
+            Self::Mirrored => {
+                seal_sectors(pages, position | MIRRORED_FLAG, magic);
+                let mut copies = AlignedBuffer::with_capacity(2 * position, 2 * pages.len());
+                pages.chunks(PAGE_BYTES).flat_map(|page| [page; 2]).for_each(|page| copies.append_bytes(page));
+                return copies.write_whole_pages(file);
+            }
+        }
+        file.write_at(pages, position)
+    }
+
+    /// Returns the bytes of `range` in the copy `copy_index`, as far as a file of `size` bytes has them.
+    pub fn read_copy(self, file: &dyn File, size: u64, copy_index: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (page_bytes, copy_count) = (PAGE_BYTES as u64, self.get_copy_count());
+        let start = (range.start / page_bytes * page_bytes * copy_count).min(size);
+        let mut contents = vec![0; (self.compute_file_size(range.end).min(size) - start) as usize];
+        file.read_at(&mut contents, start)?;
+        let pages = contents.chunks(PAGE_BYTES).skip(copy_index as usize).step_by(copy_count as usize);
+        let mut bytes = Vec::from_iter(pages).concat();
+        bytes.drain(..bytes.len().min((range.start % page_bytes) as usize));
+        bytes.truncate((range.end - range.start) as usize);
+        Ok(bytes)
+    }
+
     fn get_payload_bytes(self) -> usize {
         if self == Self::Plain { SECTOR_BYTES } else { PAYLOAD_BYTES }
     }
 
     /// Returns the bytes of the stream in one page.
     pub fn get_page_capacity(self) -> usize {
-        PAGE_BYTES / SECTOR_BYTES * self.get_payload_bytes()
+        PAGE_SECTOR_COUNT * self.get_payload_bytes()
     }
 
     /// Returns the position in the file that is `stream_length` bytes of the stream after `file_position`.
@@ -56,7 +110,7 @@ impl FileEncoding {
 
     /// Appends `bytes` to the stream in `buffer`, and leaves space for the trailers that [`seal_sectors`] fills in.
     pub fn append_bytes(self, buffer: &mut AlignedBuffer, mut bytes: &[u8]) {
-        while self == Self::Sectors
+        while self.has_trailers()
             && let Some(part) = bytes.split_off(..PAYLOAD_BYTES - buffer.get_length() % SECTOR_BYTES)
         {
             buffer.append_bytes(part);
@@ -74,40 +128,81 @@ fn compute_trailer(payload: &[u8], position: u64, magic: [u8; 8]) -> [u8; TRAILE
 }
 
 /// Fills in the trailers of `sectors`, which start at `file_position`.
-pub(crate) fn seal_sectors(sectors: &mut [u8], file_position: u64, magic: [u8; 8]) {
+pub(super) fn seal_sectors(sectors: &mut [u8], file_position: u64, magic: [u8; 8]) {
     for (position, sector) in (file_position..).step_by(SECTOR_BYTES).zip(sectors.chunks_exact_mut(SECTOR_BYTES)) {
         let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
         trailer.copy_from_slice(&compute_trailer(payload, position, magic));
     }
 }
 
+/// Returns the encoding whose trailer `sector` has at `file_position`, which counts both copies, or `None` if it is invalid.
+fn classify_sector(sector: &[u8], file_position: usize, magic: [u8; 8]) -> Option<FileEncoding> {
+    let (payload, trailer) = sector.split_at_checked(PAYLOAD_BYTES)?;
+    let copy_position = file_position / (2 * PAGE_BYTES) * PAGE_BYTES + file_position % PAGE_BYTES;
+    [(FileEncoding::Mirrored, copy_position as u64 | MIRRORED_FLAG), (FileEncoding::Sectors, file_position as u64)]
+        .into_iter()
+        .find_map(|(encoding, position)| (trailer == compute_trailer(payload, position, magic)).then_some(encoding))
+}
+
 /// Whether each sector of a file has a matching trailer.
-pub(crate) struct SectorValidity(Vec<bool>);
+pub(crate) struct SectorValidity {
+    encoding: FileEncoding,
+    /// For each sector of the stream, whether any copy is valid.
+    sectors: Vec<bool>,
+    are_all_copies_valid: bool,
+    /// The sectors of the stream that have one valid and one invalid copy.
+    single_copy_sectors: Vec<usize>,
+}
 
 impl SectorValidity {
     pub fn get_encoding(&self) -> FileEncoding {
-        if self.0.contains(&true) { FileEncoding::Sectors } else { FileEncoding::Plain }
+        self.encoding
     }
 
     pub fn are_all_valid(&self) -> bool {
-        !self.0.is_empty() && !self.0.contains(&false)
+        self.are_all_copies_valid
     }
 
     /// Returns whether the sectors that hold `stream_range` exist and are valid.
     pub fn is_range_valid(&self, stream_range: Range<usize>) -> bool {
-        let sectors = self.0.get(stream_range.start / PAYLOAD_BYTES..stream_range.end.div_ceil(PAYLOAD_BYTES));
+        let sectors = self.sectors.get(stream_range.start / PAYLOAD_BYTES..stream_range.end.div_ceil(PAYLOAD_BYTES));
         sectors.is_some_and(|sectors| !sectors.contains(&false))
+    }
+
+    /// Returns the number of sectors before `stream_length` that have lost one of their two copies.
+    pub fn count_single_copy_sectors(&self, stream_length: usize) -> usize {
+        self.single_copy_sectors.partition_point(|index| index * PAYLOAD_BYTES < stream_length)
     }
 }
 
-/// Returns the stream of a file. It includes the invalid sectors, since records have checksums of their own.
+/// Returns the stream of a file. It includes the sectors without a valid copy, since records have checksums of their own.
 pub(crate) fn decode_file(mut contents: Vec<u8>, magic: [u8; 8]) -> (Bytes, SectorValidity) {
-    let is_valid = |(position, sector): (u64, &[u8])| {
-        let parts = sector.split_at_checked(PAYLOAD_BYTES);
-        parts.is_some_and(|(payload, trailer)| trailer == compute_trailer(payload, position, magic))
-    };
     let sectors = (0..).step_by(SECTOR_BYTES).zip(contents.chunks(SECTOR_BYTES));
-    let validity = SectorValidity(sectors.map(is_valid).collect());
-    validity.get_encoding().remove_trailers(&mut contents, 0);
+    let encodings = Vec::from_iter(sectors.map(|(position, sector)| classify_sector(sector, position, magic)));
+    let mut validity = SectorValidity {
+        encoding: encodings.iter().flatten().max().copied().unwrap_or_default(),
+        sectors: encodings.iter().map(Option::is_some).collect(),
+        are_all_copies_valid: !encodings.is_empty() && !encodings.contains(&None),
+        single_copy_sectors: Vec::new(),
+    };
+    if validity.encoding == FileEncoding::Mirrored {
+        validity.sectors.clear();
+        let mut length = 0;
+        for first_index in (0..encodings.len()).filter(|index| (index / PAGE_SECTOR_COUNT).is_multiple_of(2)) {
+            // The second copy is missing at the end of a file with an odd number of pages.
+            let second_index = first_index + PAGE_SECTOR_COUNT;
+            let [first, second] = [first_index, second_index].map(|index| encodings.get(index).copied().flatten());
+            if first.is_some() != second.is_some() {
+                validity.single_copy_sectors.push(validity.sectors.len());
+            }
+            validity.sectors.push(first.or(second).is_some());
+            let start = SECTOR_BYTES * if first.is_none() && second.is_some() { second_index } else { first_index };
+            let range = start..contents.len().min(start + SECTOR_BYTES);
+            contents.copy_within(range.clone(), length);
+            length += range.len();
+        }
+        contents.truncate(length);
+    }
+    validity.encoding.remove_trailers(&mut contents, 0);
     (contents.into(), validity)
 }

@@ -7,7 +7,7 @@ use twinlog_consensus::BootId;
 use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, compute_frame_seed, seal_records};
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
-use super::sectors::{FileEncoding, seal_sectors};
+use super::sectors::FileEncoding;
 use super::start_history::StartHistory;
 use crate::codec::compute_checksum;
 use crate::disk::pacing::{PacedDisk, run_unpaced};
@@ -65,7 +65,8 @@ impl WalFile {
     pub async fn format_sectors(mut self, disk: &PacedDisk, position: u64) -> io::Result<Self> {
         if !self.info.is_formatted {
             let size = self.info.size.next_multiple_of(PAGE_BYTES as u64);
-            self.info = WalFileInfo { size, encoding: FileEncoding::Sectors, is_formatted: true, ..self.info };
+            let encoding = self.info.encoding.max(FileEncoding::Sectors);
+            self.info = WalFileInfo { size, encoding, is_formatted: true, ..self.info };
             self.erase_paced(disk, position).await?;
         }
         Ok(self)
@@ -86,24 +87,26 @@ impl WalFile {
         while buffer.get_end_position() < range.end {
             buffer.append_bytes(&[0; PAGE_BYTES]);
         }
-        self.write_buffer(disk, &mut buffer)?;
+        self.write_encoded(disk, &mut buffer, FileEncoding::Sectors)?;
         disk.written_bytes.fetch_add(range.end - range.start, Relaxed);
         Ok(())
     }
 
     fn write_buffer(&self, disk: &Disk, buffer: &mut AlignedBuffer) -> io::Result<()> {
-        buffer.write_sealed(&*self.handle, |sectors, position| {
-            if self.info.encoding == FileEncoding::Sectors {
-                seal_sectors(sectors, position, disk.node_file.get_identity().wal_magic);
-            }
-        })
+        self.write_encoded(disk, buffer, self.info.encoding)
+    }
+
+    fn write_encoded(&self, disk: &Disk, buffer: &mut AlignedBuffer, encoding: FileEncoding) -> io::Result<()> {
+        let magic = disk.node_file.get_identity().wal_magic;
+        buffer.write_padded_with(|pages, position| encoding.write_pages(&*self.handle, pages, position, magic))
     }
 
     /// Returns the size that the file needs for `stream_length` further bytes of frames after `position`.
     fn compute_needed_size(&self, position: u64, stream_length: usize) -> u64 {
         // Recovery takes a file for cut if no header fits after its last frame. The end frame uses that space.
-        let spare_bytes = if self.info.encoding == FileEncoding::Sectors { FRAME_HEADER_BYTES } else { 0 };
-        self.info.encoding.advance_position(position, stream_length + spare_bytes)
+        let encoding = self.info.encoding;
+        let spare_bytes = if encoding.has_trailers() { FRAME_HEADER_BYTES } else { 0 };
+        encoding.compute_file_size(encoding.advance_position(position, stream_length + spare_bytes))
     }
 
     /// Makes the frames in `buffer` durable.
@@ -115,8 +118,8 @@ impl WalFile {
     /// Durably appends the valid sectors that frames up to `end_position` need. Otherwise a power loss in their flush
     /// could leave a file that looks cut or corrupt.
     fn extend_sectors(&mut self, disk: &Disk, end_position: u64) -> Result<(), FlushError> {
-        let size = self.compute_needed_size(end_position, 0).next_multiple_of(PAGE_BYTES as u64);
-        if self.info.encoding == FileEncoding::Sectors && size > self.info.size {
+        let size = self.compute_needed_size(end_position, 0);
+        if self.info.encoding.has_trailers() && size > self.info.size {
             self.erase_pages(disk, self.info.size..size).map_err(FlushError::from_write_error)?;
             self.handle.sync_data().map_err(FlushError::Fatal)?;
             self.info.size = size;
@@ -181,9 +184,11 @@ impl WalWriter {
         file.info.encoding.append_bytes(&mut buffer, tail);
         file.write_buffer(disk, &mut buffer)?;
         file.handle.sync_data()?;
-        if file.info.encoding == FileEncoding::Sectors {
+        if file.info.encoding.has_trailers() {
             // A power loss may have interrupted the creation or an extension of the file.
-            let unused_position = buffer.get_end_position().next_multiple_of(PAGE_BYTES as u64);
+            let unused_position = file.info.encoding.compute_file_size(buffer.get_end_position());
+            // The write may have extended a file that was cut.
+            file.info.size = file.info.size.max(unused_position);
             file = run_unpaced(file.format_sectors(disk, unused_position))?;
         }
         let identity = disk.node_file.get_identity();
@@ -196,6 +201,18 @@ impl WalWriter {
 
     pub fn get_position(&self) -> u64 {
         self.buffer.get_end_position()
+    }
+
+    /// Returns the bytes that the next flush writes to the current file.
+    pub fn count_buffered_bytes(&self) -> u64 {
+        self.file.info.encoding.compute_file_size(self.buffer.get_length() as u64)
+    }
+
+    /// Raises the encoding of the current file to `encoding`, if it is formatted and has no frame yet.
+    pub fn raise_encoding(&mut self, encoding: FileEncoding) {
+        if self.get_position() == 0 && self.file.info.encoding.has_trailers() {
+            self.file.info.encoding = self.file.info.encoding.max(encoding);
+        }
     }
 
     /// Returns whether `batch` fits into the allocated part of the file.
@@ -246,7 +263,7 @@ impl WalWriter {
         }
         self.previous_file = None;
         self.file.extend_sectors(disk, self.buffer.get_end_position())?;
-        let byte_count = self.buffer.get_length().next_multiple_of(PAGE_BYTES) as u64;
+        let byte_count = self.count_buffered_bytes();
         self.file.flush_buffer(disk, &mut self.buffer)?;
         let marker = RestartMarker {
             storage_id: self.identity.storage_id,

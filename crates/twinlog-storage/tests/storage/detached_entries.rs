@@ -6,7 +6,7 @@ use twinlog_consensus::{Entry, EntryPayload, Generation, LogIndex, NodeId};
 use twinlog_storage::{ClusterVersion, OfflineReader, RestorationStep, StorageConfig};
 
 use crate::model::ModelLog;
-use crate::node::{GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node::{GROUP, OTHER_GROUP, TestNode, fail_reads_of_byte, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
 use crate::space::set_free_bytes;
 
@@ -278,7 +278,7 @@ fn unreadable_wal_page_is_skipped_by_the_offline_reader_and_on_an_old_disk() {
     push_records(&mut log, 10);
     log.entries[1..].iter().for_each(|entry| pair.nodes[0].commit_entry(GROUP, entry.clone()));
     let (name, position) = find_bytes(&pair.disks[0], "wal", &format_value(GROUP, 50));
-    pair.disks[0].fail_reads(&name, position as u64..position as u64 + 1);
+    fail_reads_of_byte(&pair.disks[0], &name, position);
     assert!(read_archived_entries(&pair, 0).ends_with(&log.entries[80..]));
 
     let config = StorageConfig { skips_unreadable_wal_pages: true, ..create_config() };

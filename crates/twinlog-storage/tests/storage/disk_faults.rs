@@ -6,11 +6,13 @@ use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 use twinlog_storage::DiskStatus::{Intact, RolledBack, Unverified};
 use twinlog_storage::{
-    DiskFaults, Event, FaultyFileSystem, FileSystem, SimulatedFileSystem, StorageConfig, StorageError,
+    DiskFaults, Event, FaultyFileSystem, FileSystem, PAGE_BYTES, SimulatedFileSystem, StorageConfig, StorageError,
 };
 
 use crate::model::ModelLog;
-use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node::{
+    ALL_VALUES, GROUP, OTHER_GROUP, TestNode, find_bytes, format_key, format_value, list_copy_positions,
+};
 
 /// Opens a node that keeps everything in one WAL file.
 fn open_without_checkpoints(disk: &SimulatedFileSystem) -> TestNode {
@@ -40,8 +42,10 @@ fn torn_tail_is_dropped_and_later_writes_survive() {
         node.commit_entry(GROUP, entry);
         let mut torn = disk.save_image();
         for (name, contents) in torn.0.iter_mut().filter(|(name, _)| name.ends_with(".wal")) {
-            let changed = (0..contents.len()).filter(|position| contents[*position] != before.0[name][*position]);
-            let lost: Vec<_> = changed.skip(lost_range.start).take(lost_range.len()).collect();
+            let first_copy = (0..contents.len()).filter(|position| position & PAGE_BYTES == 0);
+            let changed = first_copy.filter(|position| contents[*position] != before.0[name][*position]);
+            let lost = changed.skip(lost_range.start).take(lost_range.len());
+            let lost: Vec<_> = lost.flat_map(|position| list_copy_positions(contents, position)).collect();
             lost.into_iter().for_each(|position| contents[position] = 0);
         }
         disk.restore_image(torn);

@@ -28,5 +28,6 @@ mod tail_faults;
 mod tails;
 mod trim;
 mod verification;
+mod wal_copies;
 mod wal_end;
 mod wal_links;

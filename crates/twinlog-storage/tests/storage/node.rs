@@ -13,8 +13,9 @@ use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
 use twinlog_state_machine::{IndexKey, IndexQuery, IndexValue};
 use twinlog_storage::{
-    ClusterVersion, Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, ReadLimits, Record, Recovery,
-    ScanPage, ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
+    ClusterVersion, Event, Job, KeyDetail, LatestRecord, Lookup, OpenError, OpenOptions, PAGE_BYTES, ReadLimits,
+    Record, Recovery, ScanPage, ScanQuery, SharedFileSystem, SimulatedFileSystem, Storage, StorageConfig, StorageError,
+    is_mirrored_page,
 };
 
 use crate::model::ModelLog;
@@ -271,19 +272,24 @@ pub fn assert_latest_record(result: Option<&LatestRecord>, expected: Option<&Lat
     }
 }
 
-/// Returns the file and the position of each occurrence of `pattern` in the files with `extension`.
+/// Returns the file and the position of each occurrence of `pattern` in the files with `extension`. It omits the
+/// second copies of WAL pages.
 pub fn find_all_bytes(disk: &SimulatedFileSystem, extension: &str, pattern: &[u8]) -> Vec<(String, usize)> {
     let mut locations = Vec::new();
     for (name, contents) in disk.save_image().0.into_iter().filter(|(name, _)| name.ends_with(extension)) {
+        let is_mirrored = name.contains(".wal") && is_mirrored_page(&contents, 0);
+        let is_first_copy = |position: &usize| !is_mirrored || position & PAGE_BYTES == 0;
         let is_match = |start: &usize| {
             // The last 8 bytes of each sector of a WAL file can be a trailer.
-            let stream = (*start..contents.len()).filter(|position| position % 512 < 504);
+            let stream = (*start..contents.len()).filter(|position| position % 512 < 504).filter(is_first_copy);
             contents[*start..].starts_with(pattern)
                 || (name.ends_with(".wal")
                     && start % 512 < 504
                     && stream.map(|position| &contents[position]).take(pattern.len()).eq(pattern))
         };
-        locations.extend((0..contents.len()).filter(is_match).map(|position| (name.clone(), position)));
+        locations.extend(
+            (0..contents.len()).filter(is_first_copy).filter(is_match).map(|position| (name.clone(), position)),
+        );
     }
     locations
 }
@@ -291,6 +297,18 @@ pub fn find_all_bytes(disk: &SimulatedFileSystem, extension: &str, pattern: &[u8
 /// Returns the file and the position of the last occurrence of `pattern` in the files with `extension`.
 pub fn find_bytes(disk: &SimulatedFileSystem, extension: &str, pattern: &[u8]) -> (String, usize) {
     find_all_bytes(disk, extension, pattern).pop().expect("the pattern is on disk")
+}
+
+/// Returns `position` in the WAL file with `contents`, and that of its other copy if there is one.
+pub fn list_copy_positions(contents: &[u8], position: usize) -> Vec<usize> {
+    [position].into_iter().chain(is_mirrored_page(contents, position).then_some(position ^ PAGE_BYTES)).collect()
+}
+
+/// Fails each read of the byte at `position` of the file `name`, in both copies of a WAL page.
+pub fn fail_reads_of_byte(disk: &SimulatedFileSystem, name: &str, position: usize) {
+    let positions =
+        if name.ends_with(".wal") { list_copy_positions(&disk.save_image().0[name], position) } else { vec![position] };
+    positions.into_iter().for_each(|position| disk.fail_reads(name, position as u64..position as u64 + 1));
 }
 
 /// Returns the value that [`TestNode::put_keys`] writes at `offset`.

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use twinlog_storage::{DiskStatus, FileSystem, ReadLimits, SimulatedFileSystem, StorageConfig};
 
 use crate::model::ModelLog;
-use crate::node::{ALL_VALUES, GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node::{ALL_VALUES, GROUP, TestNode, fail_reads_of_byte, find_bytes, format_key, format_value};
 use crate::node_pair::NodePair;
 
 const ALL_BYTES: Range<u64> = 0..u64::MAX;
@@ -13,7 +13,7 @@ const ROUNDS_PER_MINUTE: usize = 6000;
 
 fn fail_reads_of_record(disk: &SimulatedFileSystem, extension: &str, offset: u64) {
     let (name, position) = find_bytes(disk, extension, &format_value(GROUP, offset));
-    disk.fail_reads(&name, position as u64..position as u64 + 1);
+    fail_reads_of_byte(disk, &name, position);
 }
 
 /// Returns the disk of a stopped node with 40 records in segments, and 5 in the WAL.

@@ -9,7 +9,8 @@ use twinlog_consensus::{
     TailWrite, Term, Verification,
 };
 use twinlog_storage::{
-    DiskStatus, Event, FileSystem, OfflineReader, SimulatedFileSystem, StorageConfig, TailEvent, TailReadError,
+    ClusterVersion, DiskStatus, Event, FileSystem, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig,
+    TailEvent, TailReadError,
 };
 
 use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes};
@@ -117,14 +118,20 @@ fn entries_leave_the_wal_and_the_memory_without_enlarging_the_manifest() {
 
 #[test]
 fn budget_trims_the_oldest_tail_up_to_its_commit_position() {
+    check_budget(ClusterVersion::V5, 2 << 20);
+    // The parity takes at least a page, and these tail files have two.
+    check_budget(ClusterVersion::V6, 4 << 20);
+}
+
+fn check_budget(version: ClusterVersion, capacity_bytes: u64) {
     let disk = SimulatedFileSystem::default();
-    disk.set_capacity(Some(2 << 20));
-    let mut node = TestNode::open(&disk);
+    disk.set_capacity(Some(capacity_bytes));
+    let mut node = TestNode::open_at_version(&disk, StorageConfig::new_for_simulation(), 0, version);
     append_to_tail(&mut node, KEY, 11..=1000);
     assert_eq!(read_tail(&mut node, KEY), Ok(11..=1000));
     append_to_tail(&mut node, OTHER_KEY, 11..=1000);
     assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(1000..=1000), Ok(11..=1000)]);
-    assert!(count_file_bytes(&disk, ".data") < (2 << 20) / 10);
+    assert!(count_file_bytes(&disk, ".data") < capacity_bytes / 10);
 }
 
 #[test]
@@ -161,6 +168,40 @@ fn corrupt_record_makes_only_the_tail_of_its_group_old() {
     }
 }
 
+/// Corrupts each sector of the last two pages of a tail file, which have its parity if the file is below 64 KiB.
+fn corrupt_parity(disk: &SimulatedFileSystem, name: &str) {
+    let size = disk.save_image().0[name].len();
+    (size - 2 * PAGE_BYTES..size).step_by(512).for_each(|position| assert!(disk.flip_bit(name, position)));
+}
+
+#[test]
+fn corrupt_or_unreadable_page_of_a_tail_file_costs_no_entry() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    for index in 11..=200 {
+        [KEY, OTHER_KEY].into_iter().for_each(|key| append_to_tail(&mut node, key, index..=index));
+    }
+    node.run_checkpoint();
+    let image = disk.save_image();
+    let files = Vec::from_iter(image.0.iter().filter(|(name, _)| name.ends_with(".data")));
+    assert!(files.len() > 3, "the tails have only {} files", files.len());
+    for (name, contents) in files {
+        for (position, is_unreadable) in
+            (0..contents.len()).step_by(PAGE_BYTES).flat_map(|start| [(start, false), (start, true)])
+        {
+            let (disk, mut image) = (SimulatedFileSystem::default(), image.clone());
+            image.0.get_mut(name).unwrap()[position..][..PAGE_BYTES].fill(0xff);
+            disk.restore_image(image);
+            if is_unreadable {
+                disk.fail_reads(name, position as u64..position as u64 + 1);
+            }
+            let mut node = TestNode::open(&disk);
+            let results = [KEY, OTHER_KEY].map(|key| read_tail(&mut node, key));
+            assert_eq!(results, [Ok(11..=200), Ok(11..=200)], "position {position} of {name}");
+        }
+    }
+}
+
 #[test]
 fn scrub_reports_only_the_tail_with_a_corrupt_block() {
     let disk = SimulatedFileSystem::default();
@@ -174,6 +215,8 @@ fn scrub_reports_only_the_tail_with_a_corrupt_block() {
     let is_reported =
         |key| node.events.iter().any(|event| matches!(event, Event::Tail(TailEvent::Corrupt(other)) if *other == key));
     assert_eq!([KEY, OTHER_KEY].map(is_reported), [true, false]);
+    assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(11..=200), Ok(11..=200)]);
+    corrupt_parity(&disk, &name);
     assert_eq!(
         [KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)),
         [Err((11, TailReadError::Corrupt)), Ok(11..=200)]
@@ -276,6 +319,7 @@ fn export_of_a_tail_skips_only_its_corrupt_block() {
     drop(node);
     let (name, position) = find_bytes(&disk, ".data", format_command(KEY, 100).as_bytes());
     disk.flip_bit(&name, position);
+    corrupt_parity(&disk, &name);
 
     let (indexes, error) = export_damaged_tail(disk);
     let missing = Vec::from_iter((11..=203).filter(|index| !indexes.contains(index)));

@@ -49,8 +49,11 @@ fn corruption_in_the_last_frame_makes_the_disk_old() {
     for (record_count, value_length) in [(3, 10), (3, 1500), (200, 1500)] {
         let (image, name, key_position) = create_image(record_count, value_length);
         // The range includes most of the header of the frame.
-        for position in key_position.saturating_sub(80)..key_position + value_length {
-            let status = recover_changed_image(&image, &name, |contents| contents[position] ^= 1);
+        let stream_position = key_position / (2 * PAGE_BYTES) * PAGE_BYTES + key_position % PAGE_BYTES;
+        for position in stream_position.saturating_sub(80)..stream_position + value_length {
+            let position = position + position / PAGE_BYTES * PAGE_BYTES;
+            let flip_bits = |contents: &mut Vec<u8>| [0, PAGE_BYTES].map(|shift| contents[position + shift] ^= 1);
+            let status = recover_changed_image(&image, &name, |contents| _ = flip_bits(contents));
             // A trailer is not needed if the checksum of its frame matches.
             assert!(status == DiskStatus::RolledBack || position % 512 >= 504, "position {position}");
         }

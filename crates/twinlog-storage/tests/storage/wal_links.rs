@@ -4,7 +4,10 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{EntryPayload, Generation};
-use twinlog_storage::{ClusterVersion, DiskImage, DiskStatus, RestorationStep, SimulatedFileSystem, StorageConfig};
+use twinlog_storage::{
+    ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, RestorationStep, SimulatedFileSystem, StorageConfig,
+    is_mirrored_page,
+};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, OTHER_GROUP, TestNode, format_key};
@@ -57,7 +60,9 @@ fn create_image(version: ClusterVersion) -> (DiskImage, ModelLog) {
 }
 
 fn read_stream(image: &DiskImage) -> Vec<u8> {
-    image.0[FILE_NAME].chunks(512).flat_map(|sector| &sector[..SECTOR_PAYLOAD_BYTES]).copied().collect()
+    let copy_count = if is_mirrored_page(&image.0[FILE_NAME], 0) { 2 } else { 1 };
+    let pages = image.0[FILE_NAME].chunks(PAGE_BYTES).step_by(copy_count);
+    pages.flat_map(|page| page.chunks(512)).flat_map(|sector| &sector[..SECTOR_PAYLOAD_BYTES]).copied().collect()
 }
 
 /// A range of the stream of the WAL file.
@@ -90,11 +95,15 @@ fn list_parts_without_entries(image: &DiskImage) -> Vec<WalPart> {
     parts
 }
 
-/// Returns a disk with `image`, in whose stream `range` is inverted.
+/// Returns a disk with `image`, in whose stream `range` is inverted in every copy.
 fn corrupt_image(image: &DiskImage, range: Range<usize>) -> SimulatedFileSystem {
     let (disk, mut image) = (SimulatedFileSystem::default(), image.clone());
     let contents = image.0.get_mut(FILE_NAME).unwrap();
-    range.for_each(|position| contents[position + position / SECTOR_PAYLOAD_BYTES * 8] ^= 0xff);
+    let copy_count = if is_mirrored_page(contents, 0) { 2 } else { 1 };
+    for position in range.map(|position| position + position / SECTOR_PAYLOAD_BYTES * 8) {
+        let first_position = position / PAGE_BYTES * copy_count * PAGE_BYTES + position % PAGE_BYTES;
+        (0..copy_count).for_each(|copy_index| contents[first_position + copy_index * PAGE_BYTES] ^= 0xff);
+    }
     disk.restore_image(image);
     disk
 }

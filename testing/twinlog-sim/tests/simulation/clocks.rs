@@ -21,10 +21,14 @@ fn start_with_retention() -> Result<Simulation, Violation> {
 /// Appends enough records for a checkpoint.
 fn fill_segments(simulation: &mut Simulation) -> TestResult {
     for _ in 0..20 {
-        let append = AppendRequest::new([NewRecord::put("", vec![0; 1000])]);
-        simulation.execute_request(0, Request::Append(AppendRequest { group: Some(0), generation: 1, ..append }))?;
+        simulation.execute_request(0, create_filler())?;
     }
     Ok(())
+}
+
+fn create_filler() -> Request {
+    let append = AppendRequest::new([NewRecord::put("", vec![0; 1000])]);
+    Request::Append(AppendRequest { group: Some(0), generation: 1, ..append })
 }
 
 #[test]
@@ -177,7 +181,12 @@ fn reboot_of_a_solo_leader_whose_timestamps_are_in_the_future_expires_no_hold() 
     open_hold(&mut simulation, "order")?;
     simulation.start_fault(Fault::Kill { node_id: NODE_B });
     simulation.run_for(SECOND * 7)?;
-    fill_segments(&mut simulation)?;
+    // A client that tries B first takes 0 to 20 s for these appends.
+    for _ in 0..20 {
+        let result = simulation.call_node(NODE_A, 0, create_filler())?;
+        assert!(matches!(result, Some(CallResult::Append(_))), "the result is {result:?}");
+        simulation.run_for(SECOND / 2)?;
+    }
     simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND);
     let remaining_duration = deadline - simulation.get_time();
     assert!(remaining_duration > SECOND * 5, "the hold must outlast the reboot, but has only {remaining_duration:?}");

@@ -267,7 +267,8 @@ fn tail_stays_as_an_archive_unless_the_forced_recovery_has_appended_it() -> Test
     for fault in [None, Some(Fault::FlipBit { node_id: HOLDER, file_name_part: ".data" })] {
         let (mut simulation, peer_kill, last_position) = start_protected_group(0)?;
         let wipe = simulation.start_fault(Fault::Wipe { node_id: NODE_A });
-        fault.into_iter().cycle().take(10).for_each(|fault| _ = simulation.start_fault(fault));
+        // These exceed what the parity of the tail files corrects.
+        fault.into_iter().cycle().take(1000).for_each(|fault| _ = simulation.start_fault(fault));
         simulation.end_fault(peer_kill);
         simulation.run_for(SECOND * 3)?;
         assert!(simulation.recover_group(0, NODE_B, Some(NODE_A))?);
@@ -287,7 +288,6 @@ fn tail_stays_as_an_archive_unless_the_forced_recovery_has_appended_it() -> Test
 }
 
 #[test]
-#[ignore = "expected failure: a log has no gap, so the entries after the block go only to the archive"]
 fn forced_recovery_appends_the_entries_after_a_corrupt_block_of_a_tail() -> TestResult {
     let (mut simulation, peer_kill, last_position) = start_protected_group(0)?;
     simulation.start_fault(Fault::Wipe { node_id: NODE_A });

@@ -683,7 +683,9 @@ fn loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_par
         simulation.run_for(2 * SECOND)?;
         lose_rack(&mut simulation);
         wait_for_colocated_groups(&mut simulation, 2)?;
-        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        // The first delivery can go to the lost leader, and then takes a timeout of 1 s.
+        assert!(execute_transfer(&mut simulation, source, destination)?.is_ok());
+        simulation.run_until("it is applied", SECOND, |simulation| Ok(simulation.count_credits_in_transit() == 0))?;
         simulation.run_for(5 * SECOND)?;
         assert!(simulation.list_groups_with_repair_cursor().is_empty(), "no group would outlast the loss of this rack");
         simulation.end_all_faults();
@@ -809,7 +811,7 @@ fn plan_that_overlaps_another_repair_reverses_no_later_credit() -> TestResult {
 #[test]
 fn credits_wait_for_a_peer_that_has_the_lost_balances() -> TestResult {
     let mut waiting_count = 0;
-    for seed in 0..6 {
+    for seed in 0..24 {
         waiting_count += count_credits_that_wait_for_the_peer(seed)?;
     }
     assert!(waiting_count > 0);

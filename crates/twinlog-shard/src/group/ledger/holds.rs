@@ -9,6 +9,9 @@ use crate::context::ShardContext;
 use crate::group::Group;
 use crate::group::admission::WriteClass;
 
+/// An entry is admitted before its size is known, so it must be small beside the space that a full disk has left.
+const MAX_TIMER_COUNT_ON_FULL_DISK: u64 = 16;
+
 impl Group {
     /// Handles one batch of due timers. The commit of its entry starts the next.
     pub(super) fn expire_holds(&mut self, context: &mut ShardContext) {
@@ -30,6 +33,7 @@ impl Group {
             .is_some_and(|(ledger, leader)| ledger.expiry.is_due(leader.state.get_ledger(), hold_time_ms));
         // A late expiry is safe, because a capture checks the deadline.
         let can_log = can_log && (!is_due || self.admit_write(context, WriteClass::HoldExpiry).is_ok());
+        let has_full_disk = is_due && self.has_full_replica(context);
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else { return };
         if !can_log {
             return ledger.expiry_lookup.cancel_lookup();
@@ -40,6 +44,9 @@ impl Group {
                 return;
             }
             ledger.expiry.start_batch(leader.state.get_ledger(), hold_time_ms);
+            if has_full_disk {
+                ledger.expiry.shorten_batch(MAX_TIMER_COUNT_ON_FULL_DISK);
+            }
         }
         let expiry = &ledger.expiry;
         match ledger

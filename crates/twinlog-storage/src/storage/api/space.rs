@@ -57,8 +57,8 @@ impl Storage {
 
     /// Returns whether entries of `byte_count` bytes would leave the space that the writes that free space need.
     pub fn can_borrow_space(&self, byte_count: u64) -> bool {
-        // An entry is written to the WAL and to a segment.
-        !self.context.space.is_nearly_used_after(2 * byte_count) && !self.wal.is_waiting_for_space()
+        !self.context.space.is_nearly_used_after(self.wal.estimate_disk_bytes(byte_count))
+            && !self.wal.is_waiting_for_space()
     }
 
     /// Returns whether only the reserve file is left, which has the space that a trim needs.
@@ -68,7 +68,8 @@ impl Storage {
 
     /// Returns whether entries of `byte_count` bytes fit without the space of the reserve file.
     pub fn has_free_space(&self, byte_count: u64) -> bool {
-        !self.context.space.is_used_up_after(2 * byte_count) && !self.wal.is_waiting_for_space()
+        !self.context.space.is_used_up_after(self.wal.estimate_disk_bytes(byte_count))
+            && !self.wal.is_waiting_for_space()
     }
 
     /// Returns each replica's share of the part of the reserve file that small entries may take before a trim.

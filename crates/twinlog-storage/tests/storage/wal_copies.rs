@@ -1,0 +1,122 @@
+//! From format version 6 the WAL has each page twice, so the loss of one copy costs no write.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinlog_storage::{ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, SimulatedFileSystem, StorageConfig};
+
+use crate::model::ModelLog;
+use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
+
+fn open_node(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
+    let config = StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
+    TestNode::open_at_version(disk, config, 0, version)
+}
+
+/// Returns the files and the log of a node without a checkpoint. Its last frame has 60 appends, and spans several pages.
+fn create_image() -> (DiskImage, ModelLog) {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk, ClusterVersion::NEWEST);
+    node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..100);
+    for number in 100..160 {
+        let entry = log.push_records(&[(format_key(number), Some(format_value(GROUP, number)))], None);
+        node.storage.append_entries(GROUP, &[entry]).unwrap();
+    }
+    node.run_jobs();
+    (disk.save_image(), log)
+}
+
+fn list_wal_pages(image: &DiskImage) -> Vec<(String, usize)> {
+    let files = Vec::from_iter(image.0.iter().filter(|(name, _)| name.ends_with(".wal")));
+    assert!(files.len() > 2, "the WAL has only {} files", files.len());
+    let list_pages = |(name, contents): (&String, &Vec<u8>)| {
+        Vec::from_iter((0..contents.len()).step_by(PAGE_BYTES).map(|position| (name.clone(), position)))
+    };
+    files.into_iter().flat_map(list_pages).collect()
+}
+
+/// Returns a disk with `image`, and without a restart marker.
+fn create_disk(image: DiskImage) -> SimulatedFileSystem {
+    let disk = SimulatedFileSystem::default();
+    disk.restore_image(image);
+    disk
+}
+
+#[track_caller]
+fn assert_log_is_whole(disk: &SimulatedFileSystem, log: &ModelLog, fault: &str) -> TestNode {
+    let mut node = open_node(disk, ClusterVersion::NEWEST);
+    assert_eq!(node.list_disk_statuses(), [DiskStatus::Unverified], "{fault}");
+    assert_eq!(node.get_last_index(GROUP), log.get_last_index(), "{fault}");
+    node.storage.commit(GROUP, log.get_last_index()).unwrap();
+    node.verify_group(GROUP, log);
+    node
+}
+
+#[test]
+fn corrupt_or_unreadable_wal_page_costs_no_entry() {
+    let (image, log) = create_image();
+    for (name, position) in list_wal_pages(&image) {
+        let mut corrupt_image = image.clone();
+        corrupt_image.0.get_mut(&name).unwrap()[position..][..PAGE_BYTES].fill(0);
+        let (disk, mut log_after_restart) = (create_disk(corrupt_image), log.clone());
+        let fault = format!("zeros at {position} of {name}");
+        assert_log_is_whole(&disk, &log, &fault).put_keys(GROUP, &mut log_after_restart, [0]);
+        disk.lose_power(0);
+        assert_log_is_whole(&disk, &log_after_restart, &fault);
+
+        let disk = create_disk(image.clone());
+        disk.fail_reads(&name, position as u64..position as u64 + 1);
+        assert_log_is_whole(&disk, &log, &format!("an I/O error at {position} of {name}"));
+    }
+}
+
+#[test]
+fn corruption_of_one_copy_of_every_sector_costs_no_entry() {
+    let (image, log) = create_image();
+    let disk = create_disk(image.clone());
+    for (name, page_position) in list_wal_pages(&image) {
+        let first_sector_position = page_position + page_position / PAGE_BYTES % 2 * 512;
+        for position in (first_sector_position..page_position + PAGE_BYTES).step_by(1024) {
+            assert!(disk.flip_bit_of_one_copy(&name, position + 9));
+        }
+    }
+    assert_log_is_whole(&disk, &log, "every second sector of each page");
+}
+
+#[test]
+#[ignore = "expected failure: a log has no gap, so the entries after one without any copy go only to the archive"]
+fn corruption_of_both_copies_of_a_record_costs_no_later_entry() {
+    let (image, log) = create_image();
+    let disk = create_disk(image);
+    let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 20));
+    disk.flip_bit(&name, position);
+    assert_eq!(open_node(&disk, ClusterVersion::NEWEST).get_last_index(GROUP), log.get_last_index());
+}
+
+#[test]
+fn checkpoint_replaces_a_write_that_has_lost_a_copy() {
+    let (image, log) = create_image();
+    let disk = create_disk(image);
+    let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 20));
+    disk.flip_bit_of_one_copy(&name, position);
+    assert_log_is_whole(&disk, &log, "the first copy").run_for(Duration::from_secs(5));
+    disk.flip_bit_of_one_copy(&name, position + PAGE_BYTES);
+    disk.lose_power(0);
+    assert_log_is_whole(&disk, &log, "both copies");
+}
+
+#[test]
+fn first_write_at_format_version_6_has_two_copies() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk, ClusterVersion::V5);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..3);
+    node.storage.raise_format_version(ClusterVersion::V6);
+    node.put_keys(GROUP, &mut log, 3..6);
+    let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 3));
+    disk.flip_bit_of_one_copy(&name, position);
+    disk.lose_power(0);
+    assert_log_is_whole(&disk, &log, "the first write after the change");
+}
