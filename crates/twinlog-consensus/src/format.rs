@@ -194,6 +194,8 @@ struct HardStateV1 {
     stop_reason: Option<StopReason>,
     #[serde(skip)]
     peer_loss: Option<(Epoch, LogIndex)>,
+    #[serde(skip)]
+    resigned_at: Option<LogPosition>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The durable state of a replica, apart from its log.
 
-use crate::{Epoch, Generation, LogIndex, LogSummary, Pair, RegisterRank, StoreId, Term, Vote};
+use crate::{Epoch, Generation, LogIndex, LogPosition, LogSummary, Pair, RegisterRank, StoreId, Term, Vote};
 
 /// What a replica keeps on disk beside its log. Storage treats the serialized form as opaque.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,6 +17,8 @@ pub struct HardState {
     /// While the log ends in this epoch or an earlier one, the peer is known to have it only up to this index. The epoch is
     /// the log's last when the peer was found to have lost entries, or that of the tail which the replica appends.
     pub peer_loss: Option<(Epoch, LogIndex)>,
+    /// The end of the log when the replica last resigned as the leader of a tail epoch (T11), from format version 6.
+    pub resigned_at: Option<LogPosition>,
 }
 
 impl HardState {
@@ -52,6 +54,7 @@ impl HardState {
             newest_register: None,
             stop_reason: None,
             peer_loss: None,
+            resigned_at: None,
         }
     }
 }

@@ -41,8 +41,8 @@ pub use status::{
 };
 pub use tail::{
     Holder, HolderContext, HolderOutput, RecordPurpose, SealedTail, StoredTail, TailAcknowledgement, TailAppend,
-    TailId, TailInfo, TailKey, TailLocation, TailRead, TailReply, TailReplyBody, TailRequest, TailRequestBody,
-    TailSpace, TailState, TailWrite,
+    TailId, TailInfo, TailKey, TailLocation, TailRead, TailRelease, TailReply, TailReplyBody, TailRequest,
+    TailRequestBody, TailSpace, TailState, TailWrite,
 };
 pub use twinlog_core::identifiers::*;
 pub use twinlog_core::{MonotonicTime, prefetch_address, prefetch_front, prefetch_value};

@@ -3,13 +3,18 @@
 use bytes::Bytes;
 use twinlog_consensus::{HardState, LogSummary};
 
-/// Both format versions of a cluster use this layout, whose fields `twinlog-consensus` defines.
+/// All format versions of a cluster use this layout, whose fields `twinlog-consensus` defines.
 const LAYOUT_VERSION: u8 = 1;
+/// The layout of a hard state with `resigned_at`, which only format version 6 sets. Both optional fields follow the others.
+const RESIGNED_LAYOUT_VERSION: u8 = 2;
 
 /// Returns the layout version followed by the postcard encoding of `hard_state`, and of its `peer_loss` if it has one.
 /// Releases up to 0.3.0 ignore that suffix.
 pub(crate) fn encode_hard_state(hard_state: &HardState) -> Bytes {
     let encoded = match hard_state.peer_loss {
+        peer_loss if hard_state.resigned_at.is_some() => {
+            postcard::to_extend(&(hard_state, peer_loss, hard_state.resigned_at), vec![RESIGNED_LAYOUT_VERSION])
+        }
         None => postcard::to_extend(hard_state, vec![LAYOUT_VERSION]),
         Some(peer_loss) => postcard::to_extend(&(hard_state, peer_loss), vec![LAYOUT_VERSION]),
     };
@@ -21,7 +26,12 @@ pub(crate) fn decode_hard_state(bytes: &[u8], log: &LogSummary) -> Result<HardSt
     match bytes.split_first() {
         None => Ok(HardState::new_old(log)),
         Some((&LAYOUT_VERSION, encoded)) => decode_fields(encoded).map_err(|error| error.to_string()),
-        Some((version, _)) => Err(format!("its layout version is {version}, expected {LAYOUT_VERSION}")),
+        Some((&RESIGNED_LAYOUT_VERSION, encoded)) => postcard::from_bytes(encoded)
+            .map(|(hard_state, peer_loss, resigned_at)| HardState { peer_loss, resigned_at, ..hard_state })
+            .map_err(|error| error.to_string()),
+        Some((version, _)) => {
+            Err(format!("its layout version is {version}, expected at most {RESIGNED_LAYOUT_VERSION}"))
+        }
     }
 }
 
@@ -52,6 +62,15 @@ mod tests {
         let expected_bytes = [1, 1, 0, 0, 2, 0, 0, 0];
         assert_eq!(encode_hard_state(&hard_state), expected_bytes.as_slice());
         assert_eq!(decode_hard_state(&expected_bytes, &log), Ok(hard_state));
-        assert_eq!(decode_hard_state(&[2], &log), Err("its layout version is 2, expected 1".into()));
+        assert_eq!(decode_hard_state(&[3], &log), Err("its layout version is 3, expected at most 2".into()));
+    }
+
+    #[test]
+    fn resignation_is_stored_with_and_without_a_peer_loss() {
+        let log = LogSummary::default();
+        for peer_loss in [None, Some(Default::default())] {
+            let hard_state = HardState { peer_loss, resigned_at: Some(Default::default()), ..HardState::new_old(&log) };
+            assert_eq!(decode_hard_state(&encode_hard_state(&hard_state), &log), Ok(hard_state));
+        }
     }
 }

@@ -135,6 +135,8 @@ pub enum Output {
     /// The driver may start to dial and accept peers. An outdated directory can have a matching restart marker, and its
     /// replicas would vote until the node's record shows that.
     OpenLinks,
+    /// The driver answers no peer until the next [`Self::OpenLinks`], so that another process of this node gets the links.
+    RefuseLinks,
     /// Why the node can serve no call from now on, or `None` if it can again.
     SetUnreadyReason(Option<UnreadyReason>),
     /// The driver keeps connections of both kinds to these nodes, and accepts them from any node.

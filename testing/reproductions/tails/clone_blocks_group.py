@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: process_that_yields_to_a_running_copy_gives_up_its_links_until_the_copy_ends
 """A clone of a survivor that wins the node record blocks the group, although the original and its holder are intact.
 
 Steps, on 4 nodes with 1 group and default settings:

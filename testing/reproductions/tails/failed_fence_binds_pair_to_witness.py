@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: leader_whose_fence_has_failed_is_elected_by_its_peer_after_the_release
 """A leader whose fence with a holder has lost a race can be elected only by the witness, so a healed pair stays down.
 
 Steps, on 4 nodes with 120 groups and default settings, for up to 8 rounds:

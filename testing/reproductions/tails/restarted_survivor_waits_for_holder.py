@@ -5,7 +5,8 @@ Steps, on 4 nodes with 1 group and default settings:
 1. Kill node 1. Node 0 acknowledges a payment alone, with a tail on node 2.
 2. Kill nodes 0 and 2 at one moment. Start nodes 0 and 1. --control also starts node 2.
 
---previous-release runs the same steps with $TWINLOG_0_4, which passes.
+--previous-release runs the same steps with $TWINLOG_0_4, which passes. No rule can pass this and keep the writes of a
+survivor that is restored from a memory image: see journal/bugs/restarted-survivor-waits-for-holder.md.
 
 Expected: the group resumes with the payment, since both of its replicas and the witness run. Duration: about 35 s.
 """

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: tail_that_was_sealed_for_a_silent_leader_does_not_block_the_rejoin
 """A holder seals the tail of a leader that is silent for 5 s, after which the healed pair waits for the witness.
 
 Steps, on 4 nodes with 8 groups and default settings, for up to 3 rounds:

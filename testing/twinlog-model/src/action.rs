@@ -29,6 +29,8 @@ pub enum Action {
     ExpireDeadline(NodeIndex),
     Campaign(NodeIndex, PeerHealth),
     Fence(NodeIndex),
+    /// Makes the leader of a tail epoch resign, as at a graceful stop (T11).
+    Resign(NodeIndex),
     /// Makes a solo leader fence a new epoch, so that the entries which its peer has count as two copies (R7).
     RenewFence(NodeIndex),
     PairWith {
@@ -122,6 +124,8 @@ pub enum Action {
     CheckLiveness,
     /// Ends the process of a node for good, and requires that the group still commits.
     CheckFailover(NodeIndex),
+    /// Ends the faults except an outage of the witness, and requires that the group commits.
+    CheckWitnessOutage,
 }
 
 /// One step of a node that holds tails. The backup of its disk is empty at first.
@@ -210,6 +214,7 @@ pub enum Budget {
     Transfer,
     RecheckFence,
     FenceRenewal,
+    Resignation,
     RejoinRecord,
     Compact,
     Snapshot,
@@ -270,11 +275,13 @@ impl Action {
             | Self::CreateRegister(..)
             | Self::CancelTransfer(_)
             | Self::CheckFailover(_)
+            | Self::CheckWitnessOutage
             | Self::CheckLiveness => return None,
             Self::ExpireDeadline(_) => Budget::Deadline,
             Self::Campaign(..) => Budget::Campaign,
             Self::Fence(_) => Budget::Fence,
             Self::RenewFence(_) => Budget::FenceRenewal,
+            Self::Resign(_) => Budget::Resignation,
             Self::PairWith { .. } => Budget::Pair,
             Self::SetLearner { .. } => Budget::Learner,
             Self::Append(_) => Budget::Append,

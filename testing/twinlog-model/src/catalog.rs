@@ -45,6 +45,13 @@ const WITH_CLONE: &[Action] = &[
     Action::StartClone(0),
     Action::Wipe(1),
 ];
+/// Like `CAUGHT_UP`, and the holder has sealed the tail.
+const WITH_SEALED_TAIL: &[Action] =
+    &[ELECT, Action::Fence(0), Action::BackUpDisk(0), Action::Holder(FIRST_HOLDER, HolderAction::Seal)];
+/// The backup of the survivor's memory lacks a commit, and the peer is lost.
+const WITH_OUTDATED_MEMORY: &[Action] =
+    &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::BackUpMemory(0), Action::Append(0), Action::Wipe(1)];
+const RESIGNED: &[Action] = &[ELECT, Action::Fence(0), Action::Resign(0), Action::BackUpDisk(0)];
 const WITH_TIME_MARK: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::AppendTimeMark(0)];
 const WITH_LEADER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(0)];
 const WITH_STORE_BACKUP: &[Action] = &[ELECT, Action::BackUpStore];
@@ -61,6 +68,7 @@ impl Scenario {
             has_instant_flush: false,
             checks_liveness: false,
             checks_failover: false,
+            checks_witness_outage: false,
             tail_use: None,
         }
     }
@@ -75,6 +83,10 @@ impl Scenario {
 
     fn with_failover(self) -> Self {
         Self { checks_failover: true, ..self }
+    }
+
+    fn with_witness_outage(self) -> Self {
+        Self { checks_witness_outage: true, ..self }
     }
 
     /// Returns a scenario with a holder and instant flushes.
@@ -269,6 +281,11 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
             SOLO_WITH_COMMAND,
             &[(HolderChange, 1), (Seal, 1), (Append, 1), (TailDeletion, 1)],
         ),
+        new("tail-outage", Repair, PAIRED, &[(Fence, 1), (Seal, 1), (HolderChange, 1), (Append, 1)])
+            .with_witness_outage(),
+        new("tail-sealed-release", Repair, WITH_SEALED_TAIL, &[(Pair, 2), (Append, 2), (OldDisk, 1)]).with_liveness(),
+        new("tail-resignation", Repair, SOLO, &[(Resignation, 1), (Append, 1), (DiskBackup, 1), (OldDisk, 1)])
+            .with_liveness(),
         new("tail-learner", Repair, SOLO_WITH_LEARNER, &[(Pair, 1), (OldDisk, 1)]).with_liveness(),
         new("tail-takeover", Takeover, CAUGHT_UP, &[(Campaign, 1), (Append, 1), (Read, 1)]),
         new("tail-rebuild", Repair, CAUGHT_UP, &[(NewStore, 1), (HolderChange, 1), (LogReport, 2)]).with_liveness(),
@@ -284,6 +301,16 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         new("tail-time-mark", Repair, WITH_TIME_MARK, &[(Fence, 1), (TimeMark, 1), (Campaign, 1)]),
         new("tail-sealed-reboot", Takeover, SOLO, &[(Seal, 1), (Append, 1), (Reboot, 1), (Campaign, 1)]),
         new("tail-consent", Repair, SOLO_WITH_COMMAND, &[(Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
+        new("tail-outage-duel", Repair, PAIRED, &[(Fence, 1), (Campaign, 1), (CallTimeout, 1)]).with_witness_outage(),
+        new("tail-former-releases", Repair, CAUGHT_UP, &[(HolderChange, 1), (Pair, 2), (Append, 1), (OldDisk, 1)]),
+        new("tail-release-takeover", Takeover, WITH_SEALED_TAIL, &[(Pair, 1), (Append, 1), (Campaign, 1), (Read, 1)]),
+        new(
+            "tail-resignation-revert",
+            Repair,
+            WITH_OUTDATED_MEMORY,
+            &[(MemoryRevert, 1), (Resignation, 1), (Campaign, 1)],
+        ),
+        new("tail-resignation-rejoin", Repair, RESIGNED, &[(Campaign, 1), (Pair, 1), (OldDisk, 1)]),
         new("tail-cut", Repair, PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
         new("tail-flushes", Repair, CAUGHT_UP, &[(Append, 1), (Pair, 1), (Reboot, 1)])
             .with_delayed_flush()

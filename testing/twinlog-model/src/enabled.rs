@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use twinlog_consensus::{
     BlockedReason, CommitMode, DiskCheckResult, Entry, GroupState, PeerHealth, Register, RegisterRequest, Replica,
-    ReplicationSet, Role, StoreId, Verification,
+    ReplicationSet, Role, StoreId, TailCheckResult, Verification,
 };
 
 use crate::{Action, Call, Delivery, Disk, Node, NodeIndex, RestartKind, World, store::get_written_register};
@@ -263,9 +263,13 @@ impl World {
             return false;
         }
         let is_verified = status.verification == Verification::Verified;
+        // The candidate keeps this reply even if a restore of the holder has since lost the tail.
+        let tail_check = self.nodes[index].replica.as_ref().and_then(Replica::get_tail_check);
+        let has_seen_release = tail_check.is_some_and(|check| check.result == Some(TailCheckResult::Released));
         let is_supported_survivor = |register: &Register| {
             register.replication_set == ReplicationSet::Alone(replica_id)
-                && self.can_holder_support_survivor(register, false)
+                && ((self.can_holder_support_survivor(register, false) && !has_seen_release)
+                    || self.nodes[index].replica.as_ref().is_some_and(|replica| replica.has_resigned_in(register)))
         };
         let needs_no_tail =
             |register: &Register| is_verified && (register.holder.is_none() || register.last_epoch < last.epoch);

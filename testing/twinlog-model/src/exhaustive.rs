@@ -36,6 +36,9 @@ impl Model for Scenario {
         if self.checks_liveness {
             actions.push(Action::CheckLiveness);
         }
+        if self.checks_witness_outage {
+            actions.push(Action::CheckWitnessOutage);
+        }
         if self.checks_failover {
             actions.extend((0..self.node_count).map(Action::CheckFailover));
         }
@@ -49,7 +52,11 @@ impl Model for Scenario {
         }
         match self.apply_action(&mut world, action) {
             Err(_) => Some(State::Violated),
-            Ok(()) if matches!(action, Action::CheckLiveness | Action::CheckFailover(_)) => Some(State::Finished),
+            Ok(())
+                if matches!(action, Action::CheckLiveness | Action::CheckFailover(_) | Action::CheckWitnessOutage) =>
+            {
+                Some(State::Finished)
+            }
             Ok(()) => self.is_within_bounds(&world).then(|| State::Running { world: Arc::new(world), budgets }),
         }
     }

@@ -18,6 +18,8 @@ pub(crate) struct History {
     led_terms: BTreeSet<(Generation, Term)>,
     /// The epochs for which the store has accepted a fence.
     fences: BTreeSet<(Generation, Epoch)>,
+    /// The terms in which the witness has voted for the peer of a survivor with a tail.
+    pub takeover_terms: BTreeSet<Term>,
     /// The leader and the old pair of each move epoch.
     pub move_leaders: BTreeMap<(Generation, Epoch), (ReplicaId, Option<Pair>)>,
     /// The index up to which each tail has been durable.
@@ -40,6 +42,7 @@ impl History {
             committed: Vec::new(),
             led_terms: BTreeSet::new(),
             fences: BTreeSet::new(),
+            takeover_terms: BTreeSet::new(),
             move_leaders: BTreeMap::new(),
             tail_ends: BTreeMap::new(),
             protected_index: LogIndex(0),
@@ -90,6 +93,11 @@ impl History {
     pub fn record_register_write(&mut self, previous: Option<&Register>, written: &Register) -> Result<(), String> {
         if matches!(written.replication_set, ReplicationSet::Alone(_)) {
             self.fences.insert((written.generation, written.last_epoch));
+        }
+        if written.holder.is_some()
+            && written.voted_for.is_some_and(|vote| !written.replication_set.contains(vote.replica_id))
+        {
+            self.takeover_terms.insert(written.term);
         }
         let Some(previous) = previous.filter(|previous| previous.store_id == written.store_id) else { return Ok(()) };
         let is_vote_kept =

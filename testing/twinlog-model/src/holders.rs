@@ -197,6 +197,7 @@ impl World {
             return;
         }
         actions.extend(replica.get_awaited_holder().map(|_| Action::ReportHolderFailure(index)));
+        actions.extend(replica.get_holder().map(|_| Action::Resign(index)));
         let may_consent = self.tail_use == TailUse::Repair && self.holders.iter().all(|holder| !holder.was_swapped);
         actions.extend(replica.get_tail_check().filter(|_| may_consent).map(|_| Action::AllowTakeover(index)));
         let can_backfill = replica

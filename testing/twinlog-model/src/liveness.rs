@@ -95,6 +95,46 @@ impl World {
         Err(self.describe_stall(&format!("the group does not commit without node {failed_node}")))
     }
 
+    /// Connects all nodes, lets every register call time out, and requires that the pair commits.
+    pub(crate) fn check_witness_outage(&mut self) -> Result<(), String> {
+        let needs_no_witness = |_: &Self, action| {
+            !matches!(
+                action,
+                Action::ExecuteCall(_) | Action::DeliverReply(_) | Action::ConfirmProbe(_) | Action::ConfirmRecord(_)
+            )
+        };
+        let run_action =
+            |world: &mut Self, action| world.apply_action(action).and_then(|()| world.settle(needs_no_witness));
+        for (first, second) in self.network.broken_links.clone() {
+            run_action(self, Action::Connect(first, second))?;
+        }
+        for (node, peer) in [(0, 1), (1, 0)].into_iter().cycle().take(2 * MAX_ROUND_COUNT) {
+            // A leader takes no new holder in an outage.
+            self.get_node_mut(node).holder = None;
+            if self.nodes[node].call.is_some() {
+                run_action(self, Action::TimeOutCall(node))?;
+            }
+            run_action(self, Action::ExpireDeadline(node))?;
+            match self.nodes[node].replica.as_ref().and_then(|replica| replica.get_leader()) {
+                None => run_action(self, Action::Campaign(node, PeerHealth::Healthy))?,
+                Some(_) => run_action(self, Action::PairWith { leader: node, follower: peer })?,
+            }
+            let last_index = self.nodes[node].get_cached_disk().summary.get_last_index();
+            if self.nodes[node].get_leading_replica().is_some() {
+                run_action(self, Action::Append(node))?;
+            }
+            if self.nodes[node].get_leading_replica().is_some_and(|replica| replica.get_commit_index() > last_index) {
+                return Ok(());
+            }
+        }
+        // T7's limit: a replica that has taken over from a tail needs its fence.
+        let mut last_terms = self.nodes.iter().map(|node| node.disk.summary.get_last_position().epoch.term);
+        if last_terms.any(|term| self.history.takeover_terms.contains(&term)) {
+            return Ok(());
+        }
+        Err(self.describe_stall("the connected pair does not commit without the witness"))
+    }
+
     fn rebuild_store_if_lost(&mut self) -> Result<(), String> {
         let rank = self.get_register().map(|register| register.get_rank());
         let store_id = self.get_newest_store_id();

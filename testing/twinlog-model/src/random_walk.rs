@@ -56,6 +56,7 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];
     weights[Budget::HolderCopy as usize] = weights[Budget::HolderFailure as usize] / 10.0;
     weights[Budget::TakeoverConsent as usize] = weights[Budget::HolderChange as usize];
+    weights[Budget::Resignation as usize] = weights[Budget::HolderChange as usize] / 2.0;
     weights[Budget::TimeMark as usize] = weights[Budget::HolderFailure as usize] / 4.0;
     weights[Budget::LostGeneration as usize] = weights[Budget::Retire as usize];
     weights

@@ -23,6 +23,8 @@ pub struct Scenario {
     pub checks_liveness: bool,
     /// Requires from every state that the group continues without any one node.
     pub checks_failover: bool,
+    /// Requires from every state that the connected nodes commit without the witness.
+    pub checks_witness_outage: bool,
     /// If set, solo epochs use a holder.
     pub tail_use: Option<TailUse>,
 }

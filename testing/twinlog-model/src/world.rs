@@ -175,6 +175,7 @@ impl World {
                 self.call_replica(node, |replica, context| replica.campaign(context, health))
             }
             Action::Fence(node) => self.call_replica(node, Replica::fence_peer),
+            Action::Resign(node) => self.call_replica(node, Replica::resign),
             Action::RenewFence(node) => self.call_replica(node, Replica::renew_fence),
             Action::PairWith { leader, follower } => {
                 let follower = self.nodes[follower].get_replica_id();
@@ -249,6 +250,7 @@ impl World {
                 })
             }
             Action::AbandonRecovery(node) => self.call_replica(node, Replica::abandon_forced_recovery),
+            Action::CheckWitnessOutage => self.check_witness_outage(),
             Action::CheckLiveness => self.check_liveness(),
             Action::CheckFailover(node) => self.check_failover(node),
             _ => {

@@ -166,7 +166,7 @@ impl Simulation {
         })
     }
 
-    fn describe_group(&self, group: u32) -> String {
+    pub(crate) fn describe_group(&self, group: u32) -> String {
         let describe_replica = |(node_id, replica): (u32, &Replica)| {
             let (last_index, commit_index) = (replica.get_log().get_last_index(), replica.get_commit_index());
             format!("\n  node {node_id}: last {last_index}, commit {commit_index}, {:?}", replica.get_status())

@@ -13,7 +13,9 @@ use std::{
 
 use clap::Parser;
 use tracing::Level;
-use twinlog_sim::{Statistics, run_backup_seed, run_consumer_seed, run_history_seed, run_seed, run_transfer_seed};
+use twinlog_sim::{
+    Statistics, run_backup_seed, run_consumer_seed, run_history_seed, run_rejoin_seed, run_seed, run_transfer_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,6 +43,9 @@ struct Arguments {
     /// Add consumers and their cursors to the load
     #[arg(long, conflicts_with = "transfers")]
     consumers: bool,
+    /// Inject only faults of the network and the witness, and require that each group serves in a witness outage
+    #[arg(long, conflicts_with = "transfers")]
+    rejoin: bool,
     /// The number of seeds that run in parallel [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -90,6 +95,8 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
         let seed = arguments.seed.wrapping_add(index);
         let result = if arguments.histories {
             run_history_seed(seed)
+        } else if arguments.rejoin {
+            run_rejoin_seed(seed)
         } else if arguments.backup {
             run_backup_seed(seed)
         } else if arguments.transfers {

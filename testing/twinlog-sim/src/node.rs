@@ -412,6 +412,7 @@ impl Simulation {
             Output::Replies { client_id: CHANNEL_CLIENT_ID, replies } => check_delivery_replies(&replies)?,
             Output::Replies { replies, .. } => replies.into_iter().try_for_each(|reply| self.send_reply(key, reply))?,
             Output::OpenLinks => process.are_links_open = true,
+            Output::RefuseLinks => process.are_links_open = false,
             Output::SetUnreadyReason(reason) => process.unready_reason = reason,
             Output::SetPeers(peer_ids) => {
                 process.peer_ids.clone_from(&peer_ids);

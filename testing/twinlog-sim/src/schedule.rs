@@ -128,7 +128,7 @@ pub fn run_history_seed(seed: u64) -> Result<RunSummary, Violation> {
     })
 }
 
-fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
+pub(crate) fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(violation!(Stability, "panic: {}", message.unwrap_or("no message")))

@@ -80,7 +80,7 @@ impl Replica {
                 self.handle_vote_request(context, sender, last_position, is_term_current);
             }
             MessageBody::VoteReply { candidate_boot_id, decision } => {
-                self.handle_vote_reply(context, sender_id, candidate_boot_id, decision, is_term_current);
+                self.handle_vote_reply(context, sender, candidate_boot_id, decision, is_term_current);
             }
             MessageBody::SynchronizeReply(_) if !self.is_leader() => {
                 self.send_message(context, sender_id, MessageBody::NotLeading);

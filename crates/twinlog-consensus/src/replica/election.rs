@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::{
-    Ballot, BootId, Context, MessageBody, Register, ReplicaId, ReplicationSet, Term, Verification, Vote, VoteDecision,
+    Ballot, BootId, Context, MessageBody, ProcessId, Register, ReplicaId, ReplicationSet, Term, Verification, Vote,
+    VoteDecision,
 };
 
 /// A competitor needs a vote, a flush and a fence before the register shows that it has won.
@@ -36,6 +37,8 @@ pub(super) struct Campaign {
     is_own_vote_durable: bool,
     /// The last term in which the peer has voted for this replica without electing it (R11, T5).
     peer_vote_term: Option<Term>,
+    /// The process that has given that vote.
+    voter: Option<ProcessId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +71,7 @@ impl Campaign {
             contest_count: 0,
             is_own_vote_durable: false,
             peer_vote_term: None,
+            voter: None,
         }
     }
 
@@ -115,6 +119,15 @@ impl Replica {
         if previous_health.is_none() {
             self.request_peer_vote(context);
         }
+        if let Some(voter) = self.find_voter().filter(|_| !self.is_in_move_epoch()) {
+            self.request_releases(context, voter);
+        }
+    }
+
+    /// Returns the process of the peer, if that has voted for this candidate in the current term without electing it.
+    fn find_voter(&self) -> Option<ProcessId> {
+        let campaign = self.campaign.as_ref().filter(|campaign| campaign.peer_vote_term == Some(self.hard_state.term));
+        campaign?.voter.filter(|_| self.is_candidate_of_current_term() && self.is_qualified_for_peer_vote())
     }
 
     pub(super) fn may_campaign(&self) -> bool {
@@ -130,7 +143,7 @@ impl Replica {
 
     /// Returns whether the peer's vote alone cannot elect the replica (R11, T5).
     pub(super) fn needs_witness_vote(&self) -> bool {
-        self.is_in_move_epoch() || self.is_tail_bound()
+        self.is_in_move_epoch() || !self.are_former_tails_released()
     }
 
     /// Lets a campaign go on at the witness, starting with a read.
@@ -203,30 +216,32 @@ impl Replica {
     pub(super) fn handle_vote_reply(
         &mut self,
         context: &mut Context,
-        voter: ReplicaId,
+        voter: ProcessId,
         candidate_boot_id: BootId,
         decision: VoteDecision,
         is_term_current: bool,
     ) {
-        let is_own_request = candidate_boot_id == self.config.process_id.boot_id && self.get_peer() == Some(voter);
+        let is_own_request =
+            candidate_boot_id == self.config.process_id.boot_id && self.get_peer() == Some(voter.replica_id);
         if self.campaign.is_none() || !is_own_request {
             return;
         }
         if decision != VoteDecision::Granted || !self.is_qualified_for_peer_vote() {
             self.handle_refusal(context, decision);
         } else if is_term_current && self.is_candidate_of_current_term() {
-            self.accept_peer_vote(context);
+            self.accept_peer_vote(context, voter);
         }
     }
 
-    /// Where the peer's vote elects nobody, it only lets an unverified replica take the witness's vote (R11, T5).
-    fn accept_peer_vote(&mut self, context: &mut Context) {
+    /// Where the peer's vote elects nobody, it lets an unverified replica take the witness's vote (R11, T5), and a former
+    /// leader have its tails released (T7).
+    fn accept_peer_vote(&mut self, context: &mut Context, voter: ProcessId) {
         if !self.needs_witness_vote() {
             // The cached register may predate the previous leader's writes.
             self.witness.is_observation_current = false;
             self.become_leader(context);
         } else if let Some(campaign) = &mut self.campaign {
-            campaign.peer_vote_term = Some(self.hard_state.term);
+            (campaign.peer_vote_term, campaign.voter) = (Some(self.hard_state.term), Some(voter));
             self.enable_witness_vote();
             self.resume_refused_witness_vote();
         }
@@ -282,6 +297,9 @@ impl Replica {
         if self.is_in_move_epoch() {
             self.enable_witness_vote();
         }
+        if let Some(voter) = self.find_voter().filter(|_| !self.needs_witness_vote()) {
+            return self.accept_peer_vote(context, voter);
+        }
         // The vote stays valid if the campaign has left `Phase::Vote` before the flush.
         let has_durable_vote = self.is_candidate_of_current_term() && self.disk.is_hard_state_durable();
         let Some(campaign) = &mut self.campaign else { return };
@@ -293,6 +311,10 @@ impl Replica {
             && self.is_candidate_of_current_term()
         {
             if is_own_vote_durable {
+                if register.holder.is_none() {
+                    // After the vote, no fence of an earlier term can land.
+                    self.clear_former_tails();
+                }
                 self.become_leader(context);
                 self.start_fence(context);
             }

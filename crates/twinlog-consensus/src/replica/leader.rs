@@ -34,8 +34,6 @@ pub(super) struct Leadership {
     pub move_phase: Option<MovePhase>,
     /// Set in a tail epoch.
     pub tail: Option<Box<TailWriter>>,
-    /// The log was tail-bound before the current epoch, so the register can name an earlier tail until the fence (T7).
-    pub follows_tail_epoch: bool,
     /// The last time mark of this term, or 0.
     pub time_mark_index: LogIndex,
     /// The current epoch only takes the holder out of the register, so that the learner can replace the peer.
@@ -62,7 +60,7 @@ pub(super) struct Follower {
 /// What one process of a follower has reported since its last `SynchronizeReply`, and what it was sent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Progress {
-    boot_id: BootId,
+    pub boot_id: BootId,
     pub durable_index: LogIndex,
     pub next_index: LogIndex,
     sent_commit_index: LogIndex,
@@ -99,7 +97,6 @@ impl Leadership {
             fence_cancelled_at: None,
             move_phase: None,
             tail: None,
-            follows_tail_epoch: false,
             time_mark_index: LogIndex(0),
             promotes_learner_after_fence: false,
             peer: peer.map(Follower::new),
@@ -252,7 +249,9 @@ impl Replica {
     }
 
     pub(super) fn step_down(&mut self, context: &mut Context) {
-        if self.leadership.take().is_some() {
+        if self.is_leader() {
+            self.add_former_tail(context, Some(self.log.get_last_position()));
+            self.leadership = None;
             self.peer_index = self.get_replicated_index();
             self.cancel_back_off();
             context.outputs.push(Output::SteppedDown);

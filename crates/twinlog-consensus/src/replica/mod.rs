@@ -8,6 +8,7 @@ mod forced_recovery;
 mod inspection;
 mod leader;
 mod move_epochs;
+mod own_tails;
 mod reads;
 mod register_calls;
 mod replacement;
@@ -23,8 +24,8 @@ mod validation;
 mod voting;
 
 use self::{
-    durability::DiskState, election::Campaign, follower::Following, leader::Leadership, register_calls::WitnessState,
-    tail_recovery::TailRecovery,
+    durability::DiskState, election::Campaign, follower::Following, leader::Leadership, own_tails::FormerTails,
+    register_calls::WitnessState, tail_recovery::TailRecovery,
 };
 use crate::{
     Ballot, Context, Defect, Generation, HardState, LogIndex, LogSummary, MessageBody, MonotonicTime, Output,
@@ -67,6 +68,7 @@ pub struct Replica {
     following: Following,
     campaign: Option<Campaign>,
     tail_recovery: Option<Box<TailRecovery>>,
+    former_tails: Option<Box<FormerTails>>,
     tail_use: TailUse,
     /// The tail from which an operator has allowed a takeover.
     takeover_tail_id: Option<Box<TailId>>,
@@ -98,6 +100,7 @@ impl Replica {
             following: Following::default(),
             campaign: None,
             tail_recovery: None,
+            former_tails: None,
             tail_use: TailUse::default(),
             takeover_tail_id: None,
             recovery_generation: None,
@@ -133,6 +136,7 @@ impl Replica {
             self.read_register(context, false);
             return;
         }
+        self.advance_resignation(context);
         self.advance_verification(context);
         self.advance_campaign(context);
         // The campaign may have ended, or have turned to the witness.
@@ -189,6 +193,7 @@ impl Replica {
         self.step_down(context);
         self.following = Following::default();
         self.campaign = None;
+        self.former_tails = None;
         self.recovery_generation = None;
         self.deadline = None;
     }
@@ -197,6 +202,7 @@ impl Replica {
     fn mark_rolled_back(&mut self, context: &mut Context) {
         if self.hard_state.verification != Verification::RolledBack {
             (self.hard_state.verification, self.hard_state.ballot) = (Verification::RolledBack, Ballot::Withheld);
+            self.former_tails = None;
             self.save_hard_state(context);
         }
     }

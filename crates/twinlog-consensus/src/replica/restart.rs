@@ -148,7 +148,8 @@ impl Replica {
     }
 
     pub(super) fn is_qualified_for_peer_vote(&self) -> bool {
-        let is_admitted = || self.witness.get_last_register().is_some_and(|register| self.is_admitted_by(register));
+        let register = self.witness.get_last_register();
+        let is_admitted = || register.map_or(self.owns_former_tails(), |register| self.is_admitted_by(register));
         self.may_support_winner(self.get_replica_id(), self.log.get_last_position().epoch)
             && (!self.needs_witness_vote() || is_admitted())
             && self.hard_state.verification != Verification::RolledBack

@@ -57,7 +57,7 @@ impl Replica {
         if self.is_in_move_epoch() {
             self.set_move_phase(Some(MovePhase::Withdrawing { learner: None }));
             self.start_subterm(context, CommitMode::Fencing);
-        } else if self.is_tail_bound() {
+        } else if !self.are_former_tails_released() {
             // A paired epoch would commit entries that the tail in the register lacks (T5).
             self.start_subterm(context, CommitMode::Fencing);
         } else {
@@ -92,8 +92,10 @@ impl Replica {
         holder: Option<ProcessId>,
     ) {
         let follows_tail_epoch = mode != CommitMode::Paired && self.is_tail_bound();
+        self.record_epoch_end(context, mode);
         let replica_id = self.get_replica_id();
         let two_copy_index = self.get_two_copy_index();
+        let commit = self.log.get_position(self.commit_index).unwrap_or_default();
         let Some(leadership) = &mut self.leadership else { return };
         let term = self.hard_state.term;
         let last = self.log.get_last_position();
@@ -108,8 +110,7 @@ impl Replica {
         leadership.is_register_paired = false;
         leadership.must_verify_fence = false;
         leadership.transfer = None;
-        leadership.tail = holder.map(|holder| Box::new(TailWriter::new(holder, self.commit_index)));
-        leadership.follows_tail_epoch = follows_tail_epoch;
+        leadership.tail = holder.map(|holder| Box::new(TailWriter::new(holder, commit)));
         leadership.promotes_learner_after_fence = false;
         if mode != CommitMode::Paired {
             leadership.two_copy_limit.get_or_insert(index);
@@ -182,6 +183,7 @@ impl Replica {
         (leadership.mode, leadership.fence_cancelled_at) = (CommitMode::Solo, None);
         let promotes_learner = std::mem::take(&mut leadership.promotes_learner_after_fence);
         let epoch_start_index = leadership.epoch_start_index;
+        self.clear_former_tails();
         if promotes_learner && self.is_learner_ready() {
             return self.promote_learner_after_tail(context);
         }

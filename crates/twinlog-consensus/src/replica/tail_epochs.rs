@@ -6,14 +6,16 @@ use super::Replica;
 use crate::tail::extend_checksum;
 use crate::{
     CommitMode, Context, Entries, Entry, HolderProgress, LogIndex, LogPosition, NodeId, Output, ProcessId, ReplicaId,
-    RequestError, TailAcknowledgement, TailAppend, TailBinding, TailId, TailReply, TailReplyBody, TailRequest,
-    TailRequestBody,
+    RequestError, TailAcknowledgement, TailAppend, TailBinding, TailId, TailRelease, TailReply, TailReplyBody,
+    TailRequest, TailRequestBody,
 };
 
 /// What the leader of a tail epoch has sent to the holder, and what that and the witness have confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct TailWriter {
-    holder: ProcessId,
+    pub holder: ProcessId,
+    /// The commit position at the start of the epoch.
+    first_base: LogPosition,
     base_index: LogIndex,
     pub durable_index: LogIndex,
     /// The running checksum at each index from `durable_index` to the highest that was ever sent.
@@ -23,6 +25,8 @@ pub(super) struct TailWriter {
     pub probed_index: LogIndex,
     sent_read_round: u64,
     pub confirmed_read_round: u64,
+    /// The read round after whose echo the leader resigns (T11).
+    pub resignation_round: Option<u64>,
     release: Release,
     is_rejected: bool,
     is_delayed: bool,
@@ -37,9 +41,11 @@ enum Release {
 }
 
 impl TailWriter {
-    pub fn new(holder: ProcessId, base_index: LogIndex) -> Self {
+    pub fn new(holder: ProcessId, first_base: LogPosition) -> Self {
+        let base_index = first_base.index;
         Self {
             holder,
+            first_base,
             base_index,
             durable_index: base_index,
             checksums: VecDeque::from([0]),
@@ -47,6 +53,7 @@ impl TailWriter {
             probed_index: LogIndex(0),
             sent_read_round: 0,
             confirmed_read_round: 0,
+            resignation_round: None,
             release: Release::NotRequested,
             is_rejected: false,
             is_delayed: false,
@@ -54,8 +61,24 @@ impl TailWriter {
         }
     }
 
+    /// A holder that rejects a tail sends its last checksum first.
+    pub fn allows_resignation(&self) -> bool {
+        self.resignation_round.is_some_and(|round| self.is_rejected || self.confirmed_read_round >= round)
+    }
+
+    pub fn build_release(&self, tail_id: TailId, peer: ProcessId) -> Output {
+        let body = TailRequestBody::Release(TailRelease {
+            holder_boot_id: self.holder.boot_id,
+            base: self.first_base,
+            peer_replica_id: peer.replica_id,
+            peer_boot_id: peer.boot_id,
+        });
+        Output::SendToHolder { holder: self.holder.replica_id, request: Box::new(TailRequest { tail_id, body }) }
+    }
+
     fn only_moves_indexes(&self, acknowledgement: TailAcknowledgement) -> bool {
         !acknowledgement.is_released
+            && self.resignation_round.is_none()
             && self.get_checksum(acknowledgement.durable_index) == Some(acknowledgement.checksum)
     }
 
@@ -281,6 +304,17 @@ impl Replica {
             }
             // The caller answers it, because only storage knows whether a repair needs the tail.
             TailReplyBody::DeletionQuery { .. } => {}
+            TailReplyBody::Released { last_index, checksum } => {
+                // With another checksum the process was reverted, and its log may lack committed entries.
+                let is_released =
+                    |tail: &TailWriter| tail.holder == sender && tail.get_checksum(last_index) == Some(checksum);
+                replica.remove_former_tail(reply.tail_id, is_released);
+                let tail =
+                    replica.get_tail_writer().filter(|tail| is_own_tail && tail.release != Release::NotRequested);
+                if tail.is_some_and(is_released) {
+                    replica.start_subterm(context, CommitMode::Paired);
+                }
+            }
             _ if !is_own_tail => context.report_stale_message(),
             TailReplyBody::Acknowledge(acknowledgement) => {
                 replica.handle_tail_acknowledgement(context, acknowledgement)
@@ -293,7 +327,7 @@ impl Replica {
         });
     }
 
-    /// Returns whether a tail epoch follows the log's last paired epoch, so that only the witness elects the replica.
+    /// Returns whether a tail epoch follows the log's last paired epoch.
     pub fn is_tail_bound(&self) -> bool {
         self.get_tail_binding().is_bound()
     }
@@ -351,18 +385,25 @@ impl Replica {
 
     /// Starts a paired subterm with `peer` once no register can name an unreleased tail of this log (T7).
     pub(super) fn start_rejoin(&mut self, context: &mut Context, peer: ReplicaId) -> Result<(), RequestError> {
-        let leadership = self.leadership.as_mut().ok_or(RequestError::NotLeader)?;
-        if leadership.follows_tail_epoch && leadership.mode != CommitMode::Solo {
+        let leadership = self.get_leadership()?;
+        // After a release, this replica needs its peer's vote if it reboots.
+        let voter = leadership
+            .get_peer_progress()
+            .filter(|progress| progress.is_verified && progress.durable_index >= leadership.epoch_start_index)
+            .map(|progress| ProcessId { replica_id: peer, boot_id: progress.boot_id });
+        if !self.are_former_tails_released() {
+            voter.into_iter().for_each(|voter| self.request_releases(context, voter));
             return Err(RequestError::FenceInProgress);
         }
-        let can_peer_vote = leadership
-            .get_peer_progress()
-            .is_some_and(|progress| progress.is_verified && progress.durable_index >= leadership.epoch_start_index);
-        match &mut leadership.tail {
-            None => self.start_subterm(context, CommitMode::Paired),
-            // After the release, this replica needs its peer's vote if it reboots.
-            Some(_) if !can_peer_vote => return Err(RequestError::FollowerNotReady { replica_id: peer }),
-            Some(tail) => tail.release = tail.release.max(Release::Due),
+        match (self.get_tail_writer_mut(), voter) {
+            (None, _) => self.start_subterm(context, CommitMode::Paired),
+            (Some(_), None) => return Err(RequestError::FollowerNotReady { replica_id: peer }),
+            (Some(tail), Some(voter)) => {
+                tail.release = tail.release.max(Release::Due);
+                if tail.is_rejected {
+                    self.request_releases(context, voter);
+                }
+            }
         }
         Ok(())
     }
@@ -376,15 +417,15 @@ impl Replica {
         })
     }
 
-    fn get_own_tail_id(&self) -> TailId {
+    pub(super) fn get_own_tail_id(&self) -> TailId {
         TailId { generation: self.hard_state.generation, epoch: self.get_epoch() }
     }
 
-    fn get_tail_writer(&self) -> Option<&TailWriter> {
+    pub(super) fn get_tail_writer(&self) -> Option<&TailWriter> {
         self.leadership.as_ref()?.tail.as_deref()
     }
 
-    fn get_tail_writer_mut(&mut self) -> Option<&mut TailWriter> {
+    pub(super) fn get_tail_writer_mut(&mut self) -> Option<&mut TailWriter> {
         self.leadership.as_mut()?.tail.as_deref_mut()
     }
 }

@@ -117,15 +117,10 @@ impl Replica {
             context.outputs.push(Output::StatusChanged);
         }
         // Uncommitted entries stay in memory, and a tail can be far larger than that.
-        let Some(&TailRecovery { scope, commit_index, .. }) = self.tail_recovery.as_deref() else { return };
+        let Some(&TailRecovery { commit_index, .. }) = self.tail_recovery.as_deref() else { return };
         let commit_index = commit_index.min(self.disk.durable_index);
         if commit_index <= self.commit_index {
             return;
-        }
-        // After a restart, a committed entry of a paired epoch would count as being on both replicas.
-        let run = self.log.get_runs().iter().rfind(|run| run.first_index <= commit_index);
-        if !run.is_some_and(|run| run.start.is_solo) {
-            self.save_peer_limit(context, scope.tail_id.epoch.max(scope.log_end.epoch), self.peer_index);
         }
         self.update_indexes(context, commit_index, self.peer_index);
     }
@@ -201,6 +196,9 @@ impl Replica {
         if !entries.is_empty() {
             // A forced recovery has not adopted the register's term.
             self.adopt_term(context, received_end.epoch.term);
+            // After a restart, a committed entry of a paired epoch would count as being on both replicas. This write precedes
+            // the entries, so it is durable before any of them commits.
+            self.save_peer_limit(context, scope.tail_id.epoch.max(scope.log_end.epoch), self.peer_index);
             self.replace_entries_after(context, predecessor.index, entries);
             if let Some(recovery) = &mut self.tail_recovery {
                 recovery.commit_index = commit.index.min(received_end.index);
@@ -238,6 +236,7 @@ impl Replica {
     /// Returns whether the holder, if `register` names one, supports an unverified survivor as a peer's vote would.
     pub(super) fn is_supported_by_holder(&self, register: &Register) -> bool {
         register.holder.is_none()
+            || self.has_resigned_in(register)
             || self
                 .find_appended_tail(register)
                 .is_some_and(|(state, result)| !state.is_released && result != TailCheckResult::RolledBack)
@@ -254,9 +253,15 @@ impl Replica {
         self.hard_state.verification == Verification::Verified && !self.is_judged_by_tail(register)
     }
 
-    /// Returns whether `register` names a tail, and the log has no later epoch.
+    /// Returns whether `register` names a tail, the log has no later epoch, and nothing else shows that it has that tail.
     fn is_judged_by_tail(&self, register: &Register) -> bool {
-        register.holder.is_some() && self.log.get_last_position().epoch <= register.last_epoch
+        let last_epoch = self.log.get_last_position().epoch;
+        let has_released =
+            last_epoch == register.last_epoch && self.owns_former_tails() && self.are_former_tails_released();
+        register.holder.is_some()
+            && last_epoch <= register.last_epoch
+            && !self.has_resigned_in(register)
+            && !has_released
     }
 
     /// Returns the last register, if it names a tail of this generation. That can elect even a rolled-back replica.

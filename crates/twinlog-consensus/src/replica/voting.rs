@@ -17,7 +17,7 @@ impl Replica {
         self.send_message(context, candidate, MessageBody::PreVoteReply { decision });
         match decision {
             VoteDecision::Leading => self.synchronize_follower(context, candidate),
-            VoteDecision::Contested => self.assert_better_claim(context),
+            VoteDecision::Contested => self.assert_better_claim(context, last_position),
             VoteDecision::Granted | VoteDecision::Unable => {}
         }
     }
@@ -42,7 +42,7 @@ impl Replica {
             }
             VoteDecision::Granted => VoteDecision::Contested,
             VoteDecision::Contested => {
-                self.assert_better_claim(context);
+                self.assert_better_claim(context, last_position);
                 VoteDecision::Contested
             }
             decision => decision,
@@ -66,19 +66,31 @@ impl Replica {
         }
     }
 
-    /// A vote for a tail-bound candidate elects nobody, and the witness admits only the survivor of a fenced epoch. That
-    /// replica must get the vote even if this one has received an entry which it had not flushed (T5).
+    /// A vote for a tail-bound candidate elects only the process that has led its last epoch, and the witness admits only the
+    /// survivor of a fenced epoch. That replica must get the vote even if this one has received an entry which it had not
+    /// flushed (T5). That process also wins a tie, because it needs no witness (T7).
     fn has_better_log_than(&self, other_end: LogPosition) -> bool {
         let own_end = self.log.get_last_position();
-        if self.is_tail_bound() { other_end.epoch < own_end.epoch } else { other_end < own_end }
+        if self.owns_former_tails() {
+            other_end <= own_end
+        } else if self.is_tail_bound() {
+            other_end.epoch < own_end.epoch
+        } else {
+            other_end < own_end
+        }
     }
 
     /// Campaigns in place of a candidate that this replica has refused.
-    fn assert_better_claim(&mut self, context: &mut Context) {
+    fn assert_better_claim(&mut self, context: &mut Context, other_end: LogPosition) {
         if self.campaign.is_some() {
             self.request_peer_vote(context);
         } else {
             self.start_campaign(context, PeerHealth::Healthy);
+        }
+        // A candidate with an equal log can contest every pre-vote, but grants its vote in a later term.
+        let wins_tie = self.owns_former_tails() && other_end == self.log.get_last_position();
+        if let Some(campaign) = self.campaign.as_mut().filter(|campaign| wins_tie && campaign.phase != Phase::Vote) {
+            campaign.phase = Phase::PreVoteGranted;
         }
     }
 

@@ -1,11 +1,13 @@
 //! The tails that one node holds for the solo leaders of other nodes (T1, T3, T7 to T9).
 
 mod adoption;
+mod release;
 mod retention;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 
+use self::release::{EndedSession, Readers};
 pub use self::retention::TailSpace;
 use super::message::{
     SealedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
@@ -90,6 +92,8 @@ pub struct Holder {
     tails: BTreeMap<TailKey, Tail>,
     /// The highest tail of each group that this process has sealed. No append creates a tail up to that one.
     sealed_tail_ids: BTreeMap<GroupId, TailId>,
+    /// The highest tail of each group that was sealed before its first append, and who has asked for it.
+    missing_tail_readers: BTreeMap<GroupId, (TailId, Readers)>,
     writes: PendingWrites,
     /// The groups whose missing tails may have been destroyed by corruption.
     corrupt_group_ids: BTreeSet<GroupId>,
@@ -100,8 +104,8 @@ struct Tail {
     stored: StoredTail,
     /// `None` if the tail is sealed. It is not durable, so a restart seals every tail.
     session: Option<Session>,
-    /// The last acknowledgement before this process sealed the tail.
-    final_acknowledgement: Option<TailAcknowledgement>,
+    /// Set if this process has sealed the tail.
+    ended_session: Option<Box<EndedSession>>,
     takeover_record: TakeoverRecord,
     /// The leader whose prefill has created the tail, which no register names.
     prefill_sender: Option<ProcessId>,
@@ -134,11 +138,18 @@ impl Session {
     }
 }
 
+/// A reply that waits for a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum PendingReply {
+    Append(TailAcknowledgement),
+    Release { recipient: ProcessId, last_index: LogIndex, checksum: u64 },
+}
+
 /// The writes after `durable_write_id`, each with the acknowledgement that waits for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct PendingWrites {
     durable_write_id: WriteId,
-    acknowledgements: VecDeque<Option<(TailKey, TailAcknowledgement)>>,
+    acknowledgements: VecDeque<Option<(TailKey, PendingReply)>>,
 }
 
 /// Leaves out the write ID, so that the model check merges states that behave alike.
@@ -153,7 +164,7 @@ impl PendingWrites {
         &mut self,
         context: &mut HolderContext,
         write: TailWrite,
-        acknowledgement: Option<(TailKey, TailAcknowledgement)>,
+        acknowledgement: Option<(TailKey, PendingReply)>,
     ) {
         self.acknowledgements.push_back(acknowledgement);
         let write_id = WriteId(self.durable_write_id.0 + self.acknowledgements.len() as u64);
@@ -193,6 +204,7 @@ impl Holder {
             corrupt_group_ids: BTreeSet::new(),
             tails,
             sealed_tail_ids: BTreeMap::new(),
+            missing_tail_readers: BTreeMap::new(),
             writes: PendingWrites::default(),
         };
         holder.save_disk_verification(context);
@@ -267,6 +279,7 @@ impl Holder {
             TailRequestBody::Seal { after_index, is_takeover } => {
                 self.handle_seal(context, sender, key, SealRequest { after_index, is_takeover })
             }
+            TailRequestBody::Release(release) => self.handle_release(context, sender, key, release),
             TailRequestBody::Prefill { previous, entries } => {
                 self.handle_prefill(context, sender, key, previous, entries)
             }
@@ -290,7 +303,9 @@ impl Holder {
             && let Some(pending) = self.writes.acknowledgements.pop_front()
         {
             self.writes.durable_write_id.0 += 1;
-            if let Some((key, durable)) = pending
+            if let Some((key, PendingReply::Release { recipient, last_index, checksum })) = pending {
+                context.send_reply(recipient, key, TailReplyBody::Released { last_index, checksum });
+            } else if let Some((key, PendingReply::Append(durable))) = pending
                 && let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key)
             {
                 session.acknowledgement =
@@ -340,7 +355,8 @@ impl Holder {
             && let Some(mut session) = tail.session.take()
         {
             let acknowledgement = session.limit_acknowledgement(tail.stored.state.has_commands);
-            tail.final_acknowledgement = Some(TailAcknowledgement { read_round: 0, ..acknowledgement });
+            let acknowledgement = TailAcknowledgement { read_round: 0, ..acknowledgement };
+            tail.ended_session = Some(Box::new(EndedSession::new(session.leader, session.checksum, acknowledgement)));
             self.reject_append(context, session.leader, key);
         }
     }
@@ -378,6 +394,12 @@ impl Holder {
         }
     }
 
+    fn may_create_tail(&self, key: TailKey, holder_boot_id: BootId) -> bool {
+        !self.tails.contains_key(&key)
+            && holder_boot_id == self.boot_id
+            && self.sealed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
+    }
+
     fn handle_append(&mut self, context: &mut HolderContext, leader: ProcessId, key: TailKey, append: TailAppend) {
         let TailAppend {
             holder_boot_id,
@@ -390,10 +412,7 @@ impl Holder {
             is_released,
             mut entries,
         } = append;
-        let is_new = !self.tails.contains_key(&key)
-            && holder_boot_id == self.boot_id
-            && self.sealed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
-            && previous == commit;
+        let is_new = self.may_create_tail(key, holder_boot_id) && previous == commit;
         if is_new {
             self.tails.insert(key, Tail::open(leader, previous, previous_checksum, &entries, time_mark_index));
         }
@@ -495,15 +514,15 @@ impl Holder {
                 is_retained: state.is_retained,
                 is_delayed: false,
             };
-            (key, acknowledgement)
+            (key, PendingReply::Append(acknowledgement))
         });
         self.writes.start_write(context, TailWrite::Update { key, base, commit, state, entries }, acknowledgement);
     }
 
     /// The checksum comes first, or a leader that was reverted with its memory would go on with another holder.
     fn reject_append(&self, context: &mut HolderContext, leader: ProcessId, key: TailKey) {
-        if let Some(acknowledgement) = self.tails.get(&key).and_then(|tail| tail.final_acknowledgement) {
-            context.send_reply(leader, key, TailReplyBody::Acknowledge(acknowledgement));
+        if let Some(session) = self.tails.get(&key).and_then(|tail| tail.ended_session.as_ref()) {
+            context.send_reply(leader, key, TailReplyBody::Acknowledge(session.final_acknowledgement));
         }
         context.send_reply(leader, key, TailReplyBody::Rejected);
     }
@@ -517,7 +536,7 @@ impl Holder {
         {
             return context.send_reply(leader, key, TailReplyBody::SealRequested);
         }
-        self.seal_tail(context, key);
+        self.seal_for_reader(context, key, sender);
         if request.is_takeover
             && let Some(Tail { stored, takeover_record, .. }) = self.tails.get_mut(&key)
             && stored.state.verification == Verification::Verified
@@ -577,7 +596,7 @@ impl Tail {
         Self {
             stored,
             session: None,
-            final_acknowledgement: None,
+            ended_session: None,
             takeover_record: TakeoverRecord::NotRequested,
             prefill_sender: None,
             is_unreadable: false,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::format::deserialize_entries;
-use crate::{BootId, Entries, Entry, EntryPayload, LogIndex, LogPosition, TailId, TailState};
+use crate::{BootId, Entries, Entry, EntryPayload, LogIndex, LogPosition, ReplicaId, TailId, TailState};
 
 /// A message from a replica to a holder. The transport adds the group, and reports the sender's process.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +53,20 @@ pub enum TailRequestBody {
     Delete {
         last: LogPosition,
     },
+    /// From version 6: seals and releases a tail to which the sender no longer appends (T7). A refusal gets no reply.
+    Release(TailRelease),
+}
+
+/// The request for a release, from the process that has started the tail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TailRelease {
+    /// The only process that may accept the message.
+    pub holder_boot_id: BootId,
+    /// The base of the tail, if no append has arrived.
+    pub base: LogPosition,
+    /// The process with which the sender will pair. It may have read the sealed tail.
+    pub peer_replica_id: ReplicaId,
+    pub peer_boot_id: BootId,
 }
 
 /// Entries, a read round or the release from the leader of a tail epoch. `entries` may be empty.
@@ -95,6 +109,12 @@ pub enum TailReplyBody {
     /// From version 6: no register can name the tail, which ends at `last`. The holder keeps it until a leader answers (T8).
     DeletionQuery {
         last: LogPosition,
+    },
+    /// Answers a [`TailRequestBody::Release`] once that is durable. It commits no entry.
+    Released {
+        last_index: LogIndex,
+        /// The running checksum up to `last_index`.
+        checksum: u64,
     },
 }
 

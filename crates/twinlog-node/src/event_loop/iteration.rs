@@ -203,6 +203,7 @@ impl EventLoop {
             }
             Output::CloseLink { link_id } => drop(self.io.peers.close_link(link_id, "this node closed it")),
             Output::OpenLinks => self.io.peers.open_links(),
+            Output::RefuseLinks => self.io.peers.refuse_links(),
             Output::SetUnreadyReason(reason) => _ = self.io.channels.unready_reason.send_replace(reason),
             Output::SaveTime(time) => self.io.time_file.start_save(time),
             Output::RefreshMetadata => {

@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -47,6 +50,7 @@ pub(super) struct Connector {
     pub send_event: PeerEventSender,
     /// Takes the connections for forwarded calls to the gRPC server.
     pub forwarding_connections: tokio::sync::mpsc::Sender<Connection>,
+    pub is_refusing: Arc<AtomicBool>,
 }
 
 impl Connector {
@@ -117,6 +121,9 @@ impl Connector {
         loop {
             tokio::select! {
                 Some(Ok(connection)) = listener.next() => {
+                    if self.is_refusing.load(Ordering::Relaxed) {
+                        continue;
+                    }
                     let remote_address = connection.get_info().remote_address;
                     let handshake = self.clone().accept_once(connection);
                     handshakes.spawn(async move { (remote_address, handshake.await) });

@@ -9,6 +9,7 @@ mod tests;
 
 use std::{
     collections::{BTreeMap, HashMap},
+    sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
@@ -80,7 +81,14 @@ impl PeerTransport {
         send_event: PeerEventSender,
         forwarding_connections: tokio::sync::mpsc::Sender<twinlog_net::Connection>,
     ) -> Self {
-        let connector = Connector { network, identity, get_format_version, send_event, forwarding_connections };
+        let connector = Connector {
+            network,
+            identity,
+            get_format_version,
+            send_event,
+            forwarding_connections,
+            is_refusing: Default::default(),
+        };
         Self {
             identification_tasks: BTreeMap::new(),
             is_own_address_checked: false,
@@ -108,11 +116,18 @@ impl PeerTransport {
     /// Starts to accept and to dial, now or at [`PeerEvent::OwnAddressChecked`].
     pub fn open_links(&mut self) {
         self.are_links_requested = true;
+        self.connector.is_refusing.store(false, Ordering::Relaxed);
         if let Some(listener) = self.idle_listener.take_if(|_| self.is_own_address_checked) {
             let task = tokio::spawn(self.connector.clone().accept_peers(listener));
             self._accept_task = Some(AbortOnDropHandle::new(task));
             self.dial_all_peers();
         }
+    }
+
+    /// Closes each new connection before its handshake, until [`Self::open_links`]. A peer that learned this process's boot
+    /// ID at the listed address would close its link to another process of this node.
+    pub fn refuse_links(&mut self) {
+        self.connector.is_refusing.store(true, Ordering::Relaxed);
     }
 
     fn dial_all_peers(&mut self) {

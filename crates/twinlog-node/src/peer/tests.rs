@@ -192,6 +192,21 @@ async fn second_process_of_a_node_replaces_its_link_only_at_the_listed_address()
 }
 
 #[tokio::test]
+async fn process_that_refuses_links_is_not_identified_until_it_opens_them() {
+    let (mut own, mut listed) = (TestPeer::start(1).await, TestPeer::start(0).await);
+    listed.transport.refuse_links();
+    for expected in [None, Some(BootId(9))] {
+        own.transport.connector.clone().identify_peer(NodeId(0), listed.address.clone()).await;
+        let event = own.events.recv().await;
+        assert!(
+            matches!(event, Some(PeerEvent::PeerIdentified { boot_id, .. }) if boot_id == expected),
+            "{expected:?}"
+        );
+        listed.transport.open_links();
+    }
+}
+
+#[tokio::test]
 async fn rejected_second_process_backs_off() {
     let mut peers = [TestPeer::start(1).await, TestPeer::start(0).await];
     let [own, first] = &mut peers;

@@ -22,7 +22,7 @@ use std::mem;
 use rand::RngCore;
 use twinlog_consensus::{
     self as consensus, Context, Defect, DiskWrite, Generation, GroupId, LogIndex, LogPosition, Replica, StaleInput,
-    WriteId,
+    TailRequestBody, WriteId,
 };
 use twinlog_proto::v1 as api;
 use twinlog_state_machine::LeaderState;
@@ -253,6 +253,11 @@ impl Group {
                 Output::InputWasStale(StaleInput::Message) => context.counters.stale_messages += 1,
                 Output::InputWasStale(StaleInput::RegisterReply) => context.counters.stale_register_replies += 1,
                 Output::ProgressReset { follower } => self.stop_stream(context, follower),
+                Output::SendToHolder { holder, request } if matches!(request.body, TailRequestBody::Release(_)) => {
+                    if context.get_format_version() >= twinlog_core::ClusterVersion::V6 {
+                        self.send_to_holder(context, holder, *request);
+                    }
+                }
                 Output::SendToHolder { holder, request } => self.send_seal_request(context, holder, *request),
                 Output::ReadsConfirmed => self.calls.request_reply_check(),
                 Output::StatusChanged => {

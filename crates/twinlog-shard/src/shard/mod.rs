@@ -122,10 +122,7 @@ impl Shard {
         if self.context.lifecycle != Lifecycle::Failed {
             self.advance_clock(now);
             self.run_iteration();
-            if !self.are_links_open && self.context.witness.get_rollback_driver().may_open_links() {
-                self.are_links_open = true;
-                self.context.outputs.push(Output::OpenLinks);
-            }
+            self.update_link_permission();
             // A report can confirm the time between two ticks, and the wall clock can step before the next.
             let unsaved_time = self.context.clock.take_unsaved_time(self.context.now);
             self.context.outputs.extend(unsaved_time.map(Output::SaveTime));
@@ -134,6 +131,23 @@ impl Shard {
             self.context.outputs.retain(|output| matches!(output, Output::Fatal(_)));
         }
         outputs.append(&mut self.context.outputs);
+    }
+
+    /// Opens the links after the check of the disk. A process that has yielded to a running copy gives them up, because a
+    /// holder answers only the process to which it is connected (R17).
+    fn update_link_permission(&mut self) {
+        let witness = &self.context.witness;
+        if witness.get_rollback_guard().has_yielded() {
+            if std::mem::take(&mut self.are_links_open) {
+                self.context.outputs.push(Output::RefuseLinks);
+            }
+            for link_id in Vec::from_iter(self.context.peers.links.keys().copied()) {
+                self.close_link(link_id);
+            }
+        } else if !self.are_links_open && witness.get_rollback_driver().may_open_links() {
+            self.are_links_open = true;
+            self.context.outputs.push(Output::OpenLinks);
+        }
     }
 
     /// Returns when [`Self::poll_outputs`] must be called next if no input arrives. It may be in the past.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::GroupState;
+use twinlog_consensus::{GroupState, Replica};
+use twinlog_core::ClusterVersion;
 
 use super::Shard;
 use crate::interface::Output;
@@ -10,7 +11,7 @@ use crate::lifecycle::Lifecycle;
 
 /// A stopped node keeps answering `NOT_LEADER` for this long, so that calls in flight get a definite outcome.
 const REDIRECT_DURATION: Duration = Duration::from_millis(100);
-/// It then waits at most this long for the last write of its record (R17).
+/// It then waits at most this long for the last write of its record (R17), and for its resignations (T11).
 const LAST_RECORD_TIMEOUT: Duration = Duration::from_millis(500);
 /// And at most this long for a manifest with the damage that it has found.
 const LAST_MANIFEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +29,8 @@ impl Shard {
 
     pub(crate) fn advance_shutdown(&mut self) {
         let now = self.context.now.monotonic;
+        let is_resigning = matches!(self.context.lifecycle, Lifecycle::Redirecting { deadline } if now >= deadline)
+            && self.resign_from_tail_epochs();
         match self.context.lifecycle {
             Lifecycle::Stopping { deadline }
                 if now >= deadline || !(self.is_handover_in_progress() || self.has_tails_in_use()) =>
@@ -45,13 +48,33 @@ impl Shard {
                 if now < deadline + LAST_MANIFEST_TIMEOUT && self.context.storage.has_unpublished_damage() => {}
             Lifecycle::Redirecting { deadline }
                 if now >= deadline + LAST_RECORD_TIMEOUT
-                    || (now >= deadline && self.context.witness.get_rollback_driver().is_stop_recorded()) =>
+                    || (now >= deadline
+                        && !is_resigning
+                        && self.context.witness.get_rollback_driver().is_stop_recorded()) =>
             {
                 self.context.lifecycle = Lifecycle::Stopped;
                 self.context.outputs.push(Output::ShutdownCompleted);
             }
             _ => {}
         }
+    }
+
+    /// Makes each leader of a tail epoch resign, so that the next process does not need its holder (T11). Returns whether
+    /// a resignation is not durable yet.
+    fn resign_from_tail_epochs(&mut self) -> bool {
+        let (context, mut is_pending) = (&mut self.context, false);
+        if context.get_format_version() >= ClusterVersion::V6 {
+            self.groups.for_each_group(|group| {
+                if group.replica.get_holder().is_some() {
+                    group.step_replica(context, Replica::resign);
+                    group.replicate_log(context);
+                }
+                let replica = &group.replica;
+                is_pending |= replica.get_holder().is_some()
+                    || (replica.get_hard_state().resigned_at.is_some() && replica.has_pending_writes());
+            });
+        }
+        is_pending
     }
 
     /// Returns whether waiting can still give some group another leader, or bring its register up to date.

@@ -10,6 +10,8 @@ mod restarts;
 mod storm;
 mod tail_elections;
 mod tail_epochs;
+mod tail_release;
+mod tail_resignation;
 mod tail_retention;
 mod tail_takeover;
 mod test_group;

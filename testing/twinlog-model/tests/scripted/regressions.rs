@@ -3,7 +3,7 @@
 use twinlog_consensus::{BlockedReason, PeerHealth, StopReason};
 use twinlog_model::{Action, RestartKind};
 
-use crate::test_group::{A, B, Hold, TestGroup};
+use crate::test_group::{A, B, HOLDER, Hold, TestGroup};
 
 #[test]
 fn restart_after_a_forced_recovery_reports_no_second_copy() {
@@ -181,4 +181,24 @@ fn repeated_vote_request_is_answered_without_another_flush() {
     assert!(!group.is_leader(A) && !group.is_leader(B));
     group.run(Action::Connect(A, B));
     assert!(group.is_leader(B));
+}
+
+#[test]
+fn crash_in_a_tail_recovery_does_not_count_its_entries_as_replicated() {
+    let mut group = TestGroup::start_with_holders(2, twinlog_consensus::TailUse::Repair);
+    let peer_index = group.get_replica(B).get_log().get_last_index();
+    for action in
+        [Action::BackUpDisk(A), Action::Disconnect(A, B), Action::Append(A), Action::Fence(A), Action::Append(A)]
+    {
+        group.run(action);
+    }
+    group.restart(A, RestartKind::DetectedOldDisk);
+    group.hold(Hold::MessagesFrom(HOLDER));
+    group.campaign_alone(A);
+    group.hold(Hold::Flushes(A));
+    group.deliver_newest_message(HOLDER);
+    group.run(Action::Flush(A));
+    group.restart(A, RestartKind::Crash);
+    let replica = group.get_replica(A);
+    assert!(replica.get_commit_index() > peer_index && replica.get_replicated_index() <= peer_index);
 }

@@ -1,11 +1,14 @@
 //! With both replicas and the holder healthy and connected, a group serves.
 
 use twinlog_consensus::Replica;
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Target};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, run_rejoin_seed};
 
 use crate::support::*;
 
+/// The next node in the rack of A.
+const HOLDER: u32 = 2;
 const WITNESS_OUTAGE: Fault = Fault::Cut { from: Target::AllNodes, to: Target::Witness };
 
 fn wait_until_tail_is_protected(simulation: &mut Simulation) -> TestResult {
@@ -39,4 +42,79 @@ fn entries_that_the_holder_has_not_confirmed_do_not_block_the_rejoin() -> TestRe
     assert!(unconfirmed_count >= 6, "{unconfirmed_count}");
     simulation.end_fault(cut);
     wait_until_a_commits(&mut simulation)
+}
+
+#[test]
+fn connected_groups_serve_without_the_witness_after_random_faults() {
+    for seed in 0..60 {
+        assert_eq!(run_rejoin_seed(seed).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn tail_that_was_sealed_for_a_silent_leader_does_not_block_the_rejoin() -> TestResult {
+    for node_count in [4, 8] {
+        let mut simulation = start_cluster(SimulationConfig::new(0, node_count, 1))?;
+        let cut = simulation.start_fault(RACK_CUT);
+        wait_until_tail_is_protected(&mut simulation)?;
+        simulation.start_fault(WITNESS_OUTAGE);
+        let pause = simulation.start_fault(Fault::Pause { node_id: NODE_A });
+        simulation.run_for(SECOND * 10)?;
+        [cut, pause].into_iter().for_each(|fault_id| simulation.end_fault(fault_id));
+        wait_until_a_commits(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+/// Stops A gracefully in a tail epoch, and starts it again while its holder and its peer are down.
+fn restart_without_holder(format_version: ClusterVersion, reboots: bool) -> Result<Simulation, twinlog_sim::Violation> {
+    let mut simulation = start_cluster(SimulationConfig { format_version, ..SimulationConfig::new(0, 4, 1) })?;
+    simulation.start_fault(RACK_CUT);
+    wait_until_tail_is_protected(&mut simulation)?;
+    let stop = simulation.start_fault(Fault::Stop { node_id: NODE_A });
+    simulation
+        .run_until("A has stopped", SETTLE_TIMEOUT, |simulation| Ok(simulation.get_replica(NODE_A, 0).is_none()))?;
+    simulation.start_fault(Fault::Kill { node_id: HOLDER });
+    if reboots {
+        simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND);
+    }
+    simulation.end_fault(stop);
+    simulation.run_for(SECOND * 5)?;
+    Ok(simulation)
+}
+
+#[test]
+fn planned_restart_of_a_survivor_does_not_need_its_holder() -> TestResult {
+    for reboots in [false, true] {
+        let mut simulation = restart_without_holder(ClusterVersion::V6, reboots)?;
+        wait_until_solo(&mut simulation, NODE_A)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+/// Release 0.5 cannot read the hard state of a replica that has resigned.
+#[test]
+fn survivor_does_not_resign_before_the_upgrade_is_finalized() -> TestResult {
+    let mut simulation = restart_without_holder(ClusterVersion::V5, false)?;
+    assert_eq!(simulation.get_replica(NODE_A, 0).unwrap().get_hard_state().resigned_at, None);
+    simulation.finish()
+}
+
+/// Its peers would otherwise keep their links to it, and refuse the copy that has the node's record.
+#[test]
+fn process_that_yields_to_a_running_copy_gives_up_its_links_until_the_copy_ends() {
+    run_script(|simulation| {
+        simulation.back_up_disk(NODE_A);
+        simulation.run_for(SECOND * 3)?;
+        simulation.inject_fault(Fault::Pause { node_id: NODE_A }, SECOND * 5);
+        let copy = simulation.start_fault(Fault::Copy { node_id: NODE_A });
+        simulation.run_for(SECOND * 12)?;
+        let reports = simulation.collect_reports()?;
+        let peers = &reports[&NODE_B].as_ref().unwrap().peers;
+        assert!(!peers.is_empty() && peers.iter().all(|peer| !peer.healthy), "{peers:?}");
+        simulation.end_fault(copy);
+        wait_until_paired(simulation)
+    });
 }

@@ -79,6 +79,11 @@ impl RollbackGuard {
         if is_trusted { RegisterTrust::Trusted } else { RegisterTrust::Unknown }
     }
 
+    /// Returns whether the process is inactive beside another copy that it has seen running.
+    pub fn has_yielded(&self) -> bool {
+        matches!(self.standing, Standing::Duplicate | Standing::Superseded { change_count: LIVE_CHANGE_COUNT.., .. })
+    }
+
     /// Returns what the stored `record` says about the disk, or `None` if this disk has written it.
     pub fn check_disk(&self, record: &NodeRecord) -> Option<DiskCheckResult> {
         let is_displaced = record.displaced_stamps.iter().any(|stamp| self.is_own_stamp(*stamp));
