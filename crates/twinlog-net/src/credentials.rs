@@ -20,7 +20,6 @@ use crate::{
     NetError, TlsOptions,
     connection::ByteStream,
     remote_certificates::{GuardedStream, RemoteCertificate},
-    revocation_check::MissingIssuerPolicy,
     tls::{TlsContext, create_tls_error},
     trust::TrustedAuthorities,
 };
@@ -78,7 +77,7 @@ impl Credentials {
     }
 
     fn reload_files(&self, options: &TlsOptions) -> Result<(), NetError> {
-        let Some(context) = TlsContext::load(options)? else { return Ok(()) };
+        let Some(context) = TlsContext::reload(options)? else { return Ok(()) };
         let expected_role = self.get_context().role;
         if context.role != expected_role {
             return Err(create_tls_error(format!("the role is {:?}, expected {expected_role:?}", context.role)));
@@ -95,16 +94,13 @@ impl Credentials {
     /// Adopts a changed CA file alone, so that an unusable or revoked certificate does not keep a removed CA trusted.
     fn reload_ca_file(&self, options: &TlsOptions) {
         let (previous_context, Some(path)) = (self.get_context(), &options.ca) else { return };
-        for policy in [MissingIssuerPolicy::DistrustCa, MissingIssuerPolicy::TrustCa(previous_context.get_own_chain())]
+        if let Ok(context) = previous_context.reload_authorities(path)
+            && (context.authorities.certificates != previous_context.authorities.certificates
+                || context.authorities.revocation_lists != previous_context.authorities.revocation_lists)
+            && context.authorities.expiry_time >= UnixTime::now()
+            && self.replace_context(context, Some(CertificateError::Revoked.into())).is_ok()
         {
-            if let Ok(context) = previous_context.reload_authorities(path, policy)
-                && (context.authorities.certificates != previous_context.authorities.certificates
-                    || context.authorities.revocation_lists != previous_context.authorities.revocation_lists)
-                && context.authorities.expiry_time >= UnixTime::now()
-                && self.replace_context(context, Some(CertificateError::Revoked.into())).is_ok()
-            {
-                return tracing::info!("reloaded the CA file");
-            }
+            tracing::info!("reloaded the CA file");
         }
     }
 
@@ -118,6 +114,9 @@ impl Credentials {
             {
                 return Err(create_tls_error(format!("the CA file does not verify the certificate: {error}")));
             }
+        }
+        if let Some(error) = &context.authorities.missing_issuer_error {
+            tracing::warn!(%error, "a restart would fail with the changed CA file");
         }
         *self.context.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(context);
         Ok(())

@@ -10,7 +10,6 @@ use rustls::{
     pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime},
 };
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert};
-use x509_parser::oid_registry::OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER;
 use x509_parser::{
     certificate::X509Certificate,
     extensions::{ParsedExtension, X509Extension},
@@ -33,7 +32,7 @@ pub(crate) struct Revocations {
     ca_certificates: Vec<CaCertificate>,
     /// The CAs that are no trust anchors, because a list may revoke a CA above them that the file lacks.
     unlinked_ids: HashSet<usize>,
-    missing_issuer_error: Option<String>,
+    pub missing_issuer_error: Option<String>,
 }
 
 /// What a process does with a CA of the file whose missing issuer a list may revoke.
@@ -42,7 +41,8 @@ pub(crate) enum MissingIssuerPolicy<'a> {
     RejectFile,
     /// For a running process, whose previous file would trust more.
     DistrustCa,
-    /// For a running process whose own certificate, which has this chain, needs such a CA. Only the lowest stays trusted.
+    /// For a running process whose own certificate, which has this chain, needs such a CA. The CAs below the same
+    /// missing issuer stay trusted.
     TrustCa(&'a [CertificateDer<'static>]),
 }
 
@@ -149,9 +149,17 @@ impl Revocations {
                     unlinked_ids.find(|id| is_issued_by(certificate, &certificates[*id]))
                 };
                 let issuer_id = parse_certificates(own_chain)?.iter().find_map(find_issuer_id);
+                let top_ids =
+                    self.unlinked_ids.iter().copied().filter(|id| self.ca_certificates[*id].issuer_ids.is_empty());
+                let is_above_own_ca = |id: &usize| {
+                    issuer_id.is_some_and(|issuer_id| self.find_subtree_ids([*id].into()).contains(&issuer_id))
+                };
                 // A list that revokes the missing issuer of a sibling revokes that of the own CA too.
-                let own_issuer = issuer_id.map(|id| identify_issuer(&certificates[id]));
-                self.unlinked_ids.retain(|id| Some(identify_issuer(&certificates[*id])) != own_issuer);
+                let own_ids = Vec::from_iter(top_ids.clone().filter(is_above_own_ca));
+                let sibling_ids = top_ids.filter(|id| {
+                    own_ids.iter().any(|own_id| has_same_issuer([&certificates[*id], &certificates[*own_id]]))
+                });
+                self.unlinked_ids = &self.unlinked_ids - &self.find_subtree_ids(sibling_ids.collect());
             }
         }
         Ok(())
@@ -407,9 +415,14 @@ fn is_signature_valid(public_key: &[u8], message: &[u8], signature: &[u8]) -> bo
     algorithms.iter().any(|algorithm| algorithm.verify_signature(public_key, message, signature).is_ok())
 }
 
-/// Returns the name of the issuer of `certificate`, and the identifier of that issuer's key if it has one.
-fn identify_issuer<'a>(certificate: &'a X509Certificate<'_>) -> (&'a [u8], Option<&'a [u8]>) {
-    let extension =
-        certificate.extensions().iter().find(|extension| extension.oid == OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER);
-    (certificate.issuer().as_raw(), extension.map(|extension| extension.value))
+/// Returns whether the issuers of two certificates have the same name, and the same key identifier if both name one.
+fn has_same_issuer(certificates: [&X509Certificate<'_>; 2]) -> bool {
+    let key_identifiers = certificates.map(|certificate| {
+        certificate.extensions().iter().find_map(|extension| match extension.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(identifier) => Some(identifier.key_identifier.as_ref()?.0),
+            _ => None,
+        })
+    });
+    certificates[0].issuer().as_raw() == certificates[1].issuer().as_raw()
+        && !matches!(key_identifiers, [Some(first), Some(second)] if first != second)
 }

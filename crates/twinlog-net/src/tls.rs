@@ -56,6 +56,21 @@ impl TlsOptions {
     pub fn merge_with(self, fallback: Self) -> Self {
         Self { ca: self.ca.or(fallback.ca), cert: self.cert.or(fallback.cert), key: self.key.or(fallback.key) }
     }
+
+    /// Returns `None` if TLS is off.
+    fn find_ca_path(&self) -> Result<Option<&Path>, NetError> {
+        match (&self.ca, &self.cert, &self.key) {
+            (None, None, None) => Ok(None),
+            (Some(ca), None, None) | (Some(ca), Some(_), Some(_)) => Ok(Some(ca)),
+            (None, _, _) => Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
+            _ => Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
+        }
+    }
+
+    fn load_own_certificate(&self) -> Result<Option<Arc<OwnCertificate>>, NetError> {
+        let paths = self.cert.as_ref().zip(self.key.as_ref());
+        paths.map(|(cert, key)| OwnCertificate::load(cert, key).map(Arc::new)).transpose()
+    }
 }
 
 /// What a server's certificate must prove.
@@ -128,29 +143,32 @@ impl OwnCertificate {
 }
 
 impl TlsContext {
-    /// Loads the files of `options`. Returns `None` if TLS is off.
+    /// Loads the files of `options` for a process that starts. Returns `None` if TLS is off.
     pub fn load(options: &TlsOptions) -> Result<Option<Self>, NetError> {
-        let (ca_path, identity_paths) = match (&options.ca, &options.cert, &options.key) {
-            (None, None, None) => return Ok(None),
-            (Some(ca), None, None) => (ca, None),
-            (Some(ca), Some(cert), Some(key)) => (ca, Some((cert, key))),
-            (None, _, _) => return Err(NetError::InvalidTls("--tls-cert and --tls-key need --tls-ca".into())),
-            _ => return Err(NetError::InvalidTls("--tls-cert and --tls-key must be set together".into())),
-        };
+        let Some(ca_path) = options.find_ca_path()? else { return Ok(None) };
         let authorities = load_authorities(ca_path, MissingIssuerPolicy::RejectFile)?;
-        let own_certificate = identity_paths.map(|(cert, key)| OwnCertificate::load(cert, key)).transpose()?;
-        Self::new(authorities, own_certificate.map(Arc::new)).map(Some)
+        Self::new(authorities, options.load_own_certificate()?).map(Some)
     }
 
-    /// Returns the own certificate and its intermediates, or an empty chain without one.
-    pub fn get_own_chain(&self) -> &[CertificateDer<'static>] {
-        self.own_certificate.as_ref().map_or(&[], |certificate| &certificate.key.cert)
+    /// The same for a running process.
+    pub fn reload(options: &TlsOptions) -> Result<Option<Self>, NetError> {
+        let Some(ca_path) = options.find_ca_path()? else { return Ok(None) };
+        Self::load_with_certificate(ca_path, options.load_own_certificate()?).map(Some)
     }
 
     /// Returns a context with the same own certificate, and the CAs of `ca_path`.
-    pub fn reload_authorities(&self, ca_path: &Path, policy: MissingIssuerPolicy<'_>) -> Result<Self, NetError> {
-        let authorities = load_authorities(ca_path, policy)?;
-        Self::new(authorities, self.own_certificate.clone())
+    pub fn reload_authorities(&self, ca_path: &Path) -> Result<Self, NetError> {
+        Self::load_with_certificate(ca_path, self.own_certificate.clone())
+    }
+
+    /// Distrusts each CA whose missing issuer a list may revoke, unless `own_certificate` needs that issuer.
+    fn load_with_certificate(ca_path: &Path, own_certificate: Option<Arc<OwnCertificate>>) -> Result<Self, NetError> {
+        let context = Self::new(load_authorities(ca_path, MissingIssuerPolicy::DistrustCa)?, own_certificate)?;
+        let is_unknown = context.verification_errors[0] == Some(CertificateError::UnknownIssuer.into());
+        match context.own_certificate.clone().filter(|_| is_unknown) {
+            Some(own) => Self::new(load_authorities(ca_path, MissingIssuerPolicy::TrustCa(&own.key.cert))?, Some(own)),
+            None => Ok(context),
+        }
     }
 
     fn new(authorities: TrustedAuthorities, own_certificate: Option<Arc<OwnCertificate>>) -> Result<Self, NetError> {

@@ -21,6 +21,8 @@ pub(crate) struct TrustedAuthorities {
     pub certificates: Vec<CertificateDer<'static>>,
     pub revocation_lists: Vec<CertificateRevocationListDer<'static>>,
     pub revoked_certificate_count: usize,
+    /// Why a process would not start with this file.
+    pub missing_issuer_error: Option<String>,
     pub verifier: Arc<ChainVerifier>,
     /// When the last of the CAs expires.
     pub expiry_time: UnixTime,
@@ -44,6 +46,7 @@ impl TrustedAuthorities {
             certificates,
             revocation_lists,
             revoked_certificate_count: revocations.count_entries(),
+            missing_issuer_error: revocations.missing_issuer_error.clone(),
             verifier: Arc::new(ChainVerifier::new(roots, revocations).map_err(io::Error::other)?),
             expiry_time,
         })

@@ -215,22 +215,43 @@ async fn chain_is_refused_only_if_its_path_needs_the_revoked_certificate() {
 /// Returns why a running client rejects the server `identity` once `list` is appended to its CA file `certificates`, or
 /// an empty string. The client has the certificate `own_identity`, if any.
 async fn find_error_after_reload(certificates: &str, list: &str, identity: &str, own_identity: Option<&str>) -> String {
+    find_error_after_renewal(certificates, list, identity, own_identity.map(|text| [text; 2])).await
+}
+
+/// The same, and the second of `own_identities` then replaces the first. It must have another expiry time.
+async fn find_error_after_renewal(
+    certificates: &str,
+    list: &str,
+    identity: &str,
+    own_identities: Option<[&str; 2]>,
+) -> String {
     let directory = TempDir::new().unwrap();
     let [ca_path, new_path, own_path] = ["ca.pem", "new.pem", "own.pem"].map(|name| directory.path().join(name));
     fs::write(&ca_path, certificates).unwrap();
-    let cert = own_identity.map(|text| fs::write(&own_path, text).map(|()| own_path).unwrap());
+    let cert = own_identities.map(|[text, _]| fs::write(&own_path, text).map(|()| own_path.clone()).unwrap());
     let client = Network::new(&TlsOptions { ca: Some(ca_path.clone()), key: cert.clone(), cert }).unwrap();
     let (listener, address) = create_listener(&load_network(certificates, identity).unwrap()).await;
     let server = tokio::spawn(futures::StreamExt::collect::<Vec<_>>(listener));
     client.connect(&address, ServerIdentity::Node).await.unwrap();
     fs::write(&new_path, [certificates, list].concat()).unwrap();
-    fs::rename(new_path, ca_path).unwrap();
+    fs::rename(&new_path, ca_path).unwrap();
     let wait_for_reload = async {
         while client.count_revoked_certificates() == 0 {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
     timeout(Duration::from_secs(60), wait_for_reload).await.expect("the client loads the list");
+    if let Some([_, renewed]) = own_identities.filter(|[previous, renewed]| previous != renewed) {
+        let previous_expiry = client.get_certificate_expiry_s();
+        fs::write(&new_path, renewed).unwrap();
+        fs::rename(&new_path, own_path).unwrap();
+        let wait_for_renewal = async {
+            while client.get_certificate_expiry_s() == previous_expiry {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), wait_for_renewal).await.expect("the client loads its new certificate");
+    }
     let error = client.connect(&address, ServerIdentity::Node).await.err().map(|error| error.to_string());
     server.abort();
     error.map_or_else(String::new, |error| {
@@ -268,11 +289,46 @@ async fn only_the_own_ca_stays_trusted_without_its_issuer() {
 async fn cas_with_the_issuer_of_the_own_ca_stay_trusted_without_that_issuer() {
     let root = create_root();
     let policy = create_authority(create_parameters("policy", 2), Some(&root));
-    let [nodes, witnesses] = [("nodes", 4), ("witnesses", 5)]
-        .map(|(name, number)| create_authority(create_parameters(name, number), Some(&policy)));
+    // Only one of the two names the key of its issuer.
+    let [nodes, witnesses] = [("nodes", 4), ("witnesses", 5)].map(|(name, number)| {
+        let mut parameters = create_parameters(name, number);
+        parameters.use_authority_key_identifier_extension = number == 4;
+        create_authority(parameters, Some(&policy))
+    });
     let (certificates, list) = (root.pem() + &nodes.pem() + &witnesses.pem(), create_list(&root, 99));
     let (own_identity, identity) = (issue_certificate(&nodes, 7), issue_certificate(&witnesses, 9));
     assert_eq!(find_error_after_reload(&certificates, &list, &identity, Some(&own_identity)).await, "");
+}
+
+#[tokio::test]
+async fn all_cas_below_the_missing_issuer_stay_trusted_if_the_own_one_is_nested() {
+    let root = create_root();
+    let policy = create_authority(create_parameters("policy", 2), Some(&root));
+    let [cluster, stores] = [("cluster", 4), ("stores", 5)]
+        .map(|(name, number)| create_authority(create_parameters(name, number), Some(&policy)));
+    let [nodes, witnesses] = [("nodes", &cluster), ("witnesses", &stores)]
+        .map(|(name, issuer)| create_authority(create_parameters(name, 6), Some(issuer)));
+    let certificates = [&root, &cluster, &stores, &nodes, &witnesses].map(|authority| authority.pem()).concat();
+    let (list, own_identity) = (create_list(&root, 99), issue_certificate(&nodes, 7));
+    for issuer in [&cluster, &stores, &witnesses] {
+        let identity = issue_certificate(issuer, 9);
+        assert_eq!(find_error_after_reload(&certificates, &list, &identity, Some(&own_identity)).await, "");
+    }
+}
+
+#[tokio::test]
+async fn renewal_beside_a_missing_issuer_applies_and_ends_the_trust_in_the_former_ca() {
+    let root = create_root();
+    let policy = create_authority(create_parameters("policy", 2), Some(&root));
+    let issuing = create_authority(create_parameters("issuing", 3), Some(&policy));
+    let (certificates, list) = (root.pem() + &issuing.pem(), create_list(&root, 2));
+    let mut parameters = create_parameters("node", 8);
+    parameters.not_after = rcgen::date_time_ymd(2999, 1, 1);
+    let key = KeyPair::generate().unwrap();
+    let renewed = parameters.signed_by(&key, &root).unwrap().pem() + &key.serialize_pem();
+    let (previous, identity) = (issue_certificate(&issuing, 7), issue_certificate(&issuing, 9));
+    let error = find_error_after_renewal(&certificates, &list, &identity, Some([&previous, &renewed])).await;
+    assert_eq!(error, "UnknownIssuer");
 }
 
 #[tokio::test]
