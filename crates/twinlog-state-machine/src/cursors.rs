@@ -47,6 +47,11 @@ impl Cursor {
     }
 }
 
+/// Returns whether the cursor belongs to the repair of credits, and so counts toward no limit.
+fn is_reserved(name: &str, is_holding: bool) -> bool {
+    name == if is_holding { Cursor::REPAIR_NAME } else { REMAINDER_CURSOR_NAME }
+}
+
 pub(crate) fn read_cursor_name<'a>(decoder: &mut Decoder<'a>) -> Result<&'a str, DecodeError> {
     str::from_utf8(decoder.read_prefixed_bytes()?).map_err(|_| DecodeError("the name of a cursor is not UTF-8"))
 }
@@ -102,6 +107,7 @@ impl Cursors {
         let min_offset = match previous.filter(|previous| previous.is_holding == request.holding) {
             Some(previous) if !request.rewind => previous.offset,
             Some(_) => 0,
+            None if is_reserved(&request.name, request.holding) => 0,
             None => {
                 self.check_capacity(request.holding)?;
                 0
@@ -117,9 +123,8 @@ impl Cursors {
 
     fn check_capacity(&self, is_holding: bool) -> Result<(), Error> {
         let (kind, limit) = if is_holding { ("holding", MAX_HOLDING_CURSORS) } else { ("plain", MAX_PLAIN_CURSORS) };
-        let is_counted = |(name, cursor): &(&str, Cursor)| {
-            cursor.is_holding == is_holding && !(is_holding && *name == Cursor::REPAIR_NAME)
-        };
+        let is_counted =
+            |(name, cursor): &(&str, Cursor)| cursor.is_holding == is_holding && !is_reserved(name, is_holding);
         if self.iterate_cursors().filter(is_counted).count() < limit {
             return Ok(());
         }
@@ -151,5 +156,21 @@ impl Cursors {
             cursors.0.insert(read_cursor_name(decoder)?.into(), Cursor::decode(decoder)?);
         }
         Ok(cursors)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_of_an_incomplete_repair_fits_beside_the_most_plain_cursors() {
+        let (mut cursors, cursor) = (Cursors::default(), Cursor { offset: 0, generation: 1, is_holding: false });
+        (0..MAX_PLAIN_CURSORS).for_each(|index| cursors.set_cursor(&index.to_string(), Some(cursor)));
+        let results = ["other", REMAINDER_CURSOR_NAME].map(|name| {
+            let request = CommitCursorRequest { name: name.into(), ..Default::default() };
+            cursors.evaluate_commit(&request, 0).err().map(|error| error.code())
+        });
+        assert_eq!(results, [Some(ErrorCode::TooManyCursors), None]);
     }
 }

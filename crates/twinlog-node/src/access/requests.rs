@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use twinlog_core::ClusterVersion;
 use twinlog_net::{ConnectionInfo, Permission};
-use twinlog_proto::limits::MAX_APPEND_RECORDS;
+use twinlog_proto::limits::{MAX_APPEND_RECORDS, REMAINDER_CURSOR_NAME};
 use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Id, Read, TransferIn, TransferOut, Write};
 use twinlog_proto::v1::{
     AppendRequest, ClusterMetadata, Error, ErrorCode, ScanScope, Transfer, call::Request, transfer::Funding,
@@ -75,6 +75,9 @@ fn get_permission(request: &Request) -> Permission {
     match request {
         Request::Append(_) => Permission::Append,
         Request::CommitCursor(_) | Request::DeleteCursor(_) if request.changes_holding_cursor() => Permission::Trim,
+        // This cursor keeps the alert of an incomplete repair on.
+        Request::CommitCursor(commit) if commit.name == REMAINDER_CURSOR_NAME => Permission::Trim,
+        Request::DeleteCursor(deletion) if deletion.name == REMAINDER_CURSOR_NAME => Permission::Trim,
         Request::Get(_)
         | Request::Read(_)
         | Request::Fetch(_)

@@ -98,6 +98,17 @@ fn grants_never_exceed_the_role_and_the_default_list_spares_operators_and_nodes(
 }
 
 #[test]
+fn only_operators_and_nodes_change_the_cursor_of_an_incomplete_repair() {
+    let name = String::from(twinlog_proto::limits::REMAINDER_CURSOR_NAME);
+    let commit = CommitCursorRequest { name: name.clone(), ..Default::default() };
+    for request in [commit.into(), DeleteCursorRequest { name, ..Default::default() }.into()] {
+        let is_role_allowed =
+            |role: &Role| is_allowed(&create_connection(*role, "team"), &Default::default(), &request);
+        assert_eq!(Vec::from_iter(Role::ALL.into_iter().filter(is_role_allowed)), [Role::Operator, Role::Node]);
+    }
+}
+
+#[test]
 fn read_fails_if_its_grant_is_withdrawn_before_its_reply() {
     let record = Record { key: "a/1".into(), ..Default::default() };
     let results = [

@@ -120,6 +120,31 @@ fn transfer_commits_with_its_records_and_is_applied_once() {
 }
 
 #[test]
+fn scan_returns_the_end_of_a_hold_whose_id_is_reused() {
+    let mut pair = ShardPair::start(2);
+    for id in ["a", "b"] {
+        pair.execute_transfer(create_hold(id, 1, 60 * SECOND)).unwrap();
+    }
+    let mut request = api::ScanRequest { scope: api::ScanScope::Holds.into(), max_records: 1, ..Default::default() };
+    let mut holds = Vec::new();
+    loop {
+        let Reply::Scan(reply) = pair.execute_call(LEADER, request.clone()) else { panic!("the scan has failed") };
+        holds.extend(reply.records.iter().map(|record| match record.get_system_row() {
+            Some(Row::Hold(hold)) => (true, hold.amount),
+            Some(Row::ClosedHold(hold)) => (false, hold.amount),
+            _ => panic!("the record is {record:?}, expected a hold"),
+        }));
+        if request.cursor.is_none() {
+            pair.execute_transfer(AppendRequest::new_void(0, "a").with_idempotency_key("void")).unwrap();
+            pair.execute_transfer(create_hold("a", 2, 60 * SECOND)).unwrap();
+        }
+        let Some(cursor) = reply.next_cursor else { break };
+        request.cursor = Some(cursor);
+    }
+    assert_eq!(holds, [(true, 1), (true, 1), (false, 1), (true, 2)]);
+}
+
+#[test]
 fn record_of_a_credit_names_its_origin_and_its_predecessor() {
     let mut pair = ShardPair::start(2);
     let credits = [create_credit(1, "bob", 30), create_credit(1, "bob", 4).with_header("order", "7")];

@@ -374,14 +374,19 @@ impl<'a> CandidateCollector<'a> {
         ControlFlow::Continue(())
     }
 
-    /// Breaks if the page has no capacity for `record`.
+    /// Breaks if the page has no capacity for `record`, or must not replace the previous one of its key.
     fn push_record(&mut self, record: Record) -> ControlFlow<()> {
         self.examined_record_count += 1;
         if !record.matches_scan(self.query.scope, &self.query.key_prefix) {
             return ControlFlow::Continue(());
         }
         let hash = self.key_hasher.hash_index_key(record.get_index_key());
-        let record_count = self.records.len() + usize::from(!self.records.contains_key(&hash));
+        let previous = self.records.get(&hash);
+        // Another account can reuse the ID of a closed hold, and the caller may read only the first account.
+        if self.query.is_catching_up() && previous.is_some_and(|hold| hold.attributes.is_system && hold.is_tombstone) {
+            return ControlFlow::Break(());
+        }
+        let record_count = self.records.len() + usize::from(previous.is_none());
         self.size.add_record(&record);
         let ReadLimits { max_records, max_bytes } = self.query.limits;
         if !self.records.is_empty() && (record_count > max_records || !self.size.is_within(max_bytes)) {
