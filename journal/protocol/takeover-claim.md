@@ -56,5 +56,4 @@ No run had a failed call or a violation.
 
 - Nodes of 0.5.0 ignore the key. Their times equal those of the first row of claims, and both releases follow each other's notices.
 - If both racks have solo leaders, or the winner fails halfway, the groups that commit alone cannot move.
-- [Jitter can reorder the claims](../bugs/jitter-gives-cut-to-readers.md).
 - With one node per rack, no node can tell its own isolation from a cut.

@@ -1,4 +1,4 @@
-# Expected failure: a full follower waits for two timeouts of the claim, which are 8 s each on S3.
+# Covered by: groups_of_a_winner_with_a_full_disk_do_not_wait_for_a_long_claim
 """With an S3 witness, a survivor with a full disk serves no read or trim for 16 s after the crash of its only peer.
 
 Steps, on 2 nodes with 8 groups, MinIO and default settings:

@@ -60,6 +60,8 @@ pub struct SimulationConfig {
     pub disk_latency: Duration,
     /// Whether the store returns the current value with a conflict, as etcd does and S3 does not.
     pub returns_conflicting_value: bool,
+    /// The least time for which a claim holds off the other rack, as on S3.
+    pub min_claim_timeout: Duration,
     pub relay_count: u32,
 }
 
@@ -94,6 +96,7 @@ impl SimulationConfig {
             network_latency: Duration::from_micros(300),
             disk_latency: Duration::from_micros(500),
             returns_conflicting_value: true,
+            min_claim_timeout: Duration::ZERO,
             relay_count: 0,
         }
     }

@@ -222,7 +222,10 @@ impl Simulation {
         });
         let setup = ShardSetup {
             config: self.config.shard.clone(),
-            scheduler_config: SchedulerConfig::default(),
+            scheduler_config: SchedulerConfig {
+                min_claim_timeout: self.config.min_claim_timeout,
+                ..SchedulerConfig::default()
+            },
             probe_config: ProbeConfig { has_relays: self.config.relay_count > 0, ..ProbeConfig::default() },
             record_schedule: RecordSchedule::default(),
             process_id,

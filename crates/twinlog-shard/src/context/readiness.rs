@@ -65,7 +65,7 @@ impl ShardContext {
         let previous_check = self.readiness.contact_check.take();
         let is_answering = self.witness.get_registers().is_store_answering(now, delay)
             && unanswered_record_call_count == 0
-            && !self.peers.rack_cut.are_register_calls_held();
+            && !self.peers.are_register_calls_held();
         if is_answering || !self.has_suspected_peer() {
             return;
         }

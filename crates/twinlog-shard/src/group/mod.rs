@@ -5,6 +5,7 @@ mod calls;
 mod damage;
 mod generations;
 mod ledger;
+pub(crate) mod lost_ranges;
 mod maintenance;
 mod reconcile;
 mod record_waits;

@@ -104,7 +104,7 @@ impl Group {
             tail_protected: replication.tail_index > LogIndex(0) && replication.first_corrupt_offset.is_none(),
             tail_immovable: self.replica.get_holder().is_some() && !self.can_move_tail(context),
             known_holder_node_ids: match status.role {
-                Role::Leader => Vec::from_iter(BTreeSet::from_iter(self.list_holder_node_ids().map(|id| id.0))),
+                Role::Leader => Vec::from_iter(BTreeSet::from_iter(self.list_holder_node_ids(context).map(|id| id.0))),
                 _ => Vec::new(),
             },
             tail_check: self.describe_tail_check(context),

@@ -11,6 +11,7 @@ use super::report::LinkReport;
 use super::short_connections::ShortConnections;
 use crate::config::ShardConfig;
 use crate::policy::failure::{FailureCause, PeerFailure, UnansweredPing};
+use crate::policy::rack::get_rank_interval;
 use crate::policy::timeouts::{FailureTimeouts, PingTimeouts, get_max_jitter, get_ping_delay, get_rack_timeout};
 
 /// Repeated faults of this node excuse a peer's flush for this many times `disk_stall_timeout` beyond their own duration.
@@ -226,6 +227,16 @@ impl FailureDetector {
         let timeout = own_health
             .map_or(get_rack_timeout(config), |health| self.get_ping_timeouts(now, config, health).rack_timeout);
         self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeout)
+    }
+
+    /// Returns by how much jitter and flaps can postpone the claim for a writer, if a cut of this link starts now.
+    pub fn get_claim_lag(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> Duration {
+        let rack_timeout = self.get_ping_timeouts(now, config, own_health).rack_timeout;
+        // A cut that is detected this late counts as a failure, and so as a flap if the link has just recovered.
+        let may_start_flapping =
+            rack_timeout >= config.fence_timeout && self.get_healthy_duration(now) < config.max_rejoin_delay;
+        let rank_interval = get_rank_interval(config, may_start_flapping || self.is_flapping(now, config));
+        (rack_timeout + rank_interval).saturating_sub(get_rack_timeout(config) + get_rank_interval(config, false))
     }
 
     /// Records that the peer's whole rack is silent.

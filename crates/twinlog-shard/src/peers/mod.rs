@@ -182,11 +182,25 @@ impl PeerTable {
     pub fn get_takeover_stage(&self, replica_id: Option<ReplicaId>) -> TakeoverStage {
         let is_cut_off = |id: ReplicaId| self.nodes.get(&id.node_id).is_some_and(Peer::is_cut_off);
         let stage = self.rack_cut.get_stage();
-        if stage == TakeoverStage::PerGroup || replica_id.is_some_and(is_cut_off) {
-            stage
-        } else {
-            TakeoverStage::PerGroup
+        match replica_id {
+            // A winner with a full disk leaves its groups to the losers.
+            Some(id) if stage == TakeoverStage::Yielding && self.is_disk_full(id) => TakeoverStage::PerGroup,
+            Some(id) if stage != TakeoverStage::PerGroup && is_cut_off(id) => stage,
+            _ => TakeoverStage::PerGroup,
         }
+    }
+
+    /// Returns whether the node must send no register call, because the other rack may take over all its groups.
+    pub fn are_register_calls_held(&self) -> bool {
+        let has_full_peer = || self.full_node_ids.iter().any(|id| self.nodes.get(id).is_some_and(Peer::is_cut_off));
+        self.rack_cut.cut.as_ref().filter(|cut| cut.healed_at.is_none()).is_some_and(|cut| {
+            match cut.claim.get_state() {
+                ClaimState::Undecided => true,
+                // The winners cannot take a solo group, and leave those of a full disk to this node.
+                ClaimState::Lost => !cut.properties.has_solo_leader && !has_full_peer(),
+                ClaimState::Won | ClaimState::Expired | ClaimState::Unused => false,
+            }
+        })
     }
 
     pub fn list_remote_peers(&self) -> impl Iterator<Item = &Peer> + Clone {

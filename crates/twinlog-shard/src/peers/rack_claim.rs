@@ -15,6 +15,8 @@ use crate::policy::rack::{get_claim_timeout, get_renewal_interval};
 /// An unanswered call is repeated after this time. Its reply still counts.
 const CALL_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_millis(1600));
 const RETRY_DELAY: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(400));
+/// Register calls keep a claim alive for this long after the last reply that has advanced the takeover.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this many failed calls on a store that answers other calls, the groups fail over without a claim.
 const MAX_FAILURE_COUNT: u32 = 5;
 
@@ -44,6 +46,8 @@ pub(crate) struct RackClaim {
     state: ClaimState,
     /// When `state` was entered, or the latest sign that the winner's takeover goes on.
     active_at: MonotonicTime,
+    /// When `state` was entered, or a register call last brought a replica closer to leading.
+    advanced_at: MonotonicTime,
     /// The key's version in the latest reading, if there is one.
     version: Option<Option<RegisterVersion>>,
     /// Set if the takeover has gone on since the last renewal.
@@ -64,6 +68,7 @@ impl RackClaim {
         Self {
             state: ClaimState::Undecided,
             active_at: now,
+            advanced_at: now,
             version: None,
             has_progress: false,
             next_call_at: now,
@@ -82,7 +87,7 @@ impl RackClaim {
 
     pub fn set_state(&mut self, now: MonotonicTime, state: ClaimState) {
         if std::mem::replace(&mut self.state, state) != state {
-            self.active_at = now;
+            (self.active_at, self.advanced_at) = (now, now);
             tracing::info!(?state, "the claim of this rack to take over in the cut is decided");
         }
     }
@@ -91,14 +96,22 @@ impl RackClaim {
         get_claim_timeout(config, self.round_trip).max(self.min_timeout)
     }
 
-    /// Returns whether the losers have seen the claim expire by now, and have fenced for the groups that are left.
-    pub fn has_other_rack_acted(&self, now: MonotonicTime, config: &ShardConfig) -> bool {
-        self.state != ClaimState::Won || now >= self.active_at + config.campaign_timeout + self.get_timeout(config) * 2
+    /// Returns whether the losers have fenced for the groups that are left. They wait for the expiry of the claim, unless this
+    /// node's disk is full.
+    pub fn has_other_rack_acted(&self, now: MonotonicTime, config: &ShardConfig, is_disk_full: bool) -> bool {
+        let timeout = if is_disk_full { get_claim_timeout(config, self.round_trip) } else { self.get_timeout(config) };
+        self.state != ClaimState::Won || now >= self.active_at + config.campaign_timeout + timeout * 2
     }
 
-    /// Reports that the node has written a register, or waits for a register call.
+    /// Reports a register reply after which its replica leads, or can still be elected. A refused one polls without end.
+    pub fn record_useful_reply(&mut self, now: MonotonicTime) {
+        self.advanced_at = now;
+        self.record_progress(now);
+    }
+
+    /// Reports that the node waits for a register call, or for the time to make one.
     pub fn record_progress(&mut self, now: MonotonicTime) {
-        if self.state == ClaimState::Won {
+        if self.state == ClaimState::Won && now < self.advanced_at + MAX_PROGRESS_INTERVAL {
             (self.has_progress, self.active_at) = (true, now);
         }
     }

@@ -22,7 +22,7 @@ pub(crate) struct RackNotice {
 
 /// One cut, from its detection until its links have returned.
 pub(crate) struct Cut {
-    properties: CutProperties,
+    pub properties: CutProperties,
     pub detected_at: MonotonicTime,
     /// Calls from this time on have arrived during the cut.
     started_by: MonotonicTime,
@@ -43,6 +43,10 @@ impl Cut {
             healed_at: None,
             claim: RackClaim::new(now, properties.min_claim_timeout),
         }
+    }
+
+    fn get_decision_deadline(&self, config: &ShardConfig) -> MonotonicTime {
+        self.detected_at + self.properties.remote_claim_lag + config.campaign_timeout * 2
     }
 
     pub fn are_idle_groups_delayed(&self, now: MonotonicTime) -> bool {
@@ -76,12 +80,6 @@ impl RackCutMonitor {
 
     pub fn is_cut(&self) -> bool {
         self.cut.as_ref().is_some_and(|cut| cut.healed_at.is_none()) || self.is_other_rack_lost
-    }
-
-    /// Returns whether the node must send no register call, because the other rack may take over.
-    pub fn are_register_calls_held(&self) -> bool {
-        let is_held = |cut: &Cut| matches!(cut.claim.get_state(), ClaimState::Undecided | ClaimState::Lost);
-        self.cut.as_ref().is_some_and(|cut| cut.healed_at.is_none() && is_held(cut))
     }
 
     pub fn record_client_contact(&mut self, now: MonotonicTime, contact: ClientContact) {
@@ -124,19 +122,25 @@ impl RackCutMonitor {
     }
 
     /// Enters the stage that is due, and returns whether it is another.
-    pub fn update_stage(&mut self, now: MonotonicTime, config: &ShardConfig, is_store_late: bool) -> bool {
+    pub fn update_stage(
+        &mut self,
+        now: MonotonicTime,
+        config: &ShardConfig,
+        is_store_late: bool,
+        is_disk_full: bool,
+    ) -> bool {
         let stage = match &self.cut {
             _ if self.unconfirmed_since.is_some() => TakeoverStage::Waiting,
             None => TakeoverStage::PerGroup,
             Some(cut) => match cut.claim.get_state() {
                 // Otherwise leaders must stop logging calls that they cannot commit. Their fences wait for the decision.
-                ClaimState::Undecided if !is_store_late && now < cut.detected_at + config.campaign_timeout * 2 => {
+                ClaimState::Undecided if !is_store_late && now < cut.get_decision_deadline(config) => {
                     TakeoverStage::Waiting
                 }
                 ClaimState::Undecided | ClaimState::Unused => TakeoverStage::PerGroup,
                 ClaimState::Lost => TakeoverStage::Yielding,
                 _ if cut.are_idle_groups_delayed(now) => TakeoverStage::PerGroup,
-                _ if cut.claim.has_other_rack_acted(now, config) => TakeoverStage::Completing,
+                _ if cut.claim.has_other_rack_acted(now, config, is_disk_full) => TakeoverStage::Completing,
                 ClaimState::Won | ClaimState::Expired => TakeoverStage::TakingOver,
             },
         };

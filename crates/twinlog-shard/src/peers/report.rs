@@ -87,6 +87,9 @@ pub(crate) struct ReportExtension {
     /// The sender leads a group alone. Release 0.5 omits this.
     #[prost(bool, tag = "42")]
     pub has_solo_leader: bool,
+    /// How much later than usual the sender can claim a cut for a writer. Release 0.5 omits this.
+    #[prost(uint32, tag = "43")]
+    pub claim_lag_ms: u32,
     /// The sender's next frame on this link follows within this time. Version 5.
     #[prost(uint32, tag = "15")]
     pub next_frame_ms: u32,

@@ -36,11 +36,14 @@ pub(crate) enum ClientContact {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CutProperties {
     pub is_preferred: bool,
+    pub has_solo_leader: bool,
     pub is_flapping: bool,
     /// The only peer in the other rack refuses connections, which is nearly always the exit of its process.
     pub is_process_exit: bool,
     /// The time from the detection until the winner takes idle groups too. One silent peer may only be paused.
     pub idle_group_delay: Duration,
+    /// How much later than usual the other rack can claim for a writer.
+    pub remote_claim_lag: Duration,
     /// That of the store.
     pub min_claim_timeout: Duration,
 }
@@ -63,12 +66,7 @@ pub(crate) fn get_claim_delay(
     reaches_own_rack: bool,
 ) -> Duration {
     let timeouts = FailureTimeouts::new(config, cut.is_flapping);
-    // On a flapping link jitter delays the detection, and the last winner must win again while it leads groups alone.
-    let rank_interval = if cut.is_flapping {
-        config.campaign_timeout
-    } else {
-        (config.campaign_timeout.saturating_sub(config.fence_timeout) / 4).max(config.heartbeat_interval) * 3 / 2
-    };
+    let rank_interval = get_rank_interval(config, cut.is_flapping);
     let rack_delay = if cut.is_preferred { Duration::ZERO } else { rank_interval };
     match contact {
         _ if !reaches_own_rack => timeouts.idle_campaign.saturating_add(config.campaign_timeout) + rack_delay,
@@ -76,10 +74,20 @@ pub(crate) fn get_claim_delay(
         ClientContact::Writer if cut.is_process_exit => Duration::ZERO,
         _ if cut.is_process_exit => config.heartbeat_interval * 3 / 2,
         ClientContact::Writer => rack_delay,
-        ClientContact::Reader => rank_interval * 2 + rack_delay,
+        ClientContact::Reader => cut.remote_claim_lag + rank_interval * 2 + rack_delay,
         // A cluster without clients gains nothing from following each flap.
         ClientContact::None if cut.is_flapping => timeouts.idle_fence + rack_delay,
-        ClientContact::None => rank_interval * 4 + rack_delay,
+        ClientContact::None => cut.remote_claim_lag + rank_interval * 4 + rack_delay,
+    }
+}
+
+/// Returns the time between the claims of two consecutive ranks.
+pub(crate) fn get_rank_interval(config: &ShardConfig, is_flapping: bool) -> Duration {
+    // On a flapping link jitter delays the detection, and the last winner must win again while it leads groups alone.
+    if is_flapping {
+        config.campaign_timeout
+    } else {
+        (config.campaign_timeout.saturating_sub(config.fence_timeout) / 4).max(config.heartbeat_interval) * 3 / 2
     }
 }
 

@@ -6,6 +6,7 @@ use twinlog_storage::ReplicaHealth;
 use super::Shard;
 use crate::context::ShardContext;
 use crate::damage::{Evidence, ReporterState};
+use crate::group::lost_ranges::list_loss_holders;
 use crate::peers::frame::Item;
 
 impl ShardContext {
@@ -33,8 +34,10 @@ impl Shard {
         if context.storage.has_detached_entries(group_id) {
             group.reattach_entries(context, &sources);
         }
+        let loss_holders = list_loss_holders(context, group_id, &group.replica);
+        context.peers.is_outdated |= loss_holders.iter().any(|id| !context.peers.needed_node_ids.contains(id));
         let is_connected = |node_id: &NodeId| context.peers.get_healthy_replica(*node_id).is_some();
-        let holder_node_ids = group.list_holder_node_ids().filter(is_connected).collect();
+        let holder_node_ids = group.list_holder_node_ids(context).filter(is_connected).collect();
         context.storage.set_repair_holders(group_id, holder_node_ids);
         context.storage.start_repair(group_id, &sources);
         let now = context.now.monotonic;

@@ -8,6 +8,7 @@ use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
 
 use super::Shard;
 use super::rack_cut::MIN_SILENT_PEER_COUNT;
+use crate::group::lost_ranges::list_loss_holders;
 use crate::interface::{ConnectionKind, LinkId, Output};
 use crate::lifecycle::Lifecycle;
 use crate::peers::report::LinkReport;
@@ -129,6 +130,8 @@ impl Shard {
             .extend(self.groups.list_groups().filter_map(|group| Some(group.replica.get_awaited_holder()?.node_id)));
         node_ids.extend(context.holder_candidates.list_node_ids().chain(context.holder.list_queried_node_ids()));
         node_ids.extend(context.link_changes.get_survivor_neighbors());
+        node_ids
+            .extend(self.groups.list_groups().flat_map(|group| list_loss_holders(context, group.id, &group.replica)));
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
             context.add_peer(node_id, grace);
@@ -304,6 +307,7 @@ impl Shard {
             context.storage.has_fragmented_key_index() || context.peers.slow_reads_until.is_some();
         let (now, tick_interval) = (context.now.monotonic, context.config.heartbeat_interval);
         let idle_interval = get_idle_heartbeat_interval(&context.config, format_version, context.metadata.nodes.len());
+        let own_health = context.peers.own_health;
         context.peers.for_each_active_peer(|node_id, peer| {
             let Some(link) = &mut peer.link else { return };
             if !is_window_withheld {
@@ -323,6 +327,8 @@ impl Shard {
                         (false, false) => self.next_tick_at.duration_since(now),
                     };
                     report.extension.next_frame_ms = (interval + tick_delay).as_millis() as u32;
+                    report.extension.claim_lag_ms =
+                        peer.detector.get_claim_lag(now, &context.config, own_health).as_millis() as u32;
                     report.extension.expected_silence_ms =
                         (report.silence - peer.detector.get_unexpected_silence(now)).as_millis() as u32;
                 }

@@ -141,13 +141,19 @@ impl ShardContext {
             .any(|peer| peer.detector.get_failure().is_some_and(|failure| failure.cause == FailureCause::ProcessExit));
         let single_failure = recent_peers.clone().next().and_then(|peer| peer.detector.get_failure());
         let single_failure = single_failure.filter(|_| recent_peers.clone().count() < MIN_SILENT_PEER_COUNT);
+        let is_flapping = recent_peers.clone().all(|peer| peer.detector.is_flapping(now, config));
+        // The ranks of a flapping link are far enough apart already.
+        let claim_lags_ms =
+            recent_peers.clone().filter(|_| !is_flapping).map(|peer| peer.detector.get_report().extension.claim_lag_ms);
         let properties = CutProperties {
+            remote_claim_lag: Duration::from_millis(claim_lags_ms.max().unwrap_or(0).into()),
             min_claim_timeout: self.witness.get_registers().get_config().min_claim_timeout,
             idle_group_delay: single_failure.map_or(Duration::ZERO, |failure| {
                 failure.get_timeouts(config).idle_fence.saturating_sub(failure.duration)
             }),
             is_preferred: is_rack_preferred(config, racks, [has_solo_leader, has_remote_solo_leader]),
-            is_flapping: recent_peers.clone().all(|peer| peer.detector.is_flapping(now, config)),
+            has_solo_leader,
+            is_flapping,
             is_process_exit: has_refusal && recent_peers.count() == 1,
         };
         // A silence is detected at least a rack timeout after its start, and a refusal at once.

@@ -37,7 +37,7 @@ impl Shard {
 
     /// Returns what the register calls wait for, if anything.
     pub(crate) fn get_register_hold(&self) -> Option<RegisterHold> {
-        let awaits_claim = self.context.peers.rack_cut.are_register_calls_held();
+        let awaits_claim = self.context.peers.are_register_calls_held();
         self.get_awaited_probe().map(RegisterHold::Probe).or(awaits_claim.then_some(RegisterHold::TakeoverClaim))
     }
 

@@ -11,9 +11,6 @@ use crate::context::ShardContext;
 use crate::interface::Output;
 use crate::peers::{ClaimState, Claimant};
 
-/// Register calls that have had no reply for this long no longer keep a claim alive.
-const MAX_REGISTER_SILENCE: Duration = Duration::from_secs(10);
-
 impl ShardContext {
     /// `reading` is `None` if the call has failed.
     pub(super) fn handle_takeover_reply(&mut self, sent_at: MonotonicTime, reading: Option<TakeoverReading>) {
@@ -90,8 +87,7 @@ impl ShardContext {
         cut.claim.set_state(now, state);
         // A batch of register calls can take far longer than a call on the key, by which the losers time the claim.
         let registers = self.witness.get_registers();
-        let has_calls =
-            !registers.get_busy_duration(now).is_zero() && registers.is_store_answering(now, MAX_REGISTER_SILENCE);
+        let has_calls = !registers.get_busy_duration(now).is_zero() && registers.is_store_answering(now, Duration::MAX);
         if has_calls || (cut.healed_at.is_none() && cut.are_idle_groups_delayed(now)) {
             cut.claim.record_progress(now);
         }
@@ -114,7 +110,8 @@ impl Shard {
             context.peers.send_to_own_rack(notice);
         }
         let is_store_late = context.is_contact_check_overdue();
-        if context.peers.rack_cut.update_stage(context.now.monotonic, &context.config, is_store_late) {
+        let is_disk_full = context.peers.full_node_ids.contains(&context.get_node_id());
+        if context.peers.rack_cut.update_stage(context.now.monotonic, &context.config, is_store_late, is_disk_full) {
             self.groups.for_each_group(|group| {
                 if group.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer)) {
                     group.request_reconcile(context);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{Context, LogPosition, RegisterReply, Replica};
+use twinlog_consensus::{BlockedReason, Context, LogPosition, Replica};
 
 use super::Shard;
 use crate::replica_handle::ReplicaHandle;
@@ -31,15 +31,17 @@ impl Shard {
     pub(super) fn handle_register_replies(&mut self) {
         self.context.witness.handle_register_timeouts(self.context.now.monotonic);
         while let Some((caller, reply)) = self.context.witness.poll_register_reply() {
-            if let (Some(cut), RegisterReply::Written(_)) = (&mut self.context.peers.rack_cut.cut, &reply) {
-                cut.claim.record_progress(self.context.now.monotonic);
-            }
             match caller {
                 RegisterCaller::Replica(handle, tag) => {
                     if let Some(group) = self.groups.get_by_handle(handle) {
                         group.step_replica(&mut self.context, |replica, step_context| {
                             replica.handle_register_reply(step_context, tag, reply)
                         });
+                        if let Some(cut) = &mut self.context.peers.rack_cut.cut
+                            && matches!(group.replica.get_status().blocked_reason, None | Some(BlockedReason::NoQuorum))
+                        {
+                            cut.claim.record_useful_reply(self.context.now.monotonic);
+                        }
                     }
                 }
                 RegisterCaller::Holder(group_id) => self.delete_outdated_tails(group_id, reply),

@@ -239,6 +239,8 @@ fn check_return_of_holder(format_version: ClusterVersion) -> TestResult {
             simulation.inject_fault(Fault::Stop { node_id }, SECOND);
             simulation.run_for(SECOND * 15)?;
         }
+        let reports = simulation.collect_reports()?;
+        assert!(find_needed_holder(simulation.get_metadata(), &reports, &[HOLDER].into()).is_some(), "seed {seed}");
         simulation.end_fault(holder_kill);
         simulation.run_for(SECOND * 5)?;
         wait_until_tails_are_deleted(&mut simulation)?;

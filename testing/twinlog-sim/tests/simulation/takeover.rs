@@ -68,12 +68,14 @@ fn assert_winner(create_config: impl Fn(u64) -> SimulationConfig, faults: &[Faul
 
 #[test]
 fn preferred_rack_takes_over_every_group_under_load_and_without_any() -> TestResult {
-    [0.0, 400.0, 2500.0].into_iter().try_for_each(|rate| assert_winner(|seed| create_config(seed, 8, rate), &[], 0))
+    [0.0, 100.0, 400.0, 2500.0]
+        .into_iter()
+        .try_for_each(|rate| assert_winner(|seed| create_config(seed, 8, rate), &[], 0))
 }
 
 #[test]
 fn nodes_without_a_call_take_over_together_with_their_rack() -> TestResult {
-    assert_winner(|seed| create_config(seed, 60, 400.0), &[], 0)
+    [100.0, 400.0].into_iter().try_for_each(|rate| assert_winner(|seed| create_config(seed, 60, rate), &[], 0))
 }
 
 #[test]
@@ -104,7 +106,7 @@ fn setting_selects_the_preferred_rack() -> TestResult {
 #[test]
 fn other_rack_takes_over_if_the_preferred_one_lacks_the_clients_or_the_witness() -> TestResult {
     for to in [Target::Clients, Target::Witness] {
-        for (node_count, rate) in [(8, 2500.0), (60, 400.0)] {
+        for (node_count, rate) in [(8, 100.0), (8, 2500.0), (60, 100.0), (60, 400.0)] {
             assert_winner(
                 |seed| create_config(seed, node_count, rate),
                 &[Fault::Cut { from: Target::Rack(0), to }],
@@ -220,6 +222,7 @@ fn one_of_two_nodes_takes_over() -> TestResult {
     for seed in 0..3 {
         let mut simulation = run_cut(create_config(seed, 2, 1000.0), &[])?;
         assert_eq!(measure_solo_percentages(&simulation), [100, 0], "seed {seed}");
+        assert_eq!(simulation.get_unready_reason(0), None);
         // The winner renews its claim until it has taken the idle groups too, after 600 ms.
         simulation.run_for(SECOND / 2)?;
         assert_eq!([0, 1].map(|id| simulation.get_unready_reason(id)), [None, Some(UnreadyReason::TakenOver)]);
@@ -269,7 +272,6 @@ fn rack_with_the_writers_wins_against_the_preferred_one_with_readers() -> TestRe
 }
 
 #[test]
-#[ignore = "expected failure: each rack counts the delay of its claim from its own detection of the cut"]
 fn rack_with_the_writers_wins_although_jitter_delays_its_detection() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 4, 0.0))?;
     let writer_node_id = simulation.get_metadata().groups[1].list_node_ids().find(|id| id % 2 == 1).unwrap();
@@ -309,6 +311,73 @@ fn other_rack_takes_the_groups_if_the_winner_fails_after_its_claim() -> TestResu
         assert_eq!(measure_solo_percentages(&simulation), [0, 100], "{faults:?}");
         simulation.finish()?;
     }
+    Ok(())
+}
+
+#[test]
+fn groups_of_a_winner_with_a_full_disk_do_not_wait_for_a_long_claim() -> TestResult {
+    let rejecting_cut = Fault::RejectingCut { from: Target::Rack(0), to: Target::Rack(1) };
+    for node_count in [2, 4] {
+        let crashes = Vec::from_iter((1..node_count).step_by(2).map(|node_id| Fault::Kill { node_id }));
+        for (faults, expected_rack) in [(&crashes[..], 0), (&[RACK_CUT], 1), (&[rejecting_cut], 1)] {
+            let config = SimulationConfig { min_claim_timeout: SECOND * 8, ..create_config(0, node_count, 0.0) };
+            let mut simulation = start_cluster(config)?;
+            simulation.start_fault(Fault::FullDisk { node_id: 0, free_bytes: 0 });
+            simulation.run_for(SECOND * 8)?;
+            let pairs = (0..node_count * GROUPS_PER_NODE).map(|group| (group, simulation.find_pair(group).unwrap()));
+            let pairs = Vec::from_iter(pairs.filter(|(_, pair)| pair.contains(&0)));
+            faults.iter().for_each(|fault| _ = simulation.start_fault(*fault));
+            // This writer makes the rack of the full node win.
+            for _ in 0..10 {
+                let append = AppendRequest::new([NewRecord::put("key-0", "")]);
+                simulation.submit_call(0, 0, Request::Append(AppendRequest { group: Some(0), ..append }));
+                simulation.run_for(SECOND / 100)?;
+            }
+            simulation.run_for(SECOND * 3)?;
+            for (group, pair) in pairs {
+                assert_eq!(pair[1], 0, "the full node leads group {group}");
+                let mode = simulation.get_replica(pair[1 - expected_rack], group).and_then(Replica::get_commit_mode);
+                assert_eq!(mode, Some(CommitMode::Solo), "{node_count} nodes, group {group}, {faults:?}");
+            }
+            assert_eq!(simulation.get_takeover_claim().unwrap().rack, "rack-0", "{node_count} nodes, {faults:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn claim_of_a_rebooted_node_that_can_lead_no_group_expires() -> TestResult {
+    let mut simulation =
+        start_cluster(SimulationConfig { min_claim_timeout: SECOND * 8, ..create_config(0, 2, 100.0) })?;
+    simulation.start_fault(RACK_CUT);
+    let witness_cuts =
+        [0, 1].map(|rack| simulation.start_fault(Fault::Cut { from: Target::Rack(rack), to: Target::Witness }));
+    simulation.run_for(SECOND * 3)?;
+    simulation.inject_fault(Fault::PowerLoss { node_id: 0 }, SECOND * 11);
+    simulation.run_for(SECOND * 10)?;
+    simulation.end_fault(witness_cuts[0]);
+    simulation.run_for(SECOND * 6)?;
+    assert_eq!(simulation.get_takeover_claim().unwrap().rack, "rack-0");
+    simulation.end_fault(witness_cuts[1]);
+    simulation.run_until("rack 1 has every group", SECOND * 25, |simulation| {
+        Ok(measure_solo_percentages(simulation) == [0, 100])
+    })
+}
+
+#[test]
+fn solo_groups_of_the_losers_do_not_wait_for_a_long_claim() -> TestResult {
+    let config = SimulationConfig { min_claim_timeout: SECOND * 8, transfer_share: 0.5, ..create_config(0, 6, 400.0) };
+    let mut simulation = start_cluster(config)?;
+    let group = (0..48).find(|group| simulation.find_pair(*group) == Some([1, 0])).unwrap();
+    simulation.start_fault(Fault::Kill { node_id: 0 });
+    simulation.run_for(SECOND * 10)?;
+    simulation.inject_fault(Fault::Cut { from: Target::Rack(1), to: Target::Clients }, SECOND);
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND * 2)?;
+    assert_eq!(simulation.get_takeover_claim().unwrap().rack, "rack-0");
+    let request = AppendRequest { group: Some(group), ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+    let result = simulation.call_node(1, group, Request::Append(request))?;
+    assert!(matches!(result, Some(twinlog_proto::v1::call_reply::Result::Append(_))), "{result:?}");
     Ok(())
 }
 

@@ -251,8 +251,8 @@ fn loss_of_both_copies_stops_the_channels_of_a_group_until_they_are_repaired() -
 
 #[test]
 fn credits_flow_during_a_rack_cut_and_survive_the_loss_of_a_lone_leader() -> TestResult {
-    for seed in 0..2 {
-        let mut simulation = start_cluster(create_config(seed, 6, 18, 1000.0))?;
+    for (seed, group_count) in [(0, 6), (1, 6), (2, 6), (3, 6), (0, 18), (1, 18)] {
+        let mut simulation = start_cluster(create_config(seed, 6, group_count, 1000.0))?;
         let cut = simulation.start_fault(RACK_CUT);
         simulation.run_for(3 * SECOND)?;
         simulation.set_request_rate(0.0);
@@ -848,6 +848,50 @@ fn count_credits_that_wait_for_the_peer(seed: u64) -> Result<usize, Violation> {
         (0, 0),
         "seed {seed}"
     );
+    simulation.finish().map(|()| waiting_count)
+}
+
+#[test]
+fn credits_wait_for_a_holder_that_may_have_the_lost_balances() -> TestResult {
+    for is_tail_lost in [false, true] {
+        let mut waiting_count = 0;
+        for seed in 0..4 {
+            waiting_count += count_credits_that_wait_for_the_holder(seed, is_tail_lost)?;
+        }
+        assert!(waiting_count > 0);
+    }
+    Ok(())
+}
+
+/// Corrupts a survivor, pairs it while its holder is down, and pays each account. Only the loss of the tail rejects credits.
+fn count_credits_that_wait_for_the_holder(seed: u64, is_tail_lost: bool) -> Result<usize, Violation> {
+    let mut simulation = start_cluster(create_config(seed, 10, 5, 0.0))?;
+    simulation.allow_lost_records();
+    let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
+    let source = find_group_outside(&simulation, 5, pair);
+    let transfer_to_all_accounts = |simulation: &mut Simulation| {
+        (0..100)
+            .try_for_each(|number| execute_transfer_to(simulation, source, (0, format!("account-{number}"))).map(drop))
+    };
+    let follower_kill = simulation.start_fault(Fault::Kill { node_id: follower });
+    simulation.run_for(2 * SECOND)?;
+    transfer_to_all_accounts(&mut simulation)?;
+    simulation.run_for(5 * SECOND)?;
+    let node_id = simulation.get_replica(leader, 0).unwrap().get_holder().unwrap().replica_id.node_id.0;
+    for _ in 0..4 {
+        simulation.start_fault(Fault::FlipBit { node_id: leader, file_name_part: ".data" });
+    }
+    let holder_fault =
+        simulation.start_fault(if is_tail_lost { Fault::Wipe { node_id } } else { Fault::Kill { node_id } });
+    simulation.end_fault(follower_kill);
+    simulation.run_for(60 * SECOND)?;
+    transfer_to_all_accounts(&mut simulation)?;
+    let has_loss = !simulation.list_lost_offsets(leader, 0).is_empty();
+    let waiting_count = if has_loss { simulation.count_credits_in_transit() } else { 0 };
+    simulation.end_fault(holder_fault);
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(simulation.count_credits_in_transit(), 0, "seed {seed}");
+    assert!(is_tail_lost || simulation.sum_metric("credit_rejections")? == 0, "seed {seed}");
     simulation.finish().map(|()| waiting_count)
 }
 

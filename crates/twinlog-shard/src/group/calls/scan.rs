@@ -10,7 +10,7 @@ use super::read::create_read_limits;
 use crate::calls::{Call, DiskRead, convert_storage_error};
 use crate::context::ShardContext;
 use crate::group::Group;
-use crate::group::ledger::is_loss_final;
+use crate::group::lost_ranges::are_replicas_exhausted;
 
 impl Group {
     pub(super) fn serve_scan(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ScanRequest>) {
@@ -69,7 +69,7 @@ impl Group {
         {
             return Err(format!("group {group_id} has no lost range with exactly the offsets {offsets:?}"));
         }
-        if !is_loss_final(context, group_id, &self.replica) {
+        if !are_replicas_exhausted(context, group_id, &self.replica) {
             return Err(format!("another replica of group {group_id} may still restore the offsets {offsets:?}"));
         }
         Ok(())

@@ -22,7 +22,6 @@ use twinlog_storage::ReadId;
 
 use self::receiving::{Inbox, PendingAcknowledgement};
 use self::row_lookup::RowLookup;
-pub(super) use self::row_lookup::is_loss_final;
 use super::Group;
 use crate::calls::{Call, KeyLookupResult};
 use crate::channels::LedgerHandle;

@@ -10,6 +10,7 @@ use twinlog_storage::{Lookup, ReadId, StorageError};
 
 use crate::calls::KeyLookupResult;
 use crate::context::ShardContext;
+use crate::group::lost_ranges::is_loss_final;
 
 /// No balance and no system record has a larger value, so the lookup omits it.
 const MAX_ROW_BYTES: usize = 16 << 10;
@@ -82,12 +83,6 @@ impl RowLookup {
         self.0 = Some(Box::new(progress));
         Poll::Pending
     }
-}
-
-/// Returns whether the peer of `replica` and every other reachable source have answered that they lack its lost records.
-pub(in crate::group) fn is_loss_final(context: &ShardContext, group_id: GroupId, replica: &Replica) -> bool {
-    !context.storage.is_damaged(group_id)
-        && replica.get_peer().is_none_or(|peer| !context.storage.may_have_lost_entries(group_id, peer.node_id))
 }
 
 impl Progress {

@@ -107,11 +107,12 @@ impl Group {
             && matches!(self.replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo))
     }
 
-    /// Returns the offset of the lowest holding cursor, if it is at the end of the records that have two copies.
+    /// Returns the offset of the lowest holding cursor, if it has passed the records that have two copies.
     fn find_waiting_cursor(&self, context: &ShardContext) -> Option<u64> {
         let state = context.get_log(self.id).get_state();
         let (name, offset) = state.get_cursors().find_lowest_holding_cursor()?;
-        let is_waiting = offset == self.get_two_copy_offset(context) && offset < state.get_next_offset();
+        // Inside a segment, `two_copy_offset` is only a lower bound. A backup reads by index, and so passes it.
+        let is_waiting = offset >= self.get_two_copy_offset(context) && offset < state.get_next_offset();
         (is_waiting && name != Cursor::REPAIR_NAME).then_some(offset)
     }
 }

@@ -4,14 +4,20 @@ use twinlog_consensus::{LogIndex, LogPosition, NodeId, ReplicaId, TailId, TailRe
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::group::lost_ranges::list_loss_holders;
 use crate::peers::frame::Item;
 
 impl Group {
     /// Returns the present and former holders that may have a tail of the group. A node can repeat.
-    pub(crate) fn list_holder_node_ids(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn list_holder_node_ids(&self, context: &ShardContext) -> impl Iterator<Item = NodeId> + use<'_> {
         let logged = self.list_logged_holders(self.replica.get_two_copy_index());
         let started = self.tail.started_tails.iter().map(|started| started.holder);
-        started.chain(logged).map(|holder| holder.node_id).chain(self.tail.querying_node_ids.iter().copied())
+        let node_ids = started.chain(logged).map(|holder| holder.node_id);
+        node_ids.chain(self.tail.querying_node_ids.iter().copied()).chain(list_loss_holders(
+            context,
+            self.id,
+            &self.replica,
+        ))
     }
 
     /// Returns the holders of the epoch of `index` and of all later ones.

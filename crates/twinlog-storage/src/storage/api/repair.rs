@@ -1,8 +1,8 @@
 //! The health of the replicas, and their repair.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use twinlog_consensus::{Generation, GroupId, NodeId};
+use twinlog_consensus::{Generation, GroupId, LogIndex, NodeId};
 
 use crate::orphans::entry_search::LostEntries;
 use crate::{ReplicaHealth, RestorationStep, Storage};
@@ -56,6 +56,16 @@ impl Storage {
     pub fn list_lost_offsets(&self, group_id: GroupId) -> Vec<Range<u64>> {
         let ranges = self.context.get_log(group_id).map_or(&[][..], |log| log.stored.layout.losses.get_ranges());
         ranges.iter().map(|range| range.offsets.clone()).filter(|offsets| !offsets.is_empty()).collect()
+    }
+
+    /// Iterates over the indexes of the lost ranges whose loss no operator has accepted.
+    pub fn iterate_unaccepted_losses(&self, group_id: GroupId) -> impl Iterator<Item = RangeInclusive<LogIndex>> {
+        self.context.get_log(group_id).into_iter().flat_map(|log| {
+            let ranges = log.stored.layout.losses.get_ranges().iter();
+            ranges
+                .filter(|range| !range.offsets.is_empty() && !log.get_state().is_loss_accepted(&range.offsets))
+                .map(|range| range.first_index..=range.last_index)
+        })
     }
 
     /// Returns the offsets that a scan names because the latest record of a key is lost, or may be.
