@@ -6,6 +6,7 @@ Steps:
 3. 3 s into the cut, send 4 payments to each group with the retry loop of docs/reference/api.md. Each starts at another node, and cycles
    through the nodes 0 and 2 of rack-a and the nodes 1 and 3 of rack-b.
 
+With --control, there is no cut.
 Expected: every payment succeeds in under 500 ms.
 Duration: about 10 s.
 """
@@ -13,7 +14,16 @@ Duration: about 10 s.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support import LocalCluster, append_with_retries, create_payment, create_stub, describe_error, grpc, report_result
+from support import (
+    IS_CONTROL,
+    LocalCluster,
+    append_with_retries,
+    create_payment,
+    create_stub,
+    describe_error,
+    grpc,
+    report_result,
+)
 
 GROUP_COUNT, NODE_ORDER, CUT_AGE_S, MAX_LATENCY_MS = 16, [0, 2, 1, 3], 3, 500
 
@@ -49,7 +59,8 @@ with LocalCluster(node_count=4, group_count=GROUP_COUNT) as cluster:
     stubs = [create_stub(cluster.endpoints[node_id]) for node_id in NODE_ORDER]
     measure_payments(stubs, "before the cut")
     cluster.wait_until_paired()
-    cluster.inject_fault("cut", "--from", "rack-a", "--to", "rack-b")
+    if not IS_CONTROL:
+        cluster.inject_fault("cut", "--from", "rack-a", "--to", "rack-b")
     # grpc cancels a call whose future has no reference.
     untimed_futures = [stubs[0].Append.future(create_payment(group), timeout=2) for group in range(GROUP_COUNT)]
     time.sleep(CUT_AGE_S)

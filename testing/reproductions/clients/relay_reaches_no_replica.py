@@ -1,9 +1,12 @@
-"""Node 0 reaches the leader, but all its calls fail while its relay is cut off from both replicas."""
+"""Node 0 reaches the leader, but all its calls fail while its relay is cut off from both replicas.
+
+With --control, no link is cut.
+"""
 
 import time
 
 from access_support import AccessCluster, call_method, is_error
-from support import append_with_retries, create_payment, log_pb2, report_result
+from support import IS_CONTROL, append_with_retries, create_payment, log_pb2, report_result
 
 with AccessCluster() as cluster:
     stub = cluster.create_stubs("payments")[0]
@@ -11,7 +14,7 @@ with AccessCluster() as cluster:
     placements = stub.GetMetadata(log_pb2.GetMetadataRequest(), timeout=10).groups
     group = [placement.secondary_node_id for placement in placements].index(4)
     append_with_retries([stub], create_payment(group))
-    for receivers in ("rack-b", "node:4"):
+    for receivers in () if IS_CONTROL else ("rack-b", "node:4"):
         cluster.inject_fault("cut", "--from", "node:2", "--to", receivers)
     results, deadline = [], time.monotonic() + 4
     while time.monotonic() < deadline:

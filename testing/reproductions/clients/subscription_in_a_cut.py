@@ -5,6 +5,7 @@ Steps:
 2. Cut rack-a from rack-b, and append one record, which commits with one copy. Wait up to 5 s.
 3. Heal the cut, and write nothing more. Wait until the group is paired, and then up to 5 s.
 
+With --control, there is no cut.
 Expected: in step 2, each subscription delivers the record or fails. In step 3, each reports a two_copy_offset above that record.
 Duration: about 15 s.
 """
@@ -14,6 +15,7 @@ import threading
 import time
 
 from support import (
+    IS_CONTROL,
     LocalCluster,
     append_with_retries,
     create_payment,
@@ -59,9 +61,10 @@ with LocalCluster() as cluster:
     ), f"before the cut, a subscription has not delivered offset 0 within {TIMEOUT_S} s"
     cluster.wait_until_paired()
 
-    cluster.inject_fault("cut", "--from", "rack-a", "--to", "rack-b")
+    if not IS_CONTROL:
+        cluster.inject_fault("cut", "--from", "rack-a", "--to", "rack-b")
     reply = append_with_retries(stubs, create_payment(0))
-    assert reply.copies == 1, f"the append during the cut has copies={reply.copies}"
+    assert reply.copies == (2 if IS_CONTROL else 1), f"the append during the cut has copies={reply.copies}"
     end_offset = reply.first_offset + 1
     wait_until(lambda: all(subscriber.get_outcome(end_offset) for subscriber in subscribers), TIMEOUT_S)
     outcomes = [subscriber.get_outcome(end_offset) or "nothing" for subscriber in subscribers]

@@ -5,6 +5,7 @@ Steps:
 2. Start node 1, and force a recovery that keeps it. Start node 0, which archives its replica.
 3. Append 200 MB, trim, restart node 0, append 70 MB, and read the size of its manifest.
 
+With --control, node 0 stays up in step 1, and there is no recovery.
 Expected: the manifest has at most 1 MiB.
 Duration: about 40 s.
 """
@@ -13,7 +14,7 @@ import json
 import os
 import time
 
-from support import LocalCluster, append_with_retries, create_stub, log_pb2, report_result
+from support import IS_CONTROL, LocalCluster, append_with_retries, create_stub, log_pb2, report_result
 
 MAX_MANIFEST_BYTES = 1 << 20
 
@@ -31,10 +32,13 @@ with LocalCluster() as cluster:
     cluster.wait_until_paired()
     fault_id = json.loads(cluster.inject_fault("kill", "--target", "node:1", "--json"))["id"]
     append_megabytes(stubs[0], 1)
-    cluster.inject_fault("kill", "--target", "node:0")
-    cluster.run_command("local", "heal", "--id", fault_id)
-    time.sleep(3)
-    cluster.run_command("cluster", "recover", "--group", 0, "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss")
+    if not IS_CONTROL:
+        cluster.inject_fault("kill", "--target", "node:0")
+        cluster.run_command("local", "heal", "--id", fault_id)
+        time.sleep(3)
+        cluster.run_command(
+            "cluster", "recover", "--group", 0, "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss"
+        )
     cluster.run_command("local", "heal")
     cluster.wait_until_paired()
     append_megabytes(stubs[1], 200)

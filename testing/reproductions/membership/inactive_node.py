@@ -5,20 +5,21 @@ Steps:
 2. Reboot node 0, with its links to the witness cut. It still reaches its peers.
 3. Request /readyz of node 0, and append to each group through it. Wait up to 60 s for the groups to pair.
 
+With --control, the links to the witness work.
 Expected: node 0 forwards every append or is not ready, and the controller restores 8 paired groups.
 Duration: about 75 s.
 """
 
 import time
 
-from support import HTTP, ProcessCluster, create_stub, describe_error, grpc, log_pb2, report_result
+from support import IS_CONTROL, HTTP, ProcessCluster, create_stub, describe_error, grpc, log_pb2, report_result
 
 with ProcessCluster(node_flags=["--set", "controller.dead_node_timeout=10s"]) as cluster:
     cluster.start_cluster()
     cluster.stop_process("node-0", delete_marker=True)
-    cluster.set_faults(
-        0, {"links": [{"remotes": cluster.witness_addresses, "outbound": {"cut": True}, "inbound": {"cut": True}}]}
-    )
+    if not IS_CONTROL:
+        cut = {"remotes": cluster.witness_addresses, "outbound": {"cut": True}, "inbound": {"cut": True}}
+        cluster.set_faults(0, {"links": [cut]})
     time.sleep(2)
     cluster.start_node(0)
     time.sleep(4)

@@ -5,6 +5,7 @@ Steps:
 2. Wait up to 150 s for the node to close them. docs/reference/security.md gives 60 s.
 3. Run `twinlog append` from the same address against node 0.
 
+With --control, the script opens no connection.
 Expected: no connection is open, and the append succeeds.
 Duration: about 155 s.
 """
@@ -12,9 +13,9 @@ Duration: about 155 s.
 import socket
 import subprocess
 
-from support import TWINLOG, LocalCluster, report_result, wait_until
+from support import IS_CONTROL, TWINLOG, LocalCluster, report_result, wait_until
 
-CONNECTION_COUNT, TIMEOUT_S = 256, 150
+CONNECTION_COUNT, TIMEOUT_S = 0 if IS_CONTROL else 256, 150
 
 
 def is_open(connection):

@@ -5,6 +5,7 @@ Steps:
 2. Run `cluster rebalance` without the prefix, and then `cluster rebuild-store`, as its error message advises.
 3. After 3 s, count the nodes that report a lost store. Kill node 0, and count the unavailable groups 8 s later.
 
+With --control, the commands have the prefix.
 Expected: rebuild-store changes nothing, because all nodes have a healthy store. No node reports a lost store, and no group
 is unavailable.
 Duration: about 20 s.
@@ -12,14 +13,15 @@ Duration: about 20 s.
 
 import time
 
-from support import ProcessCluster, report_result
+from support import IS_CONTROL, ProcessCluster, report_result
 
 with ProcessCluster() as cluster:
     default_flags = list(cluster.store_flags)
     cluster.store_flags += ["--witness-prefix", "payments"]
+    command_flags = cluster.store_flags if IS_CONTROL else default_flags
     cluster.start_cluster()
-    print("rebalance:", cluster.run_command("cluster", "rebalance", *default_flags).stderr.strip())
-    result = cluster.run_command("cluster", "rebuild-store", "--timeout", "5s", *default_flags)
+    print("rebalance:", cluster.run_command("cluster", "rebalance", *command_flags).stderr.strip())
+    result = cluster.run_command("cluster", "rebuild-store", "--timeout", "5s", *command_flags)
     print("rebuild-store:", result.stdout.strip(), *result.stderr.strip().splitlines()[-1:])
     time.sleep(3)
     report_count = cluster.count_store_loss_reports()

@@ -6,6 +6,7 @@ Steps:
 3. Pause that leader. Through the same node, send a payment with an idempotency key and generation = 0 to group 0, with the
    retry loop of docs/reference/api.md.
 
+With --control, there is no restart and no recovery.
 Expected: the payment succeeds with the balance 100, because generation = 0 means any generation.
 Duration: about 30 s.
 """
@@ -14,6 +15,7 @@ import signal
 import time
 
 from support import (
+    IS_CONTROL,
     ProcessCluster,
     append_with_retries,
     create_payment,
@@ -33,18 +35,19 @@ with ProcessCluster() as cluster:
     other_group = next(
         group for group, placement in enumerate(placements) if group > 0 and placement.primary_node_id == leader_id
     )
-    for node_id in replica_ids:
-        cluster.processes[f"node-{node_id}"].send_signal(signal.SIGSTOP)
-    for node_id in replica_ids:
-        cluster.stop_process(f"node-{node_id}")
-    for node_id in replica_ids:
-        cluster.start_node(node_id, "--old-disk")
-    time.sleep(6)
-    result = cluster.run_command(
-        "cluster", "recover", "--all-unavailable", "--keep-node", leader_id, "--accept-data-loss"
-    )
-    assert result.returncode == 0, result.stderr
-    assert cluster.wait_until_paired(30), "the cluster is not paired 30 s after the forced recovery"
+    if not IS_CONTROL:
+        for node_id in replica_ids:
+            cluster.processes[f"node-{node_id}"].send_signal(signal.SIGSTOP)
+        for node_id in replica_ids:
+            cluster.stop_process(f"node-{node_id}")
+        for node_id in replica_ids:
+            cluster.start_node(node_id, "--old-disk")
+        time.sleep(6)
+        result = cluster.run_command(
+            "cluster", "recover", "--all-unavailable", "--keep-node", leader_id, "--accept-data-loss"
+        )
+        assert result.returncode == 0, result.stderr
+        assert cluster.wait_until_paired(30), "the cluster is not paired 30 s after the forced recovery"
     time.sleep(22)
     stub = create_stub(cluster.endpoints[forwarder_id])
     stub.Append(create_payment(other_group, b"order-17", delta=100), timeout=5)

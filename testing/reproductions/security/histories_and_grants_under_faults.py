@@ -1,4 +1,7 @@
-"""Records appends, histories and restricted reads through relays while nodes fail, and compares them with the final logs."""
+"""Records appends, histories and restricted reads through relays while nodes fail, and compares them with the final logs.
+
+With --control, there is no fault.
+"""
 
 import copy
 import itertools
@@ -10,7 +13,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from access_support import AccessCluster, call_method, is_denied, is_error
-from support import create_payment, log_pb2, report_result
+from support import IS_CONTROL, create_payment, log_pb2, report_result
 
 GROUP_COUNT = 4
 ACCOUNTS = [(group, b"%s/%d" % (prefix, group)) for group in range(GROUP_COUNT) for prefix in (b"shop", b"secret")]
@@ -196,7 +199,8 @@ with AccessCluster(GROUP_COUNT) as cluster:
         try:
             for fault in FAULTS:
                 time.sleep(2)
-                cluster.inject_fault(*fault.split())
+                if not IS_CONTROL:
+                    cluster.inject_fault(*fault.split())
                 time.sleep(2)
                 cluster.run_command("local", "heal")
                 cluster.wait_until_paired()
@@ -229,7 +233,8 @@ with AccessCluster(GROUP_COUNT) as cluster:
             reply = call_any_node(owner, "Trim", log_pb2.TrimRequest(group=group, before_offset=offset))
             start_offsets[group] = reply.start_offset
         check_time_ranges(start_offsets)
-        cluster.inject_fault("stop", "--target", "rack-a")
+        if not IS_CONTROL:
+            cluster.inject_fault("stop", "--target", "rack-a")
         check_time_ranges(start_offsets)
         cluster.run_command("local", "heal")
         cluster.wait_until_paired()

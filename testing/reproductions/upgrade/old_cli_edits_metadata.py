@@ -5,15 +5,16 @@ Steps:
 2. Run `cluster drain-node 2` with the binary of release 0.1.0 ($TWINLOG_0_1).
 3. Read the idempotency window with `cluster retention`, for up to 10 s.
 
+With --control, the present release runs the command.
 Expected: the window is 30 days, whether the old command succeeds or is refused.
 Duration: about 20 s.
 """
 
 import json
 
-from support import ProcessCluster, find_binary, report_result, wait_until
+from support import IS_CONTROL, TWINLOG, ProcessCluster, find_binary, report_result, wait_until
 
-PREVIOUS_BINARY = find_binary("TWINLOG_0_1")
+PREVIOUS_BINARY = TWINLOG if IS_CONTROL else find_binary("TWINLOG_0_1")
 
 
 def get_window_days(cluster):

@@ -5,13 +5,14 @@ Steps:
 2. Start every process with the new binary.
 3. Run `cluster drain-node 2` of release 0.1.0 ($TWINLOG_0_1).
 
+With --control, the present release runs the command.
 Expected: the nodes adopt a later version of the metadata, whose window is 30 days.
 Duration: about 15 s.
 """
 
 # Covered by: fields_that_a_command_of_release_0_1_has_dropped_are_restored_beside_its_edit
 
-from support import TWINLOG, create_stub, find_binary, log_pb2, report_result, wait_until
+from support import IS_CONTROL, TWINLOG, create_stub, find_binary, log_pb2, report_result, wait_until
 from upgrade_support import MixedCluster
 
 
@@ -33,7 +34,7 @@ with MixedCluster(4, binary=find_binary("TWINLOG_0_2")) as cluster:
     assert wait_until(lambda: cluster.wait_until_paired(5), 40), "the migrated cluster is not paired after 40 s"
 
     previous = fetch_metadata(cluster.endpoints[0])
-    result = cluster.run_store_command("drain-node", 2, binary=find_binary("TWINLOG_0_1"))
+    result = cluster.run_store_command("drain-node", 2, binary=TWINLOG if IS_CONTROL else find_binary("TWINLOG_0_1"))
     print(f"drain-node exits with status {result.returncode}:", (result.stdout + result.stderr).strip()[-300:])
     is_adopted = wait_until(lambda: fetch_metadata(cluster.endpoints[0]).version > previous.version, 30)
     assert is_adopted, f"node 0 still has metadata version {previous.version} after 30 s"

@@ -5,15 +5,16 @@ Steps:
 2. Leave the cluster idle until etcd raises an alarm, for at most 480 s, which is about 1,900 revisions.
 3. Kill node 0, and count the unavailable groups 8 s later.
 
+With --control, etcd has its default quota, and the cluster is idle for 20 s.
 Expected: no group is unavailable. It also passes if `cluster init` refuses the store with a message about compaction.
 Duration: about 6 minutes, or 8 without an alarm.
 """
 
 import json
 
-from support import HTTP, InitError, ProcessCluster, report_result, wait_until
+from support import IS_CONTROL, HTTP, InitError, ProcessCluster, report_result, wait_until
 
-QUOTA_BYTES = 256 << 10
+QUOTA_BYTES, IDLE_DURATION_S = (2 << 30, 20) if IS_CONTROL else (256 << 10, 480)
 EXPECTED = "no etcd alarm, and 0 groups unavailable after node 0 is killed; or cluster init refuses the store"
 
 
@@ -30,7 +31,7 @@ with ProcessCluster(node_count=8) as cluster:
             raise
         report_result(EXPECTED, f"cluster init refuses the store: {error}", is_correct=True)
     first_status = get_etcd_status(cluster)
-    alarms = wait_until(lambda: get_etcd_status(cluster).get("errors"), 480, interval_s=2)
+    alarms = wait_until(lambda: get_etcd_status(cluster).get("errors"), IDLE_DURATION_S, interval_s=2)
     last_status = get_etcd_status(cluster)
     added_bytes = int(last_status["dbSize"]) - int(first_status["dbSize"])
     revision_count = int(last_status["header"]["revision"]) - int(first_status["header"]["revision"])

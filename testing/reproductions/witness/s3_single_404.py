@@ -5,6 +5,7 @@ Steps:
 2. The proxy answers exactly one GET of a node record with its own HTML 404 page.
 3. After 20 s, count the nodes that report a lost store. Kill node 0, and count the unavailable groups 8 s later.
 
+With --control, the proxy forwards every request.
 Expected: no node reports a lost store, and no group is unavailable.
 Duration: about 40 s.
 """
@@ -14,7 +15,7 @@ import http.server
 import threading
 import time
 
-from support import ProcessCluster, report_result, wait_until
+from support import IS_CONTROL, ProcessCluster, report_result, wait_until
 
 PROXY_PORT = ProcessCluster.MINIO_PORT + 1
 is_fault_pending = threading.Event()
@@ -55,7 +56,8 @@ with ProcessCluster() as cluster:
     cluster.start_minio(client_port=PROXY_PORT)
     threading.Thread(target=ProxyServer((cluster.host, PROXY_PORT), ProxyHandler).serve_forever, daemon=True).start()
     cluster.start_cluster(has_cas_service=False)
-    is_fault_pending.set()
+    if not IS_CONTROL:
+        is_fault_pending.set()
     assert wait_until(lambda: not is_fault_pending.is_set(), 20), "no node has read its record within 20 s"
     time.sleep(20)
     cluster.print_log_lines("gone back in time")
