@@ -57,5 +57,5 @@ The target `backup_file` recomputes the checksum of its input. In about a minute
 
 ## Mutations
 
-The simulator's backup tests catch `backup-cursor-does-not-hold-retention`. **`backup-continues-a-lost-history` survives them**, so none of them checks the comparison of epochs in `continues_series`.
-Probably the comparison of indexes hides it. The missing test stops the copier, forces a recovery that loses copied entries, and restarts the copier only after the new log has passed the copied index.
+The simulator's backup tests catch `backup-cursor-does-not-hold-retention`. `backup-continues-a-lost-history` survived the random seeds, in which the comparison of indexes hides that of epochs.
+`log_that_has_outgrown_the_lost_entries_does_not_continue_their_series` catches it.

@@ -15,8 +15,10 @@ A restricted name can [use another's predictable ID first](../bugs/shared-idempo
 
 ## What a default can close
 
-Two holds cannot share an ID, so of two names that both use `order-2`, one is refused. The requests differ only in names and accounts that each is entitled to.
-Any rule without the operator's input therefore refuses the later one, which is the bug, or forbids such IDs to every restricted name.
+Take two names with grants on different accounts, which send different requests with the ID `order-2` to one group.
 
-That proof covers only hold IDs. For idempotency keys the second binding is a fix that is left to try. It changes the command format and the path that prevents
-double payments, and there was no time to simulate it.
+- In one deployment they do so on purpose: an order is paid either with points or by card, and the group's single outcome for an ID decides which. The second request must fail, or the order is paid twice.
+- In another they are unrelated, and the second request should succeed.
+
+The requests and the access lists are equal, so no rule without the operator's input serves both. The second binding would serve the second deployment, and make the first pay twice without an error.
+The only other default denies IDs to every restricted name. That refuses all of its payments in order to prevent the refusal of some. So the default stays, and the grant is the input.

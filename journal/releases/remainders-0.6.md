@@ -13,7 +13,7 @@ Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - While a node waits for a second one after a restart of etcd, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
-- With 64 plain cursors in the destination, `--accept-incomplete` fails. The status does not say that deleting `credits-remainder` ends its alert.
+- The status does not say that deleting `credits-remainder` ends its alert.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
@@ -37,7 +37,6 @@ Most are from reading the code.
 | `credits_*_on_a_nearly_full_disk` | Its disk no longer counts as nearly full. |
 | `settled_credits_whose_debits_are_trimmed_*` | It has lost the case of a rack cut. `check_credits_of_trimmed_group_in_cut` no longer shows a trim without an operator. |
 | Four scripts of `tails/` that throttle a backfill | They no longer cover a compacted log. The two `recovery_omits_*` should assert that the new holder does not protect yet. |
-| `one_of_two_nodes_takes_over` | Both checks of the readiness moved from 1 s to 1.5 s. Keep the winner's at 1 s. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 | `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |
 
@@ -59,7 +58,7 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` and the las
 
 ## Seeds and leads
 
-- On S3, each register call of the winner renews the claim, so a replica that polls could keep the remaining groups of the loser down. On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
+- On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
 - A paused leader that was attested with `--stopped-node` once accepted a trim before it learned of the recovery. The repair was then incomplete.

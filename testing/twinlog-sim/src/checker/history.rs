@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, LogSummary};
 use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, condition::Kind};
 use twinlog_state_machine::{
-    Command, CommandHeader, Fingerprint, ProducerId, ProducerTag, TimeMarkCommand, iterate_records,
+    Command, CommandHeader, Fingerprint, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerTag, TimeMarkCommand, iterate_records,
 };
 
 use super::idempotency::KeyBindings;
@@ -49,7 +49,10 @@ pub(crate) struct History {
     logged_outcomes: BTreeMap<(ProducerId, u64), Option<Fingerprint>>,
     confirmed_sequences: BTreeMap<ProducerId, u64>,
     expired_producers: BTreeSet<ProducerId>,
-    pub has_forgotten_producers: bool,
+    /// The timestamp of the last request of each producer that the group remembers.
+    producer_timestamps_ms: BTreeMap<ProducerId, u64>,
+    /// The latest of those timestamps among the forgotten producers.
+    forgotten_timestamp_ms: Option<u64>,
     holding_cursors: BTreeMap<String, twinlog_state_machine::Cursor>,
 }
 
@@ -115,6 +118,13 @@ impl History {
         [first].into_iter().chain(later.iter().copied().take_while(move |trim| trim.end_offset == end_offset))
     }
 
+    /// Returns false if no trim has removed a record, or a record from before `logical_time` follows the last one.
+    pub fn may_have_trim_since(&self, logical_time: u64) -> bool {
+        self.trims.last().filter(|trim| trim.start_offset > 0).is_some_and(|trim| {
+            self.records.get(trim.end_offset as usize).is_none_or(|record| record.logical_time >= logical_time)
+        })
+    }
+
     /// Returns the state in which the append at `first_offset` was logged, or would be.
     pub fn get_state_before(&self, first_offset: u64) -> LogState {
         self.list_states(first_offset).last().expect("every offset has a state")
@@ -146,6 +156,15 @@ impl History {
 
     pub fn is_expired(&self, producer_id: ProducerId) -> bool {
         self.expired_producers.contains(&producer_id)
+    }
+
+    /// Returns whether the group cannot tell `request` from one of a producer that it has forgotten.
+    pub fn may_be_forgotten(&self, request: &AppendRequest) -> bool {
+        let Some(forgotten_timestamp_ms) = self.forgotten_timestamp_ms else { return false };
+        let has_unconfirmed_predecessor = request.sequence > request.confirmed_sequence + 1;
+        request.first_attempt_ms > 0
+            && (request.first_attempt_ms <= forgotten_timestamp_ms + MAX_ATTEMPT_LEAD_MS || has_unconfirmed_predecessor)
+            && !self.producer_timestamps_ms.contains_key(&ProducerId::from_name(&request.producer_id))
     }
 
     /// Returns the records that `request` produces in `state`, without their timestamp.
@@ -261,7 +280,10 @@ impl History {
             },
             Command::RestorePhase(_) | Command::RestoreBase { .. } => {}
             // Their outcomes stay here, so none of their sequences may be logged again.
-            Command::ForgetProducers(_) => self.has_forgotten_producers = true,
+            Command::ForgetProducers(producer_ids) => {
+                let timestamps_ms = producer_ids.filter_map(|id| self.producer_timestamps_ms.remove(&id));
+                self.forgotten_timestamp_ms = timestamps_ms.chain(self.forgotten_timestamp_ms).max();
+            }
             Command::Trim { before_offset } => {
                 let end_offset = state.end_offset;
                 require!(before_offset <= end_offset, RequestOutcome, "entry {index} trims beyond offset {end_offset}");
@@ -292,6 +314,7 @@ impl History {
             "entry {index} logs sequence {sequence} of {producer_id:?}, which is logged, confirmed or expired"
         );
         self.logged_outcomes.insert((producer_id, sequence), header.result.and_then(|result| result.fingerprint));
+        self.producer_timestamps_ms.insert(producer_id, header.timestamp_ms);
         let highest_confirmed = self.confirmed_sequences.entry(producer_id).or_default();
         *highest_confirmed = confirmed_sequence.max(*highest_confirmed);
         Ok(())

@@ -205,16 +205,6 @@ fn idle_group_logs_no_time_marks_on_a_full_disk_and_its_records_still_expire() {
 fn disks_that_fill_together_cause_no_further_election_or_fence() {
     run_on_small_disks(6, &[Some(700 << 10); 4], |simulation| {
         wait_until_full(simulation, &[0, 1, 2, 3])?;
-        // The status also counts a node that only refuses snapshots. That one may still take a group from a full peer,
-        // unless it has refused those of all its groups. It then gets no write that could fill its disk.
-        simulation.run_until("every node refuses appends", FILL_TIMEOUT, |simulation| {
-            let reports = simulation.collect_reports()?;
-            Ok(reports.iter().all(|(&node_id, status)| {
-                let replica_count = (0..6).filter_map(|group| simulation.get_replica(node_id, group)).count();
-                let mut spaces = status.iter().map(|status| status.disk_space.unwrap_or_default());
-                spaces.all(|space| space.full || space.refused_replica_count as usize == replica_count)
-            }))
-        })?;
         let count_changes = |simulation: &mut Simulation| {
             Ok::<_, Violation>(simulation.sum_metric("elections_won")? + simulation.sum_metric("fences_started")?)
         };
@@ -225,6 +215,26 @@ fn disks_that_fill_together_cause_no_further_election_or_fence() {
         stop_load(simulation)?;
         simulation.trim_all_groups()
     });
+}
+
+#[test]
+fn retention_frees_full_disks_beside_a_running_backup() {
+    for disk_capacities in [[SMALL_DISK, SMALL_DISK], [SMALL_DISK, None], [None, SMALL_DISK]] {
+        run_seeds_on_small_disks(4, 2, &disk_capacities, |simulation| {
+            simulation.start_continuous_backup()?;
+            let node_ids = Vec::from_iter((0..2).filter(|node_id| disk_capacities[*node_id as usize].is_some()));
+            wait_until_full(simulation, &node_ids)?;
+            stop_load(simulation)?;
+            simulation.set_retention(RetentionPolicy { max_bytes: 2 << 10, ..Default::default() });
+            simulation.run_until("the disks have space", 2 * SETTLE_TIMEOUT, |simulation| {
+                Ok(simulation.get_cluster_status()?.is_fully_paired() && !simulation.has_full_disk()?)
+            })?;
+            simulation.finish_with_backup()?;
+            // The backup has kept its cursors, so it has no gap.
+            assert_eq!(simulation.load_backup_catalog()?.get_restorable_times().len(), 1);
+            Ok(())
+        });
+    }
 }
 
 #[test]

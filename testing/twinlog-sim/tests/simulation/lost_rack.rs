@@ -43,17 +43,20 @@ fn finish_with_both_racks(simulation: &mut Simulation) -> TestResult {
     Ok(())
 }
 
-/// The rack fails and returns several times, and other faults strike during the moves.
-fn run_random_schedule(seed: u64) -> TestResult {
+/// The rack fails and returns several times, and other faults strike during the moves. Unless `expects_colocation`, they
+/// include those after which a group must wait for the rack.
+fn run_random_schedule(seed: u64, expects_colocation: bool) -> TestResult {
     let mut random = SmallRng::seed_from_u64(seed);
     let (node_count, group_count) = (random.random_range(3..=6), random.random_range(1..=3));
     let mut simulation = start_cluster(SimulationConfig::new(seed, node_count, group_count))?;
     for is_rack_lost in [true, false, true] {
         // A group whose only current copy is in the lost rack would have to wait for it.
-        if is_rack_lost {
+        if is_rack_lost && expects_colocation {
             simulation.end_all_faults();
             simulation.run_for(SECOND / 2)?;
             wait_until_paired(&mut simulation)?;
+        }
+        if is_rack_lost {
             lose_rack(&mut simulation);
         } else {
             restore_rack(&mut simulation);
@@ -64,7 +67,7 @@ fn run_random_schedule(seed: u64) -> TestResult {
             let faults = [
                 Fault::Kill { node_id },
                 // A pair that reboots together waits for both replicas (R10).
-                if is_rack_lost { Fault::Stop { node_id } } else { Fault::PowerLoss { node_id } },
+                if is_rack_lost && expects_colocation { Fault::Stop { node_id } } else { Fault::PowerLoss { node_id } },
                 Fault::Pause { node_id },
                 Fault::Cut { from, to },
                 Fault::OneWayCut { from, to },
@@ -73,15 +76,42 @@ fn run_random_schedule(seed: u64) -> TestResult {
             simulation.inject_fault(*faults.choose(&mut random).unwrap(), SECOND.mul_f64(random.random()) * 2);
         }
     }
-    wait_for_colocated_groups(&mut simulation, group_count as usize)?;
+    if expects_colocation {
+        wait_for_colocated_groups(&mut simulation, group_count as usize)?;
+    } else {
+        simulation.run_for(SECOND.mul_f64(random.random()) * 5)?;
+    }
     finish_with_both_racks(&mut simulation)
 }
 
 #[test]
 fn groups_are_colocated_and_separated_again_under_random_faults() {
     for seed in 0..60 {
-        assert_eq!(run_random_schedule(seed), Ok(()), "seed {seed}");
+        assert_eq!(run_random_schedule(seed, true), Ok(()), "seed {seed}");
     }
+}
+
+#[test]
+fn rack_loss_before_the_pairing_and_beside_power_losses_needs_no_recovery() {
+    for seed in 0..60 {
+        assert_eq!(run_random_schedule(seed, false), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn colocated_pair_resumes_after_a_power_loss_of_both_nodes() -> TestResult {
+    for node_count in [4, 6] {
+        let mut simulation = start_colocated_cluster(node_count)?;
+        for node_id in simulation.find_pair(0).expect("the group is paired") {
+            simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND);
+        }
+        simulation.run_for(SECOND * 2)?;
+        wait_for_colocated_groups(&mut simulation, 1)?;
+        let [leader_id, _] = simulation.find_pair(0).expect("the group is paired");
+        assert_eq!(append_on_node(&mut simulation, leader_id)?, Ok(2));
+        finish_with_both_racks(&mut simulation)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -17,6 +17,10 @@ pub(super) fn get_credit_id(record: &Record) -> &[Header] {
     get_debited_credit(record).map(|credit| &credit.headers).or(hold_headers).unwrap_or(&record.headers)
 }
 
+fn get_credited_amount(outcome: &Record) -> i64 {
+    get_open_hold(outcome).map_or(outcome.delta(), |hold| hold.amount as i64)
+}
+
 fn get_outbox(record: &Record) -> Option<&OutboxCredit> {
     if let Row::Outbox(outbox) = record.get_system_row()? { Some(outbox) } else { None }
 }
@@ -80,7 +84,7 @@ impl History {
             require!(hold == Some(closed_hold), Conservation, "the reversal closes another hold than {hold:?}");
             return Ok(());
         }
-        let (key, amount) = hold.map_or((&outcome.key, outcome.delta()), |hold| (&hold.key, hold.amount as i64));
+        let (key, amount) = (hold.map_or(&outcome.key, |hold| &hold.key), get_credited_amount(outcome));
         let balance = self.find_latest_record(&record.key, record.offset).and_then(Record::parse_balance).unwrap_or(0);
         let is_exact = record.key.starts_with(key) && record.parse_balance() == Some(balance - amount);
         require!(is_exact, Conservation, "the reversal does not subtract {amount} from {balance} in {key:?}");
@@ -89,6 +93,17 @@ impl History {
 }
 
 impl GroupModel {
+    /// Returns the logical time of the last record that all generations have, if there are several.
+    fn find_loss_time(&self) -> Option<u64> {
+        let mut histories = self.histories.values();
+        let first_records = &histories.next()?.records;
+        let find_common_time = |history: &History| {
+            let common_records = first_records.iter().zip(&history.records).take_while(|(first, other)| first == other);
+            common_records.last().map_or(0, |(record, _)| record.logical_time)
+        };
+        histories.map(find_common_time).min()
+    }
+
     /// Returns whether the entry at `index` of `history` is or was durable on two nodes, as a replica or in a tail.
     pub(super) fn has_two_copies(&self, history: &History, index: usize) -> bool {
         let entry_id = history.entry_ids[index - 1];
@@ -307,13 +322,36 @@ impl Checker {
         self.ledger.groups_with_loss.len()
     }
 
-    /// Excuses a channel whose repair is incomplete. One of its logs must have lost records by a trim or by corruption.
+    /// Excuses a channel whose repair is incomplete. That takes corruption, or a trim of one of its debits or outcomes, or
+    /// a trim since the loss, in which the repair cannot rule those out.
     pub fn record_incomplete_repair(&mut self, channel: (u32, u32)) -> Result<(), Violation> {
-        let is_trimmed =
-            [channel.0, channel.1].iter().any(|group| self.get_history(*group as usize).1.start_offset > 0);
+        let [source, destination] = [channel.0, channel.1].map(|group| self.get_history(group as usize).1);
+        let loss_time = [channel.0, channel.1]
+            .map(|group| self.groups[group as usize].find_loss_time())
+            .into_iter()
+            .flatten()
+            .min();
+        let is_trimmed = [(source, source.list_debits(channel.1)), (destination, destination.list_outcomes(channel.0))]
+            .iter()
+            .any(|(history, records)| {
+                records.first().is_some_and(|record| record.offset < history.start_offset)
+                    || loss_time.is_some_and(|time| history.may_have_trim_since(time))
+            });
         require!(is_trimmed || self.ledger.may_have_lost_keys, Conservation, "the repair of {channel:?} is incomplete");
         self.ledger.incomplete_channels.insert(channel);
         Ok(())
+    }
+
+    /// Returns by how much the outcomes of the channels with an incomplete repair exceed their debits.
+    pub(super) fn compute_repair_remainder(&self) -> i64 {
+        let compute_remainder = |&(source, destination): &(u32, u32)| {
+            let outcomes = self.get_history(destination as usize).1.list_effective_outcomes(source, u64::MAX);
+            let debits = self.get_history(source as usize).1.list_debits(destination);
+            let debited_amount: u64 =
+                debits.into_iter().filter_map(get_debited_credit).map(|credit| credit.amount).sum();
+            outcomes.into_iter().map(get_credited_amount).sum::<i64>() - debited_amount as i64
+        };
+        self.ledger.incomplete_channels.iter().map(compute_remainder).sum()
     }
 
     pub fn list_incomplete_destinations(&self) -> BTreeSet<u32> {

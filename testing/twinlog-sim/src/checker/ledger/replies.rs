@@ -163,6 +163,12 @@ impl Checker {
             require!(is_unchanged || is_excused, Snapshot, "group {group} has changed at or below {logical_time}");
         }
         if !self.ledger.incomplete_channels.is_empty() {
+            let (total, remainder) = (self.compute_trial_balance(u64::MAX), self.compute_repair_remainder());
+            require!(
+                total == remainder,
+                Snapshot,
+                "the trial balance is {total}, and the repairs have left {remainder}"
+            );
             return Ok(0);
         }
         // A repair changes no earlier snapshot.

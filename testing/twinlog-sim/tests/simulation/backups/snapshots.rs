@@ -123,6 +123,20 @@ fn snapshot_excludes_a_later_time_mark() -> TestResult {
 }
 
 #[test]
+fn log_that_has_outgrown_the_lost_entries_does_not_continue_their_series() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.back_up_disk(NODE_B);
+    append_record(&mut simulation)?;
+    simulation.run_backup_once()?;
+    recover_from_node_b(&mut simulation)?;
+    (0..20).try_for_each(|_| append_record(&mut simulation))?;
+    simulation.run_backup_once()?;
+    let log = simulation.get_replica(NODE_B, 0).expect("node B runs").get_log();
+    assert!(log.get_runs()[0].first_index.0 <= 1, "the log is compacted, which would start a series too");
+    simulation.restore_states(None).map(drop)
+}
+
+#[test]
 fn trim_after_a_forced_recovery_offers_no_lost_time() -> TestResult {
     let mut simulation = start_idle_cluster()?;
     simulation.run_backup_once()?;
