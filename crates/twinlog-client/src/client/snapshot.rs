@@ -285,6 +285,9 @@ impl GroupReader {
 
     async fn list_credits(mut self) -> Result<Self, Error> {
         let list = self.client.list_pending_credits(self.group).await?;
+        if list.redacted {
+            self.check_prefix_grant().await?;
+        }
         self.apply_records(list.records);
         self.listed_end_offset = list.end_offset;
         self.logical_time = self.logical_time.max(list.logical_time);
@@ -325,6 +328,9 @@ impl GroupReader {
                 let message = format!("group {group} has no record at offset {from_offset}, which is below its seal");
                 return Err(Error::not_applied(ErrorCode::OffsetOutOfRange, message).into());
             }
+            if records.iter().any(|record| record.redacted) {
+                self.check_prefix_grant().await?;
+            }
             let record_count = records.partition_point(|record| record.logical_time <= self.logical_time);
             self.snapshot.end_offset += record_count as u64;
             self.record_two_copy_offset(two_copy_offset);
@@ -337,6 +343,21 @@ impl GroupReader {
             visit_records(group, records)?;
         }
         Ok(self)
+    }
+
+    /// Fails if the caller may no longer read `key_prefix`, so that the records which a reply has hidden may have it.
+    async fn check_prefix_grant(&self) -> Result<(), Error> {
+        let message = format!("group {}: the grant to read the snapshot's prefix has been withdrawn", self.group);
+        let withdrawal = Error::not_applied(ErrorCode::PermissionDenied, message);
+        if self.key_prefix.is_empty() {
+            return Err(withdrawal);
+        }
+        // The key that equals the prefix needs the same grant as a scan, and costs less.
+        let request = GetRequest { group: Some(self.group), ..GetRequest::new([self.key_prefix.clone()]) };
+        match self.client.get(request).await {
+            Err(error) if error.code() == ErrorCode::PermissionDenied => Err(withdrawal),
+            result => result.map(drop),
+        }
     }
 
     fn record_two_copy_offset(&mut self, two_copy_offset: u64) {

@@ -34,7 +34,8 @@ impl HoldTable {
 fn merge_credit_pages(mut list: ListCreditsReply, page: ListCreditsReply) -> ListCreditsReply {
     list.records.extend(page.records);
     let logical_time = list.logical_time.max(page.logical_time);
-    ListCreditsReply { records: list.records, end_offset: list.end_offset, logical_time, ..page }
+    let redacted = list.redacted || page.redacted;
+    ListCreditsReply { records: list.records, end_offset: list.end_offset, logical_time, redacted, ..page }
 }
 
 /// Each write has one outcome for its `idempotency_key` in its group, so it is safe to repeat after any error.

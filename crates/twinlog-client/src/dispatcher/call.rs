@@ -75,6 +75,8 @@ pub struct PendingCall {
     /// An `INSUFFICIENT_COPIES` without `logged`. It may have used the sequence, so that later calls have applied.
     pub provisional_refusal: Option<Box<Error>>,
     pub cursor_handshake: Option<CursorHandshake>,
+    /// That of the caller. An attempt can have 0 instead.
+    pub credit_wait_ms: u32,
     pub reserved_bytes: u32,
     pub callback: Option<Callback>,
 }
@@ -83,6 +85,7 @@ impl PendingCall {
     pub fn new(kind: CallKind, request: Request, now_ms: u64, timeout_ms: u64) -> Box<Self> {
         Box::new(Self {
             kind,
+            credit_wait_ms: if let Request::Append(append) = &request { append.credit_wait_ms } else { 0 },
             message: Call { id: 0, timeout_ms: 0, request: Some(request) },
             timeout_ms,
             is_idle_timeout: false,

@@ -96,6 +96,11 @@ impl Congestion {
         self.backlog.progress_time_ms
     }
 
+    /// Returns whether a further call would leave less than half of the window free.
+    pub fn is_window_short(&self) -> bool {
+        self.scaled_window.is_some_and(|window| 2 * (self.outstanding_count + 1) > window / SUCCESSES_PER_GROWTH)
+    }
+
     pub fn is_window_open(&self) -> bool {
         self.scaled_window.is_none_or(|window| self.outstanding_count < window / SUCCESSES_PER_GROWTH)
     }

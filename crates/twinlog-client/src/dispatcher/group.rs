@@ -171,12 +171,22 @@ impl Group {
         }
     }
 
+    fn get_window_limit(&self) -> usize {
+        match self.window {
+            Window::Unlimited => usize::MAX,
+            Window::Searching(limit) | Window::Congested(limit) => limit,
+            Window::Saturated(scaled_limit) => scaled_limit / SUCCESSES_PER_GROWTH,
+        }
+    }
+
+    /// Returns whether the first waiting call would leave less than half of the window to the group's other calls.
+    fn is_window_short(&self) -> bool {
+        self.in_flight_count + self.waiting_calls.get_count() > 1
+            && 2 * (self.in_flight_count + 1) > self.get_window_limit()
+    }
+
     fn find_sendable_call(&self, now_ms: u64) -> Option<CallId> {
-        let is_window_open = match self.window {
-            Window::Unlimited => true,
-            Window::Searching(limit) | Window::Congested(limit) => self.in_flight_count < limit,
-            Window::Saturated(scaled_limit) => self.in_flight_count < scaled_limit / SUCCESSES_PER_GROWTH,
-        };
+        let is_window_open = self.in_flight_count < self.get_window_limit();
         self.waiting_calls.get_first().filter(|_| is_window_open && now_ms >= self.retry_time_ms)
     }
 }
@@ -268,7 +278,13 @@ impl Dispatcher {
         let call = self.calls.get_mut(&call_id).expect("a waiting call is pending");
         let sets_generation = call.has_assigned_generation;
         let assigned_sequence = call.assigned_sequence;
+        // A transfer that waits for its credits occupies both windows, although the node has no work with it.
+        let is_node_window_short =
+            || self.links.get(&state.target_node_id).is_some_and(|link| link.congestion.is_window_short());
+        let may_wait = call.credit_wait_ms > 0 && !state.is_window_short() && !is_node_window_short();
+        let credit_wait_ms = if may_wait { call.credit_wait_ms } else { 0 };
         if let Some(append) = call.get_append_mut() {
+            append.credit_wait_ms = credit_wait_ms;
             if sets_generation {
                 append.generation = state.generation;
             }

@@ -260,6 +260,8 @@ async fn connection_survives_a_frame_that_takes_longer_than_its_silence_timeout(
     let client = Client::with_metadata(metadata.into(), create_config());
     // The first call establishes the connection, so that the answer to the second one's ping is behind its reply.
     client.execute_on_node(0, GetRequest::default(), LONG_TIMEOUT).await;
+    // A node with recent contact gets no ping.
+    tokio::time::sleep(Duration::from_millis(500)).await;
     let page = ReadReply::try_from(client.execute_on_node(0, ReadRequest::default(), LONG_TIMEOUT).await).unwrap();
     assert_eq!(page.records[0].value.len(), 250_000);
 }

@@ -103,6 +103,11 @@ impl AppliedState {
         if state.phase() == RestorePhase::Loading {
             // The marks of the new cluster say nothing about the restored timestamps.
             self.time_marks = TimeMarks::default();
+            // Nor do its times, by which a restored trim would seem later than a loss. Release 0.5.0 keeps them, and both
+            // replicas must have the same state.
+            if self.format_version >= StoredVersion::V6 && self.next_offset == 0 {
+                (self.last_timestamp_ms, self.logical_time) = (0, 0);
+            }
         }
         let restore = Restore { state, phase_logical_time: self.get_logical_time(), pending_base: Vec::new() };
         self.restore = (state.phase() != RestorePhase::None).then(|| restore.into());

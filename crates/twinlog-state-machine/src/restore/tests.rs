@@ -133,6 +133,18 @@ fn each_command_is_logged_once_and_only_while_the_group_is_loading() {
 }
 
 #[test]
+fn times_of_the_new_cluster_do_not_date_the_restored_commands() {
+    let (mut group, encoder) = (TestGroup::default(), &mut CommandEncoder::default());
+    let clock_reading = Some(crate::ClockReading { time_ms: 9000, ..Default::default() });
+    let mark = crate::TimeMarkCommand { timestamp_ms: 9000, clock_reading, ..Default::default() };
+    group.apply_command(encoder.encode_time_mark(mark));
+    group.apply_command(encoder.encode_seal(9001));
+    group.apply_request(&create_step(Begin)).unwrap();
+    group.apply_command(encode_append(0, 50));
+    assert_eq!((group.state.get_last_timestamp_ms(), group.state.get_logical_time()), (50, 50));
+}
+
+#[test]
 fn restore_does_not_continue_with_other_commands() {
     let mut group = TestGroup::default();
     group.apply_request(&create_step(Begin)).unwrap();

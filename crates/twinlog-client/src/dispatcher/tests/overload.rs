@@ -214,3 +214,60 @@ fn held_calls_do_not_block_other_groups_after_an_overload() {
         assert_eq!(client.receive_one_call(NODE_A).request, refused_call.request);
     }
 }
+
+/// Returns a transfer whose credit never arrives.
+fn create_waiting_transfer(group: u32) -> AppendRequest {
+    let transfer = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("shop", 1)]);
+    AppendRequest { group: Some(group), credit_wait_ms: 20_000, ..transfer.with_idempotency_key("payment") }
+}
+
+/// Answers the calls that do not wait for credits, until the client sends none. Returns the number of the others.
+fn answer_calls_without_credit_wait(client: &mut TestClient) -> usize {
+    let mut waiting_count = 0;
+    while let calls @ [_, ..] = &client.receive_calls(NODE_A)[..] {
+        for call in calls {
+            match &call.request {
+                Some(Request::Append(append)) if append.credit_wait_ms > 0 => waiting_count += 1,
+                _ => client.send_reply(NODE_A, call, create_success(NODE_A, 1)),
+            }
+        }
+    }
+    waiting_count
+}
+
+#[test]
+fn waits_for_credits_leave_half_of_the_window_of_a_node() {
+    let mut client = TestClient::new();
+    client.submit(create_append(1));
+    let refused_call = client.receive_one_call(NODE_A);
+    client.send_reply(NODE_A, &refused_call, create_refusal(ErrorCode::Overloaded));
+    let mut waiting_count = 0;
+    for _ in 0..100 {
+        client.submit(create_waiting_transfer(0));
+        client.advance_time(1);
+        waiting_count += answer_calls_without_credit_wait(&mut client);
+    }
+    assert!(waiting_count > 0, "no transfer waits for its credit");
+    let index = client.submit(create_append(1));
+    answer_calls_without_credit_wait(&mut client);
+    assert!(matches!(client.get_result(index), Some(CallResult::Append(_))));
+}
+
+#[test]
+fn search_for_a_leader_waits_for_credits_only_without_other_calls() {
+    for transfer_count in [1, 100] {
+        let mut client = TestClient::new();
+        client.stopped_nodes.extend([NODE_A, NODE_B]);
+        for _ in 0..transfer_count {
+            client.submit(create_waiting_transfer(0));
+        }
+        client.advance_time(1000);
+        client.stopped_nodes.remove(&NODE_A);
+        client.advance_time(600);
+        assert!(answer_calls_without_credit_wait(&mut client) > transfer_count * 9 / 10);
+        let index = client.submit(create_append(0));
+        client.advance_time(if transfer_count == 1 { 500 } else { 0 });
+        answer_calls_without_credit_wait(&mut client);
+        assert!(matches!(client.get_result(index), Some(CallResult::Append(_))), "transfer_count {transfer_count}");
+    }
+}

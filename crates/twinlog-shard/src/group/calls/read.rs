@@ -131,8 +131,8 @@ impl Group {
                     self.calls.add_long_poll(poll);
                     return self.track_waiting_calls(context);
                 }
-                let request = api::ReadRequest { from_offset, from_time: 0, ..request };
-                return self.serve_read(context, Call { caller, request });
+                return self
+                    .read_records(context, Call { caller, request: api::ReadRequest { from_offset, ..request } });
             }
             Ok(_) => {
                 let from_time = request.from_time;
@@ -162,6 +162,11 @@ impl Group {
                 Err(error) => self.serve_read_from_time(context, call, Err(error)),
             };
         }
+        self.read_records(context, Call { caller, request });
+    }
+
+    /// Reads from the `from_offset` of `request`, whose `from_time` is resolved.
+    fn read_records(&self, context: &mut ShardContext, Call { caller, request }: Call<api::ReadRequest>) {
         let (log, header) = (context.get_log(self.id), self.create_header(context));
         let (start_offset, end_offset) = (log.get_state().get_start_offset(), log.get_state().get_next_offset());
         if !(start_offset..=end_offset).contains(&request.from_offset) {

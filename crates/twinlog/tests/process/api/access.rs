@@ -243,6 +243,28 @@ async fn reader_of_a_prefix_sees_and_captures_nothing_of_other_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn snapshot_fails_only_if_the_grant_on_its_prefix_is_withdrawn_after_its_scans() {
+    let cluster = SecureCluster::start().await;
+    let team = cluster.create_team("auditor", Role::Operator).await;
+    for prefix in ["eur/", "gbp/", "usd/"] {
+        cluster.change_access(&format!("grant auditor read --prefix {prefix}"));
+    }
+    for (withdrawn_prefix, expected_code) in [("usd/", None), ("eur/", Some(ErrorCode::PermissionDenied))] {
+        let mut page_count = 0;
+        // The scan of each of the two empty groups has one page.
+        let withdraw_after_scans = |_, _| {
+            page_count += 1;
+            if page_count == 2 {
+                cluster.change_access(&format!("withdraw auditor read --prefix {withdrawn_prefix}"));
+            }
+            Ok::<_, Error>(())
+        };
+        let result = team.client.visit_snapshot("eur/", withdraw_after_scans).await;
+        assert_eq!(result.err().map(|error| error.code()), expected_code, "withdrawn_prefix {withdrawn_prefix}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn read_only_certificate_sees_the_status_until_it_is_revoked() {
     let cluster = SecureCluster::start().await;
     let (viewer, operator) =
