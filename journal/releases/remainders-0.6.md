@@ -12,7 +12,7 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
-- While a node waits for a second one after a restart of etcd, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
+- While a node waits for a second one after a restart of the store, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
 - The status does not say that deleting `credits-remainder` ends its alert.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
@@ -77,8 +77,8 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` and the las
 
 ## Rollbacks
 
-- Not built: the term of the CAS service in its replies, which [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md) needs; a third node that keeps a pair's counter
-  in a witness outage; parity in the WAL; the bounds of each key run. The status does not name the wait for a second node.
+- Not built: a third node that keeps a pair's counter
+  in a witness outage; the bounds of each key run. The status does not name [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md).
 - The model has neither that wait nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
 - Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.
 - By reading: a name with `write` can put text into `ACCOUNT/suspense`, which fails the whole correction of a channel that needs that key. `cluster retention` ignores an operator's access list.
