@@ -71,6 +71,9 @@ with Cluster() as cluster:
     print(cluster.run_checked("cluster", "recover", *arguments))
     records, error = cluster.read_records()
     cluster.print_log_lines("WAL")
+    assert "WAL record" in (cluster.directory / f"node-{kept_id}.log").read_text(), (
+        "the node has not found the corruption"
+    )
 values = [record.value for record in records]
 report_result(
     f"{RECORD_COUNT} records, because the kept WAL has every entry intact",

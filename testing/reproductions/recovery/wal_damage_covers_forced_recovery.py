@@ -51,6 +51,7 @@ with Cluster() as cluster:
         cluster.start_node(node_id)
     wait_until(lambda: "restored entries" in (cluster.directory / "node-0.log").read_text(), 15)
     time.sleep(2)
+    assert "WAL record" in (cluster.directory / "node-0.log").read_text(), "the node has not found the corruption"
     assert wait_until(lambda: try_recovery(0) or try_recovery(1), 30), "the second recovery has failed"
     records, error = cluster.read_records()
 report_result(

@@ -23,6 +23,8 @@ const MAX_UNREADABLE_DELTA: u64 = (1 << 62) / MAX_APPEND_RECORDS as u64;
 /// from this range for each attempt, balances that differ by d differ by d / 2^61 in the probability of a refusal.
 const BALANCE_LIMITS: Range<u64> = 1 << 61..1 << 62;
 
+const UUID_DIGIT_COUNT: usize = 32;
+
 /// Returns the permission that `method` of the `Admin` service needs.
 pub(crate) fn get_admin_permission(method: &str) -> Permission {
     match method {
@@ -178,11 +180,19 @@ impl Restriction<'_> {
         Ok(filter)
     }
 
-    /// All writers of a group share its idempotency keys and hold IDs, so the first to use one excludes the others.
+    /// All writers of a group share its idempotency keys, hold IDs and producer IDs, so the first to use one excludes the others.
     fn check_ids(self, append: &AppendRequest) -> Result<(), Error> {
         let hold_id = append.transfer.as_ref().and_then(|transfer| Some(&transfer.new_hold.as_ref()?.id));
         let key = Some(&append.idempotency_key).filter(|key| !key.is_empty());
-        let ids = [key.zip(Some("idempotency_key")), hold_id.zip(Some("transfer.new_hold.id"))];
+        // The client libraries and the import draw their own producer IDs, which cannot have the prefix.
+        let producer_id = Some(append.producer_id.as_bytes()).filter(|id| {
+            !id.is_empty() && id.iter().filter(|byte| byte.is_ascii_hexdigit()).count() < UUID_DIGIT_COUNT
+        });
+        let ids = [
+            key.map(|key| (&key[..], "idempotency_key")),
+            hold_id.map(|id| (&id[..], "transfer.new_hold.id")),
+            producer_id.map(|id| (id, "a producer_id that is no UUID")),
+        ];
         let mut ids = ids.into_iter().flatten().filter(|_| self.list.restricts_ids);
         ids.try_for_each(|(id, field)| self.require_grant(Id, id, field))
     }

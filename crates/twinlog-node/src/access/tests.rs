@@ -266,6 +266,23 @@ fn name_with_a_grant_of_ids_uses_no_other_idempotency_key_or_hold_id() {
 }
 
 #[test]
+fn name_with_a_grant_of_ids_uses_no_other_predictable_producer_id() {
+    let mut metadata = create_metadata("team", &[(Write, "a/"), (AccessOperation::Id, "own-")]);
+    metadata.access_lists.get_mut("team").unwrap().restricts_ids = true;
+    for (producer_id, expected) in
+        [("own-job", true), ("nightly-job", false), ("0b8f4c1e-52d7-4a39-9c60-7e1d2f3a4b5c", true)]
+    {
+        let request =
+            AppendRequest { producer_id: producer_id.into(), ..AppendRequest::new([NewRecord::put("a/1", "")]) };
+        assert_eq!(
+            is_allowed(&create_connection(Role::Client, "team"), &metadata, &request.into()),
+            expected,
+            "{producer_id}"
+        );
+    }
+}
+
+#[test]
 fn append_has_no_balance_limit_while_its_leader_may_be_of_release_0_5() {
     let create_request = |balance_limit| Request::from(AppendRequest { balance_limit, ..Default::default() });
     for (format_version, expected_limit) in [(5, 0), (6, 9)] {

@@ -373,7 +373,11 @@ fn credits_of_a_trimmed_group_flow_through_a_rack_cut_after_a_minute_without_a_h
 fn credits_of_a_trimmed_group_flow_through_a_rack_cut_on_a_nearly_full_disk() -> TestResult {
     let mut config = create_config(0, 6, 18, 200.0);
     config.storage.tail_disk_percent = 100;
-    check_credits_of_trimmed_group_in_cut(config, |_| Ok(()))
+    let free_bytes = config.storage.min_free_disk_bytes + (2 << 20);
+    check_credits_of_trimmed_group_in_cut(config, |simulation| {
+        simulation.start_fault(Fault::FullDisk { node_id: NODE_A, free_bytes });
+        Ok(())
+    })
 }
 
 #[test]
@@ -614,6 +618,32 @@ fn settled_credits_whose_debits_are_trimmed_are_replayed_after_the_loss_of_their
         assert_eq!((channel.replays.len(), channel.is_complete), (4, true));
         simulation.finish()?;
     }
+    Ok(())
+}
+
+#[test]
+fn credit_that_was_applied_in_a_rack_cut_after_the_trim_of_its_debit_survives_the_loss_of_that_rack() -> TestResult {
+    let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
+    let source = find_group_outside(&simulation, 2, [NODE_A, 1]);
+    let kills = [NODE_A, 1].map(|node_id| simulation.start_fault(Fault::Kill { node_id }));
+    assert_eq!(execute_transfer(&mut simulation, source, 0)?, Ok(CreditState::Pending));
+    assert_eq!(trim_group(&mut simulation, source, None)?, None);
+    simulation.run_for(10 * SECOND)?;
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(2 * SECOND)?;
+    simulation.end_fault(kills[0]);
+    simulation.run_until("the credit is applied", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.count_credits_in_transit() == 0)
+    })?;
+    simulation.run_for(10 * SECOND)?;
+    for node_id in [NODE_A, NODE_A + 2] {
+        simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
+    }
+    simulation.end_fault(cut);
+    simulation.finish()?;
+    let statistics = simulation.take_statistics();
+    assert!(statistics.get_count("groups_with_two_copy_loss") > 0, "{statistics:?}");
+    assert_eq!(statistics.get_count("incomplete_repairs"), 0);
     Ok(())
 }
 
