@@ -266,9 +266,15 @@ impl World {
         // The candidate keeps this reply even if a restore of the holder has since lost the tail.
         let tail_check = self.nodes[index].replica.as_ref().and_then(Replica::get_tail_check);
         let has_seen_release = tail_check.is_some_and(|check| check.result == Some(TailCheckResult::Released));
+        let has_paired_after = |register: &Register| {
+            let mut runs = self.nodes[index].disk.summary.get_runs().iter();
+            register.holder.is_some() && runs.any(|run| run.epoch > register.last_epoch && !run.start.is_solo)
+        };
         let is_supported_survivor = |register: &Register| {
             register.replication_set == ReplicationSet::Alone(replica_id)
-                && ((self.can_holder_support_survivor(register, false) && !has_seen_release)
+                && ((self.can_holder_support_survivor(register, false)
+                    && !has_seen_release
+                    && !has_paired_after(register))
                     || self.nodes[index].replica.as_ref().is_some_and(|replica| replica.has_resigned_in(register)))
         };
         let needs_no_tail =

@@ -231,7 +231,7 @@ impl World {
     }
 
     /// Records the fences in flight whose epoch the disk of node `index` has just lost. One can land after later paired
-    /// commits, which then survive this rollback, but not a second one.
+    /// commits. It then names that replica alone, but its tail elects no restored disk (T5).
     pub(crate) fn record_forgotten_fences(&mut self, index: NodeIndex) {
         let (node, log) = (&self.nodes[index], &self.nodes[index].disk.summary);
         let is_forgotten = |fence: &&Register| {
@@ -281,7 +281,6 @@ impl World {
     pub(crate) fn is_tail_reliable(&self, register: &Register) -> bool {
         let is_reliable = |index| self.get_holder(index).lost_tail_id < Some(TailId::from_register(register));
         register.holder.is_some_and(|holder| self.find_holder(holder).is_none_or(is_reliable))
-            && !self.history.forgotten_fences.contains(&TailId::from_register(register))
     }
 
     /// Returns whether the holder, if `register` names one, can support an unverified survivor (T5).

@@ -144,6 +144,8 @@ impl Replica {
 
     pub(super) fn write_truncation(&mut self, context: &mut Context, last_kept_index: LogIndex) {
         self.log.truncate(last_kept_index);
+        // A leader that is only suspected may have sent the removed entries.
+        self.following.matched_index = self.following.matched_index.min(last_kept_index);
         self.disk.discard_indexes_after(last_kept_index);
         self.disk.start_write(context, DiskWrite::Truncate { last_kept_index });
     }

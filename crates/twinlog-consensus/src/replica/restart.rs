@@ -95,10 +95,7 @@ impl Replica {
         let is_accepted = self.can_restore_entries() && last_index > self.commit_index;
         if is_accepted {
             self.process_input(context, |replica, context| {
-                let last_kept_index = last_index.get_previous();
-                replica.write_truncation(context, last_kept_index);
-                // A leader that is only suspected may have sent this entry.
-                replica.following.matched_index = replica.following.matched_index.min(last_kept_index);
+                replica.write_truncation(context, last_index.get_previous());
                 replica.request_synchronization(context);
             });
         }

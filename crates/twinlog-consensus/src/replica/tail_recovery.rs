@@ -119,10 +119,10 @@ impl Replica {
         // Uncommitted entries stay in memory, and a tail can be far larger than that.
         let Some(&TailRecovery { commit_index, .. }) = self.tail_recovery.as_deref() else { return };
         let commit_index = commit_index.min(self.disk.durable_index);
-        if commit_index <= self.commit_index {
-            return;
+        // The limit on the peer's index must survive any crash that this commit index survives.
+        if commit_index > self.commit_index && self.disk.is_hard_state_durable() {
+            self.update_indexes(context, commit_index, self.peer_index);
         }
-        self.update_indexes(context, commit_index, self.peer_index);
     }
 
     pub(super) fn request_seal(&self, context: &mut Context) {
@@ -196,8 +196,7 @@ impl Replica {
         if !entries.is_empty() {
             // A forced recovery has not adopted the register's term.
             self.adopt_term(context, received_end.epoch.term);
-            // After a restart, a committed entry of a paired epoch would count as being on both replicas. This write precedes
-            // the entries, so it is durable before any of them commits.
+            // After a restart, a committed entry of a paired epoch would count as being on both replicas.
             self.save_peer_limit(context, scope.tail_id.epoch.max(scope.log_end.epoch), self.peer_index);
             self.replace_entries_after(context, predecessor.index, entries);
             if let Some(recovery) = &mut self.tail_recovery {
@@ -215,9 +214,8 @@ impl Replica {
     fn check_sealed_tail(&self, tail_id: TailId, sealed: &SealedTail) -> TailCheckResult {
         // A restored leader can pair without a release, and the fence that it has forgotten can land afterwards. Once the
         // epoch has committed, the register and the node's record show such a restore.
-        let may_lack_paired_commits = sealed.commit.epoch < tail_id.epoch
-            && !self.is_survivor()
-            && self.hard_state.verification != Verification::Verified;
+        let may_lack_paired_commits =
+            sealed.commit.epoch < tail_id.epoch && self.hard_state.verification != Verification::Verified;
         match sealed.state.verification {
             Verification::RolledBack => TailCheckResult::RolledBack,
             _ if sealed.last.max(self.log.get_last_position()).epoch < tail_id.epoch => TailCheckResult::Missing,
@@ -235,11 +233,12 @@ impl Replica {
 
     /// Returns whether the holder, if `register` names one, supports an unverified survivor as a peer's vote would.
     pub(super) fn is_supported_by_holder(&self, register: &Register) -> bool {
+        // A paired epoch follows an unreleased tail only if a restored leader has forgotten its fence.
+        let mut later_runs = self.log.get_runs().iter().rev().take_while(|run| run.epoch > register.last_epoch);
+        let is_intact = |(state, result): (TailState, _)| !state.is_released && result != TailCheckResult::RolledBack;
         register.holder.is_none()
             || self.has_resigned_in(register)
-            || self
-                .find_appended_tail(register)
-                .is_some_and(|(state, result)| !state.is_released && result != TailCheckResult::RolledBack)
+            || (self.find_appended_tail(register).is_some_and(is_intact) && later_runs.all(|run| run.start.is_solo))
     }
 
     /// Returns whether the tail that `register` names may have committed entries after the end of this log.

@@ -1,6 +1,6 @@
 //! Defects that the random walks and the simulation found. `journal/bugs/twinlog-consensus.md` describes each.
 
-use twinlog_consensus::{BlockedReason, PeerHealth, StopReason};
+use twinlog_consensus::{BlockedReason, PeerHealth, StopReason, TailUse::Repair};
 use twinlog_model::{Action, RestartKind};
 
 use crate::test_group::{A, B, HOLDER, Hold, TestGroup};
@@ -185,20 +185,79 @@ fn repeated_vote_request_is_answered_without_another_flush() {
 
 #[test]
 fn crash_in_a_tail_recovery_does_not_count_its_entries_as_replicated() {
-    let mut group = TestGroup::start_with_holders(2, twinlog_consensus::TailUse::Repair);
-    let peer_index = group.get_replica(B).get_log().get_last_index();
-    for action in
-        [Action::BackUpDisk(A), Action::Disconnect(A, B), Action::Append(A), Action::Fence(A), Action::Append(A)]
-    {
-        group.run(action);
+    for is_flushed in [false, true] {
+        let mut group = TestGroup::start_with_holders(2, Repair);
+        let peer_index = group.get_replica(B).get_log().get_last_index();
+        for action in
+            [Action::Disconnect(A, B), Action::Append(A), Action::BackUpDisk(A), Action::Fence(A), Action::Append(A)]
+        {
+            group.run(action);
+        }
+        group.restart(A, RestartKind::DetectedOldDisk);
+        group.hold(Hold::MessagesFrom(HOLDER));
+        group.campaign_alone(A);
+        group.hold(Hold::Flushes(A));
+        (0..2).for_each(|_| group.deliver_newest_message(HOLDER));
+        if is_flushed {
+            group.run(Action::Flush(A));
+            assert!(group.get_replica(A).get_commit_index() > peer_index);
+        }
+        group.restart(A, RestartKind::Crash);
+        assert!(group.get_replica(A).get_replicated_index() <= peer_index);
     }
-    group.restart(A, RestartKind::DetectedOldDisk);
-    group.hold(Hold::MessagesFrom(HOLDER));
-    group.campaign_alone(A);
-    group.hold(Hold::Flushes(A));
-    group.deliver_newest_message(HOLDER);
-    group.run(Action::Flush(A));
-    group.restart(A, RestartKind::Crash);
-    let replica = group.get_replica(A);
-    assert!(replica.get_commit_index() > peer_index && replica.get_replicated_index() <= peer_index);
+}
+
+/// Returns a group that has committed in term 2, after which a fence has landed that A had forgotten in a restore.
+/// `backup_step` is the step before which A's disk is copied again.
+fn start_forgotten_fence(backup_step: usize) -> TestGroup {
+    let mut group = TestGroup::start_with_holders(2, Repair);
+    group.run(Action::BackUpDisk(A));
+    group.hold(Hold::Requests(A));
+    group.cut_and_fence(A, B);
+    group.restart(A, RestartKind::OldDisk);
+    group.release(Hold::Requests(A));
+    for (step, run_step) in
+        [TestGroup::campaign_together, |group: &mut TestGroup| group.assert_paired(A)].into_iter().enumerate()
+    {
+        if step == backup_step {
+            group.run(Action::BackUpDisk(A));
+        }
+        run_step(&mut group);
+    }
+    group.run(Action::ExecuteAbandonedWrite(0));
+    group.assert_holder(Some(HOLDER));
+    group
+}
+
+#[test]
+fn tail_of_a_forgotten_fence_does_not_elect_its_leader_after_a_second_restore() {
+    for backup_step in [0, 1] {
+        let mut group = start_forgotten_fence(backup_step);
+        group.restart(A, RestartKind::OldDisk);
+        group.campaign_alone(A);
+        group.run(Action::ExpireDeadline(A));
+        assert!(!group.is_leader(A), "backup_step {backup_step}");
+        group.campaign_together();
+        group.assert_commits(B);
+    }
+}
+
+#[test]
+fn tail_recovery_can_replace_entries_that_a_later_leader_has_sent() {
+    let mut group = TestGroup::start_with_holders(2, Repair);
+    group.run(Action::BackUpDisk(B));
+    group.run(Action::Disconnect(A, B));
+    (0..4).for_each(|_| group.run(Action::Append(A)));
+    group.hold(Hold::Requests(B));
+    group.campaign_alone(B);
+    (0..2).for_each(|_| group.run(Action::ExecuteCall(B)));
+    group.restart(B, RestartKind::OldDisk);
+    group.release(Hold::Requests(B));
+    group.hold(Hold::AppendsFrom(A));
+    group.hold(Hold::Requests(A));
+    group.campaign_together();
+    (0..3).for_each(|_| group.run(group.list_held_actions(Hold::AppendsFrom(A))[0]));
+    group.run(Action::ExecuteAbandonedWrite(0));
+    (0..2).for_each(|_| group.campaign_alone(B));
+    assert_eq!(group.get_replica(B).get_log().get_last_position().epoch, group.get_register().last_epoch);
 }
