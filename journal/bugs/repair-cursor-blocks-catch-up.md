@@ -1,18 +1,21 @@
 # `credits-repair` and a returned replica waited for each other
 
-Found by a model tester of the ledger, as a regression of the [records for a repair](../ledger/records-for-a-repair.md). In one node's outage the cursor stopped retention, the logs outgrew that node's smaller disk, and the cursor waited for its pairing.
+- **Found by:** A model tester of the ledger, as a regression of the [records for a repair](../ledger/records-for-a-repair.md). No release had the bug.
+- **Symptom:** In one node's outage, or in a long rack cut, the cursor stopped retention, and the logs outgrew that node's smaller disk. Its groups never paired again.
+- **Cause:** Every tail set the cursor, and only the pairing of all groups released it.
+- **Fix:** The cursors [advance with a catch-up in steps](../ledger/advancing-repair-cursor.md).
+- **Cost:** See that decision.
+- **Tests:** `small_replica_catches_up_beside_the_repair_cursor_under_continued_transfers` and `repair_is_complete_after_the_loss_of_a_rack_between_two_steps`. The simulated operator no longer deletes the cursor.
+  Scripts: `repair_cursor_blocks_catch_up.py` and `repair_cursor_blocks_catch_up_after_cut.py`.
 
-Cause: every tail sets the cursor, and only the pairing of all groups releases it.
+## What remains
 
-The bug is open. To set no cursor for a tail in the other rack [created money](tail-leaves-other-rack-without-repair-cursor.md), and was reverted.
-The cycle lasts until the operator deletes the cursor, also after a long rack cut (`repair_cursor_blocks_catch_up_after_cut.py`).
+The cursor still holds retention during the outage. Expected failure: `tail_in_the_other_rack_holds_no_trim_and_no_settlement`.
 
-Three further fixes were designed, and none was built:
+Steps send entries to the peer. So the cycle remains if two or more groups lack the space for their snapshots, and one of them cannot take steps:
 
-| Option | Assessment |
-|---|---|
-| The leader deletes the cursor when its peer refuses a snapshot | Gives up the records of a repair in order to stay available, just while the group is on one copy. |
-| A catch-up [in steps](two-copy-cursor-blocks-catch-up.md), and a probe that passes once the entries with credits have two replicas | Passes both scripts, whose transfers end early. Under continued transfers the last credit is always beyond the peer's log. |
-| The cursor advances to the time that all groups have on two replicas | Sound, and the likely fix. A probe must answer with that time, each leader must map it to an offset, and the steps of all groups must follow it. The first credit of each channel after a new offset needs its predecessor again. |
+- Its log was compacted beyond the peer's before its first credit relied on a tail.
+- Its follower is a learner, on an empty disk that is smaller than the held logs.
+- A seal or a clock has kept its logical time constant for more records than the disk can take.
 
-Expected failure: `tail_in_the_other_rack_holds_no_trim_and_no_settlement`.
+More space, or `cursor delete credits-repair --holding`, ends it. A fix for the first two needs snapshots of a prefix of the log, which is a new mechanism, and was not tried.

@@ -15,7 +15,7 @@ These were compared on paper, and only the last was built.
 | The outbox keeps the trimmed credit, and the channel continues | A third state of a credit, which a new leader, `ListCredits` and snapshots must know. It does not close the second gap. |
 | The acknowledgement names the destination's previous position | The answer to a repeated delivery cannot. |
 | Every `settled` record names the previous one | A cold lookup for nearly every credit, also in a healthy cluster. |
-| **Before a settlement that relies on a tail, copy each debit whose predecessor is below the cursor** | Chosen. Each copy names that predecessor, so the copies form a chain from the kept log back to the last credit with two replicas. |
+| **Before a settlement that relies on a tail, copy each debit whose predecessor is below the cursor** | Chosen. Since the cursor [advances](advancing-repair-cursor.md), it copies every debit. Each copy names that predecessor, so the copies form a chain from the kept log back to the last credit with two replicas. |
 
 ## Decisions
 

@@ -2,11 +2,6 @@
 
 The open bugs with a test are in `docs/known-issues.md`. This page has the rest. All testers and second readers were models.
 
-## Open bugs whose fix is designed
-
-- `repair_cursor_blocks_catch_up` is an outage that the cursor for a repair has caused. Setting it only for a tail in the survivor's rack
-  [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was undone. Its [journal file](../bugs/repair-cursor-blocks-catch-up.md) has the remaining options.
-
 ## Open bugs without a test
 
 Most are from reading the code.
@@ -32,7 +27,6 @@ Most are from reading the code.
 
 | Test | To restore |
 |---|---|
-| The simulator's `delete_repair_cursors` | It runs only while a group is unpaired or unchecked, but so still hides `repair_cursor_blocks_catch_up`. |
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 | `credits_*_on_a_nearly_full_disk` | Its disk no longer counts as nearly full. |
 | `settled_credits_whose_debits_are_trimmed_*` | It has lost the case of a rack cut. `check_credits_of_trimmed_group_in_cut` no longer shows a trim without an operator. |

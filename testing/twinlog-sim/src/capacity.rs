@@ -88,14 +88,16 @@ impl Simulation {
         }
         self.release_backup_cursors()?;
         self.delete_holding_cursor()?;
-        // The nodes release that cursor themselves, unless it waits for a repair, or for a pairing that needs its space.
-        let has_unchecked_group = self.list_transfer_statuses()?.iter().any(|status| status.unchecked_group_count > 0);
-        if has_unchecked_group || !self.get_cluster_status()?.is_fully_paired() {
-            self.delete_repair_cursors()?;
-        }
         if self.config.seed.is_multiple_of(2) {
             self.statistics.add_count("full_disk_trims", 1);
             self.trim_all_groups()?;
+            // The cursors advance with each step of a catch-up.
+            for _ in 0..10 {
+                if !self.trim_to_repair_cursors()? {
+                    break;
+                }
+                self.run_for(Duration::from_millis(250))?;
+            }
         } else {
             self.statistics.add_count("full_disk_retentions", 1);
             let retention = RetentionPolicy { max_bytes: RETAINED_BYTES, ..self.config.retention };
@@ -145,12 +147,14 @@ impl Simulation {
 
     /// Returns the groups in which a running replica has applied the cursor [`Cursor::REPAIR_NAME`].
     pub fn list_groups_with_repair_cursor(&self) -> Vec<u32> {
-        let has_cursor = |group: &u32| {
-            let processes = (0..self.config.node_count).filter_map(|node_id| self.get_process(node_id));
-            let mut logs = processes.filter_map(|process| process.shard.get_storage().get_log(GroupId(*group)));
-            logs.any(|log| log.get_state().get_cursors().find_repair_offset().is_some())
-        };
-        (0..self.config.group_count).filter(has_cursor).collect()
+        (0..self.config.group_count).filter(|group| self.find_repair_offset(*group).is_some()).collect()
+    }
+
+    /// Returns the highest offset of that cursor on a running replica of `group`.
+    fn find_repair_offset(&self, group: u32) -> Option<u64> {
+        let processes = (0..self.config.node_count).filter_map(|node_id| self.get_process(node_id));
+        let logs = processes.filter_map(|process| process.shard.get_storage().get_log(GroupId(group)));
+        logs.filter_map(|log| log.get_state().get_cursors().find_repair_offset()).max()
     }
 
     /// Returns the use of each limited disk, for the message of a violation.
@@ -184,6 +188,19 @@ impl Simulation {
             self.execute_request(group, Request::Trim(request))?;
         }
         Ok(())
+    }
+
+    /// Trims each group with the cursor [`Cursor::REPAIR_NAME`] up to that, which is the offset that `HELD_BY_CURSOR` names.
+    /// Returns whether there was one.
+    fn trim_to_repair_cursors(&mut self) -> Result<bool, Violation> {
+        let groups = self.list_groups_with_repair_cursor();
+        for &group in &groups {
+            if let Some(before_offset) = self.find_repair_offset(group) {
+                let generation = self.checker.get_history(group as usize).0.0;
+                self.execute_request(group, TrimRequest { group, before_offset, generation, no_forward: true }.into())?;
+            }
+        }
+        Ok(!groups.is_empty())
     }
 
     /// Changes the retention of the cluster.

@@ -42,7 +42,10 @@ impl AttemptTag {
 #[derive(Debug)]
 pub(crate) enum DeliveryReply {
     Acknowledgement(Acknowledgement),
-    ProbePassed,
+    /// Both racks have the destination's committed records before `safe_time`, which is `u64::MAX` if it is paired.
+    ProbePassed {
+        safe_time: u64,
+    },
     /// The node cannot log entries of the destination now, or the destination has failed a probe.
     Rejection {
         leader_hint: Option<NodeId>,
@@ -56,7 +59,10 @@ impl DeliveryReply {
                 tag.start_item(KIND_ACKNOWLEDGEMENT, output);
                 acknowledgement.encode(output);
             }
-            Self::ProbePassed => tag.start_item(KIND_PROBE_PASSED, output),
+            Self::ProbePassed { safe_time } => {
+                tag.start_item(KIND_PROBE_PASSED, output);
+                put_varint(output, safe_time.wrapping_add(1));
+            }
             Self::Rejection { leader_hint } => {
                 tag.start_item(KIND_REJECTION, output);
                 put_varint(output, leader_hint.map_or(0, |node_id| u64::from(node_id.0) + 1));
@@ -108,7 +114,10 @@ impl ChannelMessage {
                     message.replies.push((tag, DeliveryReply::Acknowledgement(Acknowledgement::decode(&mut decoder)?)));
                 }
                 KIND_PROBE => message.probes.push(tag),
-                KIND_PROBE_PASSED => message.replies.push((tag, DeliveryReply::ProbePassed)),
+                KIND_PROBE_PASSED => {
+                    let safe_time = decoder.read_varint()?.wrapping_sub(1);
+                    message.replies.push((tag, DeliveryReply::ProbePassed { safe_time }));
+                }
                 KIND_REJECTION => {
                     let leader_hint = read_id(&mut decoder)?.checked_sub(1).map(NodeId);
                     message.replies.push((tag, DeliveryReply::Rejection { leader_hint }));

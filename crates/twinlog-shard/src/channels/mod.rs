@@ -5,12 +5,13 @@ mod router;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId, ReadRound, Term};
 use twinlog_proto::v1::{ClusterMetadata, ReconcileReply, RecoveryMark};
 use twinlog_state_machine::DeliveryKind;
-use twinlog_storage::ReadId;
+use twinlog_storage::{Lookup, ReadId};
 
 use self::message::AttemptTag;
 pub(crate) use self::router::{ChannelRouter, DeliveryTask};
@@ -26,6 +27,48 @@ const MAX_CORRECTION_REPLY_COUNT: usize = 1024;
 pub(crate) struct LedgerHandle {
     pub group_id: GroupId,
     number: u32,
+}
+
+/// What one leadership knows about its repair cursor (X20).
+pub(crate) struct TrimHold {
+    pub term: Term,
+    /// The last time at which a record may have relied on the cursor.
+    pub used_at: MonotonicTime,
+    /// The log ended at `sampled_offset` then. A later sweep can move the cursor up to there.
+    pub sampled_at: MonotonicTime,
+    pub sampled_offset: u64,
+    /// The search that waits for a read.
+    pub search: Option<(ReadId, CursorSearch)>,
+}
+
+/// A binary search for the first record whose logical time is not below `safe_time`. No index has logical times.
+pub(crate) struct CursorSearch {
+    /// All earlier records are below `safe_time`.
+    pub offsets: Range<u64>,
+    pub safe_time: u64,
+}
+
+impl CursorSearch {
+    /// Returns the record to read next.
+    pub fn get_next_offset(&self) -> u64 {
+        self.offsets.start.midpoint(self.offsets.end)
+    }
+
+    /// Applies the `logical_time` of that record, which is `None` if it is unreadable.
+    pub fn narrow_offsets(&mut self, logical_time: Option<u64>) {
+        if logical_time.is_some_and(|logical_time| logical_time < self.safe_time) {
+            self.offsets.start = self.get_next_offset() + 1;
+        } else {
+            self.offsets.end = self.get_next_offset();
+        }
+    }
+}
+
+/// The first record of a solo leader that its peer may lack.
+pub(crate) struct ExposedRecord {
+    pub term: Term,
+    pub offset: u64,
+    pub logical_time: Lookup<u64>,
 }
 
 #[derive(Default)]
@@ -50,8 +93,10 @@ pub(crate) struct NodeChannels {
     /// Whether a group is placed in both racks, so that it could outlast the loss of a pair within one rack.
     pub has_group_in_both_racks: bool,
     pub sweep: Sweep,
-    /// For each leader with a repair cursor, its term and the last time at which a record may have relied on the cursor.
-    pub trim_holds: BTreeMap<GroupId, (Term, MonotonicTime)>,
+    /// One for each leader with a repair cursor.
+    pub trim_holds: BTreeMap<GroupId, TrimHold>,
+    /// One for each leader whose peer lacks the space to catch up.
+    pub exposed_records: BTreeMap<GroupId, ExposedRecord>,
     /// The probes of other sweeps that wait for a proof of leadership.
     pub pending_probes: Vec<((NodeId, AttemptTag), ReadRound)>,
     /// By leadership and fingerprint, so that a resent correction does not conflict with its uncommitted first attempt.

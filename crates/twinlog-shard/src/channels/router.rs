@@ -187,7 +187,12 @@ impl ChannelRouter {
                 }
                 if let Some(destination) = self.find_destination(metadata, tag.destination_group) {
                     *destination = Destination {
-                        leader_hint: Some(sender),
+                        // A late acknowledgement can come from a former leader.
+                        leader_hint: if acknowledgement.term < destination.max_term {
+                            destination.leader_hint
+                        } else {
+                            Some(sender)
+                        },
                         max_term: destination.max_term.max(acknowledgement.term),
                         confirmed_at: destination
                             .confirmed_at
@@ -200,7 +205,7 @@ impl ChannelRouter {
                 }
                 task
             }
-            DeliveryReply::ProbePassed => {
+            DeliveryReply::ProbePassed { .. } => {
                 self.release_tasks(metadata, task?.get_destination_key());
                 task
             }

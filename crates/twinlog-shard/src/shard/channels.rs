@@ -1,6 +1,7 @@
 //! Carries credits and their acknowledgements between the groups of this node and those of all others.
 
 use std::mem;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,7 +61,7 @@ impl Shard {
             DeliveryReply::Acknowledgement(acknowledgement) => {
                 acknowledgement.generation >= context.metadata.get_generation(tag.destination_group.0)
             }
-            DeliveryReply::ProbePassed | DeliveryReply::Rejection { .. } => true,
+            DeliveryReply::ProbePassed { .. } | DeliveryReply::Rejection { .. } => true,
         });
         replies.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_delivery_replies(batch));
         let context = &mut self.context;
@@ -83,8 +84,8 @@ impl Shard {
                 && let Some(group) = self.groups.get_mut(tag.source_group)
             {
                 group.handle_acknowledgement(context, tag.destination_group, task, acknowledgement);
-            } else if task.is_some() && matches!(reply, DeliveryReply::ProbePassed) {
-                context.channels.sweep.record_passed_probe();
+            } else if let (Some(_), DeliveryReply::ProbePassed { safe_time }) = (task, reply) {
+                context.channels.sweep.record_passed_probe(context.now.monotonic, tag.destination_group, *safe_time);
             }
         }
         for tag in probes {
@@ -108,10 +109,13 @@ impl Shard {
     fn answer_probes(&mut self) {
         let context = &mut self.context;
         for (address @ (node_id, tag), round) in mem::take(&mut context.channels.pending_probes) {
-            match self.groups.get(tag.destination_group).map_or(Some(false), |group| group.poll_probe(context, round)) {
-                None => context.channels.pending_probes.push((address, round)),
-                Some(true) => context.channels.router.send_reply(node_id, tag, &DeliveryReply::ProbePassed),
-                Some(false) => reject_probe(&self.groups, context, address),
+            let group = self.groups.get(tag.destination_group);
+            match group.map_or(Poll::Ready(None), |group| group.poll_probe(context, round)) {
+                Poll::Pending => context.channels.pending_probes.push((address, round)),
+                Poll::Ready(Some(safe_time)) => {
+                    context.channels.router.send_reply(node_id, tag, &DeliveryReply::ProbePassed { safe_time })
+                }
+                Poll::Ready(None) => reject_probe(&self.groups, context, address),
             }
         }
     }
@@ -121,7 +125,8 @@ impl Shard {
             self.count_follower_outboxes();
             let (context, mut tail_backlogs) = (&mut self.context, Vec::new());
             self.groups.for_each_group(|group| {
-                group.release_trim_hold(context);
+                group.update_exposed_record(context);
+                self.maintenance.urgent_group_ids.extend(group.release_trim_hold(context).then_some(group.id));
                 tail_backlogs.extend(group.find_tail_backlog(context));
                 if context.get_log(group.id).get_state().has_ledger() {
                     context.channels.has_transfers = true;

@@ -118,7 +118,11 @@ impl Shard {
                 append.reads.logged_records = Some(result.unwrap_or_default().iterate_records().collect());
                 self.resume_append(group_id, append, Ok(()));
             }
-            _ => {}
+            _ => {
+                if let Some(group) = self.context.channels.take_lookup(read_id).and_then(|id| self.groups.get_mut(id)) {
+                    group.handle_logical_time_read(&mut self.context, read_id, result);
+                }
+            }
         }
     }
 

@@ -21,7 +21,7 @@ pub(crate) struct MaintenanceState {
     peer_metadata_version: u64,
     pub metadata_poll: MetadataPollStatus,
     deletion_queue: DeletionQueue,
-    /// The groups to which retention is applied before their next visit, because a follower may lack space.
+    /// The groups to which retention is applied before their next visit, because a follower may lack space or a cursor has held them.
     pub urgent_group_ids: Vec<GroupId>,
 }
 

@@ -24,8 +24,6 @@ struct RecentChannel {
     in_doubt_until: Option<u64>,
     /// The highest logical time among the debits of those credits.
     logical_time: u64,
-    /// That of the last delivery.
-    relies_on_tail: bool,
     /// Set since the last eviction.
     is_used: bool,
 }
@@ -184,11 +182,7 @@ impl CreditReceiver {
             .expect("the position of the channel has been looked up");
         let first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
         let in_doubt_until = self.find_doubt_bound(delivery, rows, old_position);
-        let relies_on_tail = delivery.relies_on_tail;
-        if relies_on_tail
-            && first_new_index < delivery.credit_count
-            && !self.recent_channels.get(&source_group).is_some_and(|channel| channel.relies_on_tail)
-        {
+        if delivery.relies_on_tail && first_new_index < delivery.credit_count {
             // A repair reads back to a position that the source has kept, and a trim may take all earlier records (X20).
             transaction.add_system_record(SystemRecord::Received {
                 source_group,
@@ -214,13 +208,8 @@ impl CreditReceiver {
             is_match |= position == received;
         }
         if received != old_position {
-            let channel = RecentChannel {
-                received,
-                in_doubt_until,
-                logical_time: delivery.last_logical_time,
-                relies_on_tail,
-                is_used: true,
-            };
+            let channel =
+                RecentChannel { received, in_doubt_until, logical_time: delivery.last_logical_time, is_used: true };
             self.log_position(transaction, source_group, channel);
         }
         Acknowledgement {
@@ -258,13 +247,7 @@ impl CreditReceiver {
         let (in_doubt_until, in_doubt_count) =
             correction.log_credits(transaction).inspect_err(|_| transaction.discard_records())?;
         let logical_time = transaction.header.get_logical_time();
-        let channel = RecentChannel {
-            received: correction.position,
-            in_doubt_until,
-            logical_time,
-            relies_on_tail: false,
-            is_used: true,
-        };
+        let channel = RecentChannel { received: correction.position, in_doubt_until, logical_time, is_used: true };
         self.log_position(transaction, correction.source_group, channel);
         Ok(in_doubt_count)
     }

@@ -310,19 +310,17 @@ impl CreditSender {
         self.settlements.iter().any(|(group, ..)| self.copy_predecessors.get(group).is_none_or(Option::is_some))
     }
 
-    /// Copies each acknowledged debit that relies on a tail, if the repair cursor does not keep its predecessor. The log then
-    /// has all those debits, and proves that none is missing. Returns false if `transaction` is full before the last copy.
+    /// Copies each acknowledged debit that relies on a tail. The log from any entry on then has all those that it settles,
+    /// and proves that none is missing. Returns false if `transaction` is full before the last copy.
     fn copy_debits(&mut self, transaction: &mut Transaction<'_>) -> bool {
         let state = transaction.state;
-        let held_offset = state.get_cursors().find_repair_offset().unwrap_or(0);
-        let needs_copy = |predecessor: &ChannelPosition| predecessor.sequence < held_offset;
-        if self.copy_predecessors.values().flatten().any(needs_copy) {
+        if self.copy_predecessors.values().any(Option::is_some) {
             for credit in state.get_ledger().get_outbox() {
                 let (destination_group, position) = (credit.destination_group, credit.get_position());
                 let Some(predecessor) = self.copy_predecessors.get(&destination_group).copied().flatten() else {
                     continue;
                 };
-                if !needs_copy(&predecessor) || position.sequence <= predecessor.sequence || self.is_pending(credit) {
+                if position.sequence <= predecessor.sequence || self.is_pending(credit) {
                     continue;
                 }
                 if is_full(transaction) {

@@ -1,6 +1,7 @@
 //! Disks and memtables at their limits. No script gives a disk more space.
 
 mod admission;
+mod repair_cursor;
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_proto::v1::{

@@ -1,5 +1,6 @@
 //! Marks a group after a forced recovery, and logs the corrections of its channels (X11).
 
+mod safe_time;
 mod trim_hold;
 
 use std::task::Poll;

@@ -34,7 +34,7 @@ impl Group {
         &mut self,
         context: &mut ShardContext,
         follower: ReplicaId,
-        max_bytes: usize,
+        mut max_bytes: usize,
     ) -> Option<usize> {
         if self.streams.get_phase(follower) != Some(Phase::Queued) {
             return None;
@@ -51,6 +51,15 @@ impl Group {
                 return None;
             }
             StepState::Inactive => self.streams.end_transfer_series(follower),
+            // The follower may be full, and must be able to report in time that its free space is nearly used.
+            StepState::Sending if self.find_repair_offset().is_some() => {
+                let in_flight_bytes =
+                    context.peers.get_link(follower.node_id).map_or(0, |link| link.get_bytes_in_flight());
+                match context.config.replication_window_bytes.saturating_sub(in_flight_bytes) {
+                    0 => return Some(max_bytes),
+                    window_bytes => max_bytes = max_bytes.min(window_bytes as usize),
+                }
+            }
             StepState::Sending => {}
             StepState::Waiting => {
                 self.streams.set_phase(follower, Phase::Behind);

@@ -80,6 +80,10 @@ impl Streams {
         self.streams.iter().find(|stream| stream.follower == follower).map(|stream| stream.phase)
     }
 
+    pub fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
+        self.last_transfers.iter().any(|transfer| transfer.follower == follower && !transfer.retry_delay.is_zero())
+    }
+
     pub fn set_phase(&mut self, follower: ReplicaId, phase: Phase) {
         if let Some(stream) = self.find_stream(follower) {
             stream.phase = phase;
@@ -193,7 +197,10 @@ impl Group {
             self.streams.streams.push(stream);
             Phase::Behind
         });
-        if context.peers.has_full_disk() && self.is_out_of_space(context, follower, progress) {
+        if context.peers.has_full_disk()
+            && self.is_out_of_space(context, follower, progress)
+            && !self.sends_step_to_full_follower(context, follower, progress.next_index)
+        {
             self.replicate_without_entries(context, follower, progress);
             return self.renew_fence_for_cursor(context, follower, progress.next_index);
         }
@@ -265,6 +272,10 @@ impl Group {
         {
             stream.phase = Phase::Live(last_index);
             self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
+            // The records that the repair cursor has held can fill the disk.
+            if self.replica.get_learner().is_none() && self.find_repair_offset().is_some() {
+                context.storage.release_compaction_hold(self.id);
+            }
             if self.replica.get_commit_mode() == Some(CommitMode::Solo) {
                 self.request_reconcile(context);
             }

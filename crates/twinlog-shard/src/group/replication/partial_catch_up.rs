@@ -2,6 +2,7 @@
 //!
 //! No trim passes that cursor, so the snapshot would never shrink. The peer gets a part of the log as entries instead. A new
 //! fence makes that part count as two copies (R7), the cursor advances, and retention trims the part on both replicas.
+//! The repair cursors follow the group that is furthest behind (X20), so only that group takes a step for them.
 
 use std::time::Duration;
 
@@ -27,6 +28,13 @@ pub(super) struct Step {
     deadline: Option<MonotonicTime>,
 }
 
+/// A holding cursor at `offset` that advances once the record at `awaited_offset` has two copies.
+#[derive(Clone, Copy)]
+struct WaitingCursor {
+    offset: u64,
+    awaited_offset: u64,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum StepState {
     /// The follower catches up in the usual way.
@@ -49,7 +57,8 @@ impl Group {
         }
         let (log, now, sent_index) = (context.get_log(self.id), context.now.monotonic, next_index.get_previous());
         let sent_offset = log.get_end_offset_at(sent_index.min(log.get_applied_index()));
-        let cursor_offset = self.find_waiting_cursor(context).filter(|offset| *offset >= sent_offset);
+        let cursor = self.find_waiting_cursor(context).filter(|cursor| cursor.awaited_offset >= sent_offset);
+        let cursor_offset = cursor.map(|cursor| cursor.offset);
         let is_trimmed = cursor_offset.is_some_and(|offset| offset <= log.get_state().get_start_offset());
         let is_trim_due =
             |offset| self.find_due_deletion(context).is_some_and(|deletion| deletion.before_offset >= offset);
@@ -73,7 +82,10 @@ impl Group {
         }
         let Some(step) = &mut transfer.step else { return StepState::Inactive };
         let sent_bytes = log.get_bytes_after(step.base_index).saturating_sub(backlog_bytes);
-        if sent_bytes <= MAX_STEP_BYTES.min(step.first_backlog_bytes / 4) {
+        let peer = context.peers.nodes.get(&follower.node_id);
+        let has_space = log.get_state().get_cursors().find_repair_offset().is_none()
+            || peer.is_some_and(|peer| !peer.detector.get_report().extension.is_free_space_nearly_used);
+        if has_space && sent_bytes <= MAX_STEP_BYTES.min(step.first_backlog_bytes / 4) {
             return StepState::Sending;
         }
         step.deadline.get_or_insert(now + STEP_TIMEOUT);
@@ -101,18 +113,34 @@ impl Group {
 
     /// Returns whether `follower` is the peer of a solo leader, and its last transfer has failed.
     fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
-        let mut transfers = self.streams.last_transfers.iter();
-        transfers.any(|transfer| transfer.follower == follower && !transfer.retry_delay.is_zero())
+        self.streams.has_failed_transfer(follower)
             && self.replica.get_peer() == Some(follower)
             && matches!(self.replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo))
     }
 
-    /// Returns the offset of the lowest holding cursor, if it has passed the records that have two copies.
-    fn find_waiting_cursor(&self, context: &ShardContext) -> Option<u64> {
+    /// Returns whether a step of the repair cursor goes to `follower` although that is full. Records that the cursors of its
+    /// other groups hold can have taken all of its space.
+    pub(super) fn sends_step_to_full_follower(
+        &mut self,
+        context: &ShardContext,
+        follower: ReplicaId,
+        next_index: LogIndex,
+    ) -> bool {
+        let cursor = context.get_log(self.id).get_state().get_cursors().find_lowest_holding_cursor();
+        cursor.is_some_and(|(name, _)| name == Cursor::REPAIR_NAME)
+            && self.advance_step(context, follower, next_index) == StepState::Sending
+    }
+
+    /// Returns the lowest holding cursor, if it waits for the second copy of this group's next record.
+    fn find_waiting_cursor(&self, context: &ShardContext) -> Option<WaitingCursor> {
         let state = context.get_log(self.id).get_state();
         let (name, offset) = state.get_cursors().find_lowest_holding_cursor()?;
+        if name == Cursor::REPAIR_NAME {
+            let awaited_offset = self.get_two_copy_offset(context);
+            return self.is_limiting_repair_cursors(context).then_some(WaitingCursor { offset, awaited_offset });
+        }
         // Inside a segment, `two_copy_offset` is only a lower bound. A backup reads by index, and so passes it.
         let is_waiting = offset >= self.get_two_copy_offset(context) && offset < state.get_next_offset();
-        (is_waiting && name != Cursor::REPAIR_NAME).then_some(offset)
+        is_waiting.then_some(WaitingCursor { offset, awaited_offset: offset })
     }
 }

@@ -66,6 +66,13 @@ impl Storage {
         self.reads.read_stored_entries(&mut self.context, group_id, first_index, max_bytes)
     }
 
+    /// Ends the delay of the group's compaction that follows [`Self::read_entries`].
+    pub fn release_compaction_hold(&mut self, group_id: GroupId) {
+        self.context.trim_limits.release_hold(group_id);
+        self.context.requests.add_rewrite_candidates([group_id]);
+        self.context.timers.request_poll();
+    }
+
     /// Returns applied records from `from_offset`, which must be between the start offset and the next offset.
     pub fn read_records(
         &mut self,

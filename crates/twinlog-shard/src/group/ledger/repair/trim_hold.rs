@@ -1,21 +1,28 @@
 //! Keeps trims away from the records that a repair of the channels may need (X20).
 
-use twinlog_consensus::{ReadRound, ReadStatus, ReplicaId};
+use std::mem;
+
+use twinlog_consensus::MonotonicTime;
 use twinlog_core::ClusterVersion;
 use twinlog_state_machine::{Acknowledgement, Cursor};
+use twinlog_storage::{Lookup, ReadId};
 
-use crate::calls::EntryLocation;
+use crate::channels::{CursorSearch, TrimHold};
 use crate::context::ShardContext;
 use crate::group::Group;
 
 impl Group {
     /// Keeps the records from `offset` on until a later sweep has ended. Returns `None` if the replica accepts no command.
     pub(in crate::group) fn hold_trims_for_repair(&mut self, context: &mut ShardContext, offset: u64) -> Option<()> {
-        if self.leader_state.as_ref()?.state.get_cursors().find_repair_offset().is_none_or(|held| offset < held) {
+        let start_offset = self.leader_state.as_ref()?.state.get_start_offset();
+        if self.find_repair_offset().is_none_or(|held| offset < held) {
+            // A peer that lacks the space for a snapshot needs every entry after its log, to catch up in steps.
+            let offset =
+                if self.is_solo() { offset.min(self.get_two_copy_offset(context).max(start_offset)) } else { offset };
             let cursor = Cursor { offset, generation: self.get_generation(context).0, is_holding: true };
             self.log_repair_cursor(context, Some(cursor))?;
         }
-        context.channels.trim_holds.insert(self.id, (self.replica.get_epoch().term, context.now.monotonic));
+        self.get_trim_hold(context).used_at = context.now.monotonic;
         Some(())
     }
 
@@ -29,6 +36,8 @@ impl Group {
         if let Some(leader) = self.leader_state.as_ref().filter(|leader| leader.state.has_ledger())
             && context.get_format_version() >= ClusterVersion::V6
         {
+            // No sweep from before the recovery may advance the cursor.
+            context.channels.trim_holds.remove(&self.id);
             self.hold_trims_for_repair(context, leader.state.get_start_offset());
         }
     }
@@ -43,74 +52,115 @@ impl Group {
                 .leader_state
                 .as_ref()
                 .is_some_and(|leader| leader.state.get_min_generation_sum() < channels.generation_sum)
-                && !channels.sweep.has_ended_sweep_after(channels.recovery_seen_at)
+                && channels.sweep.find_result_after(channels.recovery_seen_at).is_none()
             {
                 self.hold_trims_after_recovery(context);
             }
         }
     }
 
-    /// Keeps the debits of an `acknowledgement` that relies on a tail. The settlement copies those that are trimmed
-    /// already. On a full disk the acknowledgement then counts as one of a single copy, so that the outbox keeps them.
+    /// Keeps the copies of the debits that the settlement of an `acknowledgement` logs if that relies on a tail. On a full disk,
+    /// the acknowledgement of a trimmed debit counts as one of a single copy, so that the outbox keeps it.
     pub fn hold_acknowledged_debits(&mut self, context: &mut ShardContext, acknowledgement: &mut Acknowledgement) {
         let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return };
         let (ledger, sequence) = (state.get_ledger(), acknowledgement.first_sequence);
         acknowledgement.relies_on_tail &= context.get_format_version() >= ClusterVersion::V6;
         if ledger.find_credit(sequence).is_some() && acknowledgement.relies_on_tail {
-            // One cursor then serves all pending credits, in whichever order they are acknowledged.
-            let offset = ledger.get_outbox()[0].sequence.max(state.get_start_offset());
-            acknowledgement.has_two_copies &= (offset <= sequence || !context.storage.get_pressure().is_disk_full)
+            let offsets = state.get_start_offset()..state.get_next_offset();
+            acknowledgement.has_two_copies &= (offsets.start <= sequence
+                || !context.storage.get_pressure().is_disk_full)
                 && self.can_serve_calls(context)
-                && self.hold_trims_for_repair(context, offset).is_some();
+                && self.hold_trims_for_repair(context, offsets.end).is_some();
         }
     }
 
-    /// Deletes the cursor of a leader after a sweep that has started since its last use, or requests such a sweep.
-    pub fn release_trim_hold(&mut self, context: &mut ShardContext) {
-        if self.leader_state.as_ref().is_none_or(|leader| leader.state.get_cursors().find_repair_offset().is_none()) {
+    /// Deletes or advances the cursor of a leader as far as the last sweep allows, and requests the next sweep.
+    /// Returns whether it has deleted the cursor.
+    pub fn release_trim_hold(&mut self, context: &mut ShardContext) -> bool {
+        let Some(held_offset) = self.find_repair_offset() else {
             context.channels.trim_holds.remove(&self.id);
-            return;
+            return false;
+        };
+        let &mut TrimHold { used_at, sampled_at, .. } = self.get_trim_hold(context);
+        if self.can_serve_calls(context) {
+            let sweep = &context.channels.sweep;
+            if sweep.find_result_after(used_at).is_some_and(|result| result.are_other_groups_paired(self.id)) {
+                return self.log_repair_cursor(context, None).is_some();
+            }
+            // A sweep that starts in the pass of the sample sends its probes after it.
+            if let Some(result) = sweep.find_result_after(MonotonicTime(sampled_at.0.saturating_sub(1))) {
+                self.start_cursor_search(context, held_offset, result.safe_time);
+            }
         }
-        // An earlier leader may have used the cursor until this one was elected.
-        let new_use = (self.replica.get_epoch().term, context.now.monotonic);
-        let last_use = context.channels.trim_holds.entry(self.id).or_insert(new_use);
-        if last_use.0 != new_use.0 {
-            *last_use = new_use;
-        }
-        if context.channels.sweep.has_ended_sweep_after(last_use.1) && self.can_serve_calls(context) {
-            self.log_repair_cursor(context, None);
-        } else if self.is_paired_and_checked(context) {
+        if self.find_safe_time(context).is_some() {
             context.channels.sweep.start_sweep(context.now.monotonic, context.metadata.groups.len() as u32);
         }
+        false
     }
 
-    /// Returns whether the loss of one rack would take both replicas, and leave another group. The pair then counts like a tail.
-    pub(in crate::group) fn is_pair_in_one_rack(&self, context: &ShardContext) -> bool {
-        let spans_racks = |peer: ReplicaId| context.metadata.spans_racks(&[context.get_node_id().0, peer.node_id.0]);
-        context.channels.has_group_in_both_racks && self.replica.get_peer().is_some_and(|peer| !spans_racks(peer))
+    pub(in crate::group) fn find_repair_offset(&self) -> Option<u64> {
+        self.leader_state.as_ref()?.state.get_cursors().find_repair_offset()
     }
 
-    /// Returns whether this replica leads, both racks have all committed entries, and no repair is due.
-    fn is_paired_and_checked(&self, context: &ShardContext) -> bool {
-        let entry = EntryLocation { is_new: true, ..self.replica.get_commit_index().into() };
-        self.leader_state.is_some()
-            && !self.is_solo()
-            && !self.is_pair_in_one_rack(context)
-            && !self.is_locked_for_restore()
-            && self.get_replication_state(context).has_two_copies(entry)
-            && self.find_recovery_mark(context).is_none_or(|mark| mark.checked)
+    /// An earlier leader may have used the cursor until this one was elected, so a new term starts with a use.
+    fn get_trim_hold<'a>(&self, context: &'a mut ShardContext) -> &'a mut TrimHold {
+        let (term, now) = (self.replica.get_epoch().term, context.now.monotonic);
+        if context.channels.trim_holds.get(&self.id).is_some_and(|hold| hold.term != term) {
+            context.channels.trim_holds.remove(&self.id);
+        }
+        context.channels.trim_holds.entry(self.id).or_insert(TrimHold {
+            term,
+            used_at: now,
+            sampled_at: now,
+            sampled_offset: 0,
+            search: None,
+        })
     }
 
-    /// Starts the proof of leadership for the probe of a sweep, unless the group cannot pass it now.
-    pub fn start_probe(&mut self, context: &mut ShardContext) -> Option<ReadRound> {
-        let round = self.is_paired_and_checked(context).then(|| self.replica.start_read().ok())??;
-        self.mark_ready(context);
-        Some(round)
+    /// Starts to search the records before the last sample, and takes the next sample.
+    fn start_cursor_search(&mut self, context: &mut ShardContext, held_offset: u64, safe_time: u64) {
+        let (now, next_offset) = (context.now.monotonic, context.get_log(self.id).get_state().get_next_offset());
+        let hold = self.get_trim_hold(context);
+        if hold.search.is_none() {
+            let offsets = held_offset..mem::replace(&mut hold.sampled_offset, next_offset);
+            hold.sampled_at = now;
+            self.continue_cursor_search(context, CursorSearch { offsets, safe_time });
+        }
     }
 
-    /// Returns whether the group passes the probe of `round`, or `None` while the proof is pending.
-    pub fn poll_probe(&self, context: &ShardContext, round: ReadRound) -> Option<bool> {
-        let (status, is_passed) = (self.replica.get_read_status(round), self.is_paired_and_checked(context));
-        (status != ReadStatus::Pending || !is_passed).then_some(status == ReadStatus::Confirmed && is_passed)
+    /// Reads records until one is pending, or else moves the cursor to the start of the remaining offsets.
+    fn continue_cursor_search(&mut self, context: &mut ShardContext, mut search: CursorSearch) {
+        while !search.offsets.is_empty() {
+            match self.read_logical_time(context, search.get_next_offset()) {
+                Some(Lookup::Pending(read_id)) => return self.get_trim_hold(context).search = Some((read_id, search)),
+                Some(Lookup::Ready(logical_time)) => search.narrow_offsets(Some(logical_time)),
+                None => search.narrow_offsets(None),
+            }
+        }
+        let offset = search.offsets.start;
+        if self.find_repair_offset().is_some_and(|held_offset| held_offset < offset) && self.can_serve_calls(context) {
+            let cursor = Cursor { offset, generation: self.get_generation(context).0, is_holding: true };
+            self.log_repair_cursor(context, Some(cursor));
+        }
+    }
+
+    pub(super) fn resume_cursor_search(
+        &mut self,
+        context: &mut ShardContext,
+        read_id: ReadId,
+        logical_time: Option<u64>,
+    ) {
+        let hold =
+            context.channels.trim_holds.get_mut(&self.id).filter(|hold| hold.term == self.replica.get_epoch().term);
+        if let Some((_, mut search)) = hold.and_then(|hold| hold.search.take_if(|(id, _)| *id == read_id)) {
+            search.narrow_offsets(logical_time);
+            self.continue_cursor_search(context, search);
+        }
+    }
+
+    /// Returns whether the last sweep has found no group that is further behind than this one is now.
+    pub(in crate::group) fn is_limiting_repair_cursors(&self, context: &ShardContext) -> bool {
+        let result = context.channels.sweep.find_result_after(MonotonicTime(0));
+        result.zip(self.find_safe_time(context)).is_some_and(|(result, own_time)| own_time <= result.safe_time)
     }
 }

@@ -1,0 +1,39 @@
+# Advancing the repair cursor
+
+## Problem
+
+`credits-repair` [kept a small replica from catching up](../bugs/repair-cursor-blocks-catch-up.md), and waited for that catch-up.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| No cursor for a tail in the other rack | Built, [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was reverted. |
+| The leader deletes the cursor when its peer refuses a snapshot | Gives up the records of a repair in order to stay available, just while the group is on one copy. |
+| A catch-up in steps, and a probe that passes once the entries with credits have two replicas | Under continued transfers the last credit is always beyond the peer's log. |
+| **The cursor advances to the logical time up to which both racks have every group** | Chosen. |
+
+An outcome has at least the logical time of its debit, and a settlement that of its outcome (X12). So a record below the lowest logical time that any group has on one copy belongs to no credit that a recovery can lose.
+
+## Decisions
+
+- **Any entry can start the kept log.** Each delivery that relies on a tail repeats the channel's old position, and each such settlement copies its debits. Before, only the first after the cursor's creation did.
+  To repeat them only after each advance would need offsets that are chosen before the sweep and survive a change of leader.
+- **Only a group whose follower lacks space answers with a time.** Any other solo group still fails its probe, so an ordinary outage and its catch-up cause no further probes.
+- **Only the group that is furthest behind takes a step.** No other step would free any space. It may use three quarters of `min_free_disk_mb` on a full follower, whose other groups can have taken all space with held records.
+- **A group's own time counts, unless all others are paired.** A repair needs no record of a group for its own loss. But a trim beyond the peer's log would end its steps, and so stop all other cursors.
+
+## Failed attempts
+
+| Attempt | Result in the simulator |
+|---|---|
+| The cursor of a solo group starts at its next offset | Retention compacted the few entries between the peer's log and the cursor, and that group took no step. The cursor now starts at the two-copy offset. |
+| Timestamps as a lower bound of the logical time, which needs no read | Seals kept the logical time ahead. The cursor reached offset 767 while the peer had 5,258 records, and its disk filled. The leaders now read records, in a binary search. |
+| Leaving the 30 s delay of compaction after a catch-up | The leaders' disks stayed nearly full after the pairing, and one of three runs of the script had 5 of 160 appends refused. |
+
+## Cost
+
+Format version 6: the answer to a probe has a time. While a group relies on a tail, each delivery from it takes one more record at the destination, and each credit to it one more at the source.
+With 4,000 groups nearly every delivery had the former already. While a catch-up in steps runs, each node probes up to 200 groups per second. No measurement was made.
+
+The model check has no ledger, so only the simulator checks this.
