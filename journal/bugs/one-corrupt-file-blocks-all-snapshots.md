@@ -4,5 +4,5 @@
 - **Symptom.** A flipped bit in a chain's first or last files failed every restore.
 - **Cause.** The catalog needed the last file, and the search of the plan failed on any file that it probed.
 - **Fix.** With `--until`, the catalog comes from the last readable file. The search skips unreadable files, and an earlier base replaces a failed one if its log files are not pruned. Without `--until` the restore fails and lists the times, so that it never picks an older snapshot silently.
-- **Cost.** None. A corrupt `backup.json` or `pruned.json` still blocks every restore until it is repaired from a copy.
+- **Cost.** None.
 - **Test.** `corrupt_file_costs_only_the_snapshots_that_need_it`.

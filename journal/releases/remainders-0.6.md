@@ -8,7 +8,7 @@ Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - While a node waits for a second one after a restart of the store, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
-- The status does not say that deleting `credits-remainder` ends its alert.
+-
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
@@ -17,7 +17,8 @@ Most are from reading the code.
   and during one of up to 2.5 s.
 - A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.
   One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
-- A step back of over 1 s withdraws the times of `--until` since any earlier step forward. A restore to a time before a backup's first run requires every removed access list.
+- A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
+- Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim. A base can have a later expiry of keys by 0.5.0.
 - A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
@@ -63,9 +64,8 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` and the las
 - More than 16 clock steps share the largest shift.
 - With `disk_full` on both replicas of an unrelated group, a repair failed once with "can still commit credits".
 - While a dead peer is being replaced, its holder counts as safe to stop, although credits rely on that tail.
-- A restore can fail with "Cancel is not allowed in the phase Open" instead of "the cluster has data".
 - A rewind beside other committers retries without a back-off, and `cursor set` times out at a round trip of 1.6 s.
-- A rerun of a finished `replace-rack` that has renamed the rack would remove a node that is draining for maintenance.
+- A rerun of a finished `replace-rack` that has renamed the rack would remove a node that was added later, and is draining for maintenance.
 - A base may restart without end behind a slow link.
 - One of about 9,000 forked Python children had not finished after 7 s, at a load of 114.
 

@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
-use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, PruneMarker, read_document};
+use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, FORMAT_VERSION, PruneMarker};
 use crate::checksum::encode_document;
+use crate::documents::{read_mirrored_document, repair_mirrored_document, write_mirrored_document};
 use crate::manifest::{Base, ChainKind, FileId, GroupManifest, Manifest, Series};
 use crate::manifest_extension::Recovery;
 use crate::store::BackupStore;
 
-const FORMAT_VERSION: u32 = 1;
+/// That of release 0.5, which drops the extension of a manifest, and misreads the data of a cluster at format version 6.
+const FIRST_FORMAT_VERSION: u32 = 1;
 /// The name of a backup's holding cursor is this, followed by its ID.
 pub const CURSOR_PREFIX: &str = "backup-";
 /// Bounds the files that one operation has in memory.
@@ -57,18 +59,18 @@ impl Backup {
     /// Opens an existing backup.
     pub async fn open(store: BackupStore) -> Result<Self> {
         let url = store.get_url(DESCRIPTOR_NAME);
-        let descriptor: Option<Descriptor> = read_document(&store, DESCRIPTOR_NAME).await?;
+        let descriptor: Option<Descriptor> = read_mirrored_document(&store, DESCRIPTOR_NAME).await?;
         let descriptor = descriptor.with_context(|| format!("there is no backup: {url} is missing"))?;
         let version = descriptor.format_version;
         ensure!(
-            version == FORMAT_VERSION,
-            "{url} has format version {version}, but this release reads {FORMAT_VERSION}"
+            (FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
+            "{url} has format version {version}, but this release reads {FIRST_FORMAT_VERSION} to {FORMAT_VERSION}"
         );
         ensure!(descriptor.groups_per_partition > 0 && descriptor.group_count > 0, "{url} has no groups");
         Ok(Self { store, descriptor })
     }
 
-    /// Opens the backup of the cluster with `metadata`, and creates it if the store has none.
+    /// Opens the backup of the cluster with `metadata`, and creates it if the store has none. Raises its format version.
     pub async fn open_or_create(
         store: BackupStore,
         metadata: &ClusterMetadata,
@@ -95,7 +97,7 @@ impl Backup {
             }
             store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?;
         }
-        let backup = Self::open(store).await?;
+        let mut backup = Self::open(store).await?;
         let (stored_id, cluster_id) = (backup.descriptor.cluster_id, metadata.cluster_id);
         ensure!(
             stored_id == cluster_id,
@@ -106,6 +108,11 @@ impl Backup {
             "the store has overwritten {url} despite If-None-Match, but a backup needs conditional writes"
         );
         backup.store.delete_unfinished_files().await;
+        if backup.descriptor.format_version < FORMAT_VERSION {
+            backup.descriptor.format_version = FORMAT_VERSION;
+            write_mirrored_document(&backup.store, DESCRIPTOR_NAME, &backup.descriptor).await?;
+        }
+        repair_mirrored_document::<Descriptor>(&backup.store, DESCRIPTOR_NAME).await;
         backup.store.create_reserve().await;
         Ok(backup)
     }

@@ -7,15 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::checksum::{decode_document, encode_document};
+use crate::checksum::encode_document;
 use crate::data_file::{DataFile, encode_data_file};
+use crate::documents::{read_document, read_mirrored_document};
 use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
 use crate::store::BackupStore;
 
+pub(crate) const FORMAT_VERSION: u32 = 2;
 pub(crate) const DESCRIPTOR_NAME: &str = "backup.json";
 pub(crate) const PRUNE_MARKER_NAME: &str = "pruned.json";
 /// More unreadable files than this in one search count as a failure of the store.
@@ -24,10 +26,14 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
-    /// That of the chain. Otherwise an empty head could replace any other.
+    /// That of the chain. Otherwise an empty head could replace any other. Its suffix stops a running copier of release 0.5,
+    /// which reads the format version only at its start.
     directory: String,
     last_file: u64,
     last_file_checksum: String,
+    /// The log files up to `last_file` have every entry that was committed before this Unix time. 0 if that is unknown.
+    #[serde(default)]
+    complete_until_ms: u64,
 }
 
 /// The part of `backup.json` that a chain needs.
@@ -53,7 +59,7 @@ pub(crate) struct PrunedChain {
 
 impl PruneMarker {
     pub async fn read_from(store: &BackupStore) -> Result<Self> {
-        Ok(read_document(store, PRUNE_MARKER_NAME).await?.unwrap_or_default())
+        Ok(read_mirrored_document(store, PRUNE_MARKER_NAME).await?.unwrap_or_default())
     }
 
     pub fn get_chain(&self, chain: &Chain) -> PrunedChain {
@@ -89,12 +95,6 @@ impl ChainState {
     }
 }
 
-/// Returns the JSON document `name`, or `None` if it does not exist.
-pub(crate) async fn read_document<T: DeserializeOwned>(store: &BackupStore, name: &str) -> Result<Option<T>> {
-    let document = store.read_object(name).await?.map(|contents| decode_document(&contents));
-    document.transpose().with_context(|| format!("{} is corrupt", store.get_url(name)))
-}
-
 fn format_file_name(number: u64) -> String {
     format!("{number:012}.parquet")
 }
@@ -119,6 +119,10 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn get_directory(&self) -> String {
         format!("{}/{:04}", if self.kind == ChainKind::Log { "log" } else { "base" }, self.partition)
+    }
+
+    fn get_head_directory(&self) -> String {
+        format!("{} at format version {FORMAT_VERSION}", self.get_directory())
     }
 
     fn get_head_name(&self) -> String {
@@ -148,7 +152,7 @@ impl Chain {
 
     /// Creates the head unless it exists. Returns whether it names no file.
     pub async fn create_head(&self) -> Result<bool> {
-        let head = Head { directory: self.get_directory(), ..Head::default() };
+        let head = Head { directory: self.get_head_directory(), ..Head::default() };
         let is_created = self.store.create_object(&self.get_head_name(), encode_document(&head)).await?;
         Ok(is_created || self.read_head().await?.last_file == 0)
     }
@@ -157,16 +161,27 @@ impl Chain {
         let name = self.get_head_name();
         let url = self.store.get_url(&name);
         let head: Head = read_document(&self.store, &name).await?.with_context(|| format!("{url} is missing"))?;
-        ensure!(head.directory == self.get_directory(), "{url} belongs to {}", head.directory);
+        ensure!(
+            [self.get_head_directory(), self.get_directory()].contains(&head.directory),
+            "{url} belongs to {}",
+            head.directory
+        );
         Ok(head)
     }
 
+    /// Returns a Unix time before which the files up to `last_file` have every committed entry.
+    pub async fn read_complete_time_ms(&self, last_file: u64) -> Result<u64> {
+        let head = self.read_head().await?;
+        Ok(if head.last_file <= last_file { head.complete_until_ms } else { 0 })
+    }
+
     /// Makes the last file of `state` durable, which another process may have created, and names it in the head.
-    pub async fn write_head(&self, state: &ChainState) -> Result<()> {
+    pub async fn write_head(&self, state: &ChainState, complete_until_ms: u64) -> Result<()> {
         let head = Head {
-            directory: self.get_directory(),
+            directory: self.get_head_directory(),
             last_file: state.get_file_number(),
             last_file_checksum: state.checksum.clone(),
+            complete_until_ms,
         };
         self.store.flush_name(&self.get_file_name(head.last_file)).await?;
         self.store.replace_object(&self.get_head_name(), encode_document(&head)).await
@@ -275,7 +290,7 @@ impl Chain {
         let ((contents, checksum), manifest) =
             run_computation(item_bytes, || encode_data_file(&manifest, items).map(|file| (file, manifest))).await??;
         let byte_count = contents.len() as u64;
-        let identity: Option<BackupIdentity> = read_document(&self.store, DESCRIPTOR_NAME).await?;
+        let identity: Option<BackupIdentity> = read_mirrored_document(&self.store, DESCRIPTOR_NAME).await?;
         ensure!(
             identity.is_some_and(|identity| identity.backup_id == self.backup_id),
             "{} no longer describes backup {}",
@@ -290,6 +305,10 @@ impl Chain {
             return self.store.delete_object(&name).await.map(|()| None);
         }
         Ok(Some((ChainState { manifest, checksum }, byte_count)))
+    }
+
+    pub async fn has_file_version(&self, number: u64) -> bool {
+        self.store.has_version(&self.get_file_name(number)).await
     }
 
     pub async fn delete_file(&self, number: u64) -> Result<()> {

@@ -33,6 +33,9 @@ pub(crate) struct ManifestExtension {
     /// The file has a row for each, so that a query can omit the lost entries.
     #[prost(btree_map = "uint32, uint64", tag = "6")]
     pub first_lost_indexes: BTreeMap<u32, u64>,
+    /// The groups whose copied entries end between the deletion of a backup's cursor and its next commit.
+    #[prost(uint32, repeated, tag = "7")]
+    pub groups_without_cursor: Vec<u32>,
 }
 
 /// A forced recovery. Its generation is its Unix time.

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::catalog::{Backup, Catalog, format_logical_time};
 use crate::chain::{PRUNE_MARKER_NAME, PruneMarker, PrunedChain};
-use crate::checksum::encode_document;
+use crate::documents::{repair_mirrored_document, write_mirrored_document};
 use crate::manifest::{ChainKind, Manifest};
 use crate::plan::{GroupPlan, search_files};
 use crate::verification::ProgressCallback;
@@ -17,12 +17,15 @@ const CONCURRENT_DELETION_COUNT: usize = 32;
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct PruneSummary {
     pub deleted_file_count: u64,
+    /// Set if the bucket has versioning, and so keeps the deleted files as noncurrent versions.
+    pub keeps_versions: bool,
 }
 
 impl Backup {
     /// Keeps every snapshot from `logical_time` on. Deletes nothing unless the files of the first one pass their check.
     pub async fn prune_files(&self, logical_time: u64, progress: ProgressCallback<'_>) -> Result<PruneSummary> {
         let catalog = self.load_catalog().await?;
+        let logical_time = self.resolve_idle_time(&catalog, logical_time).await?;
         let range = catalog.get_restorable_times().into_iter().find(|range| *range.end() >= logical_time);
         let range = range
             .with_context(|| format!("the backup has no snapshot from {} on", format_logical_time(logical_time)))?;
@@ -41,22 +44,26 @@ impl Backup {
         }
         let deleted_file_count = deletions.iter().map(|(numbers, _)| numbers.end - numbers.start).sum();
         if deleted_file_count == 0 {
-            return Ok(PruneSummary { deleted_file_count });
+            repair_mirrored_document::<PruneMarker>(&self.store, PRUNE_MARKER_NAME).await;
+            return Ok(PruneSummary { deleted_file_count, keeps_versions: false });
         }
         self.verify_plan(&self.select_files(&catalog, Some(logical_time)).await?, progress).await?;
         let is_unchanged =
             PruneMarker::read_from(&self.store).await?.first_logical_time == catalog.pruned.first_logical_time;
         ensure!(is_unchanged, "another process has pruned the backup meanwhile");
-        self.store.replace_with_reserve(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        write_mirrored_document(&self.store, PRUNE_MARKER_NAME, &marker).await?;
+        let mut keeps_versions = self.store.has_version(PRUNE_MARKER_NAME).await;
         for (numbers, chain) in deletions {
+            // Versioning may be suspended by now.
+            keeps_versions = keeps_versions || (!numbers.is_empty() && chain.has_file_version(numbers.start).await);
             let requests = stream::iter(numbers).map(|number| chain.delete_file(number));
             requests.buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect::<()>().await?;
         }
         marker.chains.values_mut().for_each(|chain| chain.first_stored_file = chain.first_needed_file);
-        self.store.replace_object(PRUNE_MARKER_NAME, encode_document(&marker)).await?;
+        write_mirrored_document(&self.store, PRUNE_MARKER_NAME, &marker).await?;
         self.store.delete_unfinished_files().await;
         self.store.create_reserve().await;
-        Ok(PruneSummary { deleted_file_count })
+        Ok(PruneSummary { deleted_file_count, keeps_versions })
     }
 
     async fn find_first_needed_files(

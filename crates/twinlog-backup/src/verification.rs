@@ -8,9 +8,10 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 use twinlog_state_machine::{AppliedState, Command, MAX_BASE_BYTES};
 
-use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
-use crate::chain::{Chain, ChainState, PruneMarker};
+use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Descriptor};
+use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, PRUNE_MARKER_NAME, PruneMarker};
 use crate::data_file::DataFile;
+use crate::documents::check_mirrored_document;
 use crate::item::{GroupItems, Item, Payload};
 use crate::key_count::KeyCounts;
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest, Series};
@@ -31,6 +32,8 @@ pub struct VerificationSummary {
     /// The records of the log files, including system records.
     pub record_count: u64,
     pub restorable_times: Vec<RangeInclusive<u64>>,
+    /// Set if the cluster is known to have had the state of the last snapshot up to this later time.
+    pub idle_until_ms: Option<u64>,
     /// The groups for which some of those snapshots need `--allow-lost-keys`.
     pub groups_with_lost_keys: Vec<u32>,
     #[serde(skip)]
@@ -55,6 +58,8 @@ enum PrunedFiles {
 impl Backup {
     /// Checks every file that is not pruned, and that a snapshot is complete.
     pub async fn verify_all_files(&self, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
+        check_mirrored_document::<Descriptor>(&self.store, DESCRIPTOR_NAME, "run").await?;
+        check_mirrored_document::<PruneMarker>(&self.store, PRUNE_MARKER_NAME, "prune").await?;
         let (mut catalog, mut files) = (self.load_catalog().await?, Vec::new());
         let first_logical_time = catalog.pruned.first_logical_time;
         for state in catalog.partitions.iter().flat_map(|partition| [&partition.bases, &partition.log]) {
@@ -71,7 +76,8 @@ impl Backup {
         self.select_files(&catalog, None).await?;
         let (restorable_times, groups_with_lost_keys) =
             (catalog.get_selectable_times(), catalog.list_groups_with_lost_keys());
-        Ok(VerificationSummary { restorable_times, groups_with_lost_keys, ..summary })
+        let idle_until_ms = self.read_idle_times(&catalog).await?.map(|times| *times.end());
+        Ok(VerificationSummary { restorable_times, idle_until_ms, groups_with_lost_keys, ..summary })
     }
 
     /// Checks the files of `plan`.

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Smoke test: no Rust test has a bucket with versioning.
 """In a versioned bucket, `backup prune` reports deleted files, but all their bytes stay stored and readable.
 
 Steps:
@@ -44,5 +44,5 @@ with ProcessCluster(node_count=0) as store, LocalCluster() as cluster:
 report_result(
     "no version of a pruned file, or a message about versions",
     f"{output}; {kept_count} pruned files are still stored; {head_count} versions of 2 heads",
-    (result.returncode == 0 and kept_count == 0) or "version" in output,
+    result.returncode == 0 and (kept_count > 0) == ("version" in output),
 )

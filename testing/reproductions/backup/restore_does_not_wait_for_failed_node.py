@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: restore_waits_for_a_node_that_is_down_at_its_start
 """A restore fails at once if a node is down at its start, although `--timeout` is 5 minutes.
 
 1. Back up a cluster. Create a new one, and kill one of its nodes.

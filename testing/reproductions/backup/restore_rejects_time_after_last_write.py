@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: time_of_an_idle_period_selects_the_last_snapshot
 """A backup that ran through an idle period has no snapshot for that period, although its lag says that it is complete.
 
 Steps:

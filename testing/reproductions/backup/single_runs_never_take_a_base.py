@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: single_run_stores_a_periodic_base_that_takes_longer_than_its_log
 """Scheduled runs with `--once` never store a periodic base, so `prune` deletes nothing.
 
 1. Append 450,000 keys, and back up. Trim the first record, which starts a checkpoint.

@@ -8,7 +8,7 @@ import threading
 import time
 
 from command_support import run_json, run_twinlog
-from support import TWINLOG, LocalCluster, create_stub, decode_error, get_error_name, grpc, log_pb2
+from support import TWINLOG, LocalCluster, create_stub, decode_error, get_error_name, grpc, log_pb2, report_result
 from witness_support import PROXY_PORT, HttpProxyServer
 
 BUCKET, S3_URL = "witness", "s3://witness/backup"
@@ -121,3 +121,10 @@ def create_aws_variables(store, port):
 def run_backup_command(variables, *arguments, timeout_s=100):
     command = [TWINLOG, "backup", *map(str, arguments)]
     return subprocess.run(command, env=variables, capture_output=True, text=True, timeout=timeout_s)
+
+
+def restore_unless_refused(target, url, until_ms, expected):
+    """Restores the snapshot at `until_ms`. If that fails, ends the script, which passes if the time is not offered."""
+    result = target.restore_backup(url, "--until", until_ms, check=False)
+    if result.returncode:
+        report_result(expected, result.stderr, "no snapshot" in result.stderr)

@@ -155,6 +155,10 @@ mod tests {
             Box::pin(std::future::ready(Ok(Arc::default())))
         }
 
+        fn get_cached_metadata(&self) -> Arc<ClusterMetadata> {
+            Arc::default()
+        }
+
         fn read_unix_ms(&self) -> u64 {
             0
         }

@@ -58,7 +58,7 @@ impl BaseWriter {
         let log = context.load_chain(&Chain { kind: ChainKind::Log, ..chain.clone() }).await?.manifest;
         let mut manifest = previous.create_next_manifest();
         let (file_number, budget) = (manifest.file_id.number, FileBudget::new(context.options.max_file_bytes));
-        let (mut groups, changed_time) = (Vec::new(), context.progress.borrow().get_changed_time());
+        let (mut groups, changed_time) = (Vec::new(), context.progress.borrow().get_catalog().get_changed_time());
         for (((group, log), manifest), skipped_time) in
             log.iterate_groups().zip(&mut manifest.groups).zip(skipped_times)
         {
@@ -94,7 +94,7 @@ impl BaseWriter {
             items.insert(round.group, round.items);
         }
         *failed_groups = result.failures.iter().map(|(group, _)| *group).collect();
-        let is_stored = context.append_file(chain, &previous, manifest, items).await?;
+        let is_stored = context.append_file(chain, &previous, manifest, items, 0).await?;
         Ok(if is_stored { result } else { RoundResult::create_for_conflict() })
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use twinlog_client::Client;
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::call_reply::Result as CallResult;
 use twinlog_proto::v1::{ClusterMetadata, Error, ReadEntriesReply, ReadEntriesRequest, call::Request};
 
@@ -19,6 +20,9 @@ pub trait Cluster: Send + Sync {
     /// Returns metadata that is at least as new as that of one node now.
     fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>>;
 
+    /// Returns the newest metadata that a reply or [`Self::fetch_metadata`] has led to.
+    fn get_cached_metadata(&self) -> Arc<ClusterMetadata>;
+
     /// Reads the copier's own clock.
     fn read_unix_ms(&self) -> u64;
 }
@@ -30,6 +34,10 @@ impl Cluster for Client {
 
     fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>> {
         Box::pin(self.refresh_metadata())
+    }
+
+    fn get_cached_metadata(&self) -> Arc<ClusterMetadata> {
+        self.get_metadata()
     }
 
     fn read_unix_ms(&self) -> u64 {
@@ -52,20 +60,27 @@ impl GroupClient {
         self.cluster.execute_call(request.into(), CALL_TIMEOUT).await.try_into()
     }
 
+    fn create_read_request(&self) -> ReadEntriesRequest {
+        // A node of release 0.5 rejects the field.
+        let has_version_6 = self.cluster.get_cached_metadata().allows_format_version(ClusterVersion::V6);
+        let max_format_version = if has_version_6 { ClusterVersion::V6.get_number() } else { 0 };
+        ReadEntriesRequest { group: self.group, max_format_version, ..Default::default() }
+    }
+
     /// Returns a page without entries.
     pub async fn read_status(&self, after_index: u64) -> Result<ReadEntriesReply, Error> {
-        self.send_request(ReadEntriesRequest { group: self.group, after_index, ..Default::default() }).await
+        self.send_request(ReadEntriesRequest { after_index, ..self.create_read_request() }).await
     }
 
     pub async fn read_page(&self, after_index: u64, allow_lost_keys: bool) -> Result<ReadEntriesReply, Error> {
-        let (group, max_bytes) = (self.group, self.page_bytes);
-        self.send_request(ReadEntriesRequest { group, after_index, max_bytes, allow_lost_keys, ..Default::default() })
+        let max_bytes = self.page_bytes;
+        self.send_request(ReadEntriesRequest { after_index, max_bytes, allow_lost_keys, ..self.create_read_request() })
             .await
     }
 
     pub async fn read_state_page(&self, position: usize) -> Result<ReadEntriesReply, Error> {
         let state_position = Some(position as u64);
-        self.send_request(ReadEntriesRequest { group: self.group, state_position, ..Default::default() }).await
+        self.send_request(ReadEntriesRequest { state_position, ..self.create_read_request() }).await
     }
 }
 

@@ -54,26 +54,31 @@ impl CopierContext {
         let cached = self.progress.borrow().get_chain_state(chain.kind, chain.partition).clone();
         let (state, is_head_current) = chain.load_state(Some(cached)).await?;
         if !is_head_current {
-            chain.write_head(&state).await?;
+            chain.write_head(&state, 0).await?;
         }
         self.progress.send_modify(|progress| progress.set_chain_state(state.clone()));
         Ok(state)
     }
 
     /// Stores the file after `previous`, unless it would add nothing. Returns false if another request has taken its number.
+    /// Unless it is 0, the chain then has every entry that was committed before `complete_until_ms`.
     pub async fn append_file(
         &self,
         chain: &Chain,
         previous: &ChainState,
         manifest: Manifest,
         items: GroupItems,
+        complete_until_ms: u64,
     ) -> Result<bool> {
         if manifest == previous.create_next_manifest() {
+            if complete_until_ms > 0 {
+                chain.write_head(previous, complete_until_ms).await?;
+            }
             return Ok(true);
         }
         let Some((state, byte_count)) = chain.create_file(manifest, items).await? else { return Ok(false) };
         tracing::debug!(url = chain.get_file_url(state.get_file_number()), byte_count, "stored a file");
-        chain.write_head(&state).await?;
+        chain.write_head(&state, complete_until_ms).await?;
         self.progress.send_modify(|progress| progress.add_file(state, byte_count));
         Ok(true)
     }

@@ -31,6 +31,14 @@ struct GroupRound<'a> {
 }
 
 impl GroupRound<'_> {
+    /// Returns a Unix time of the leader before which the series has every committed entry, or 0.
+    fn get_complete_time_ms(&self) -> u64 {
+        self.part
+            .as_ref()
+            .filter(|part| part.is_current() && self.failure.is_none())
+            .map_or(0, |part| part.status.unix_ms)
+    }
+
     async fn read_pages(&mut self, budget: &FileBudget) {
         if let (Some(part), None) = (&mut self.part, &self.failure) {
             self.failure = self.reader.read_pages(part, budget).await.err();
@@ -78,12 +86,12 @@ impl LogWriter {
         let Self { context, chain, readers, first_reader_index } = self;
         let _permit = context.file_permits.acquire().await?;
         let previous = context.load_chain(chain).await?;
-        let start_time = Instant::now();
+        let (start_time, start_unix_ms) = (Instant::now(), context.cluster.read_unix_ms());
         let mut groups = start_groups(readers, &previous.manifest).await;
         let budget = FileBudget::new(context.options.max_file_bytes);
         read_groups(&mut groups, *first_reader_index, &budget).await;
         let changes = groups.iter().filter_map(|group| Some(group.part.as_ref()?.series.get_required_time()));
-        let logical_time = changes.fold(context.progress.borrow().get_required_time(), u64::max);
+        let logical_time = changes.fold(context.progress.borrow().get_catalog().get_required_time(), u64::max);
         join_all(groups.iter_mut().zip(iterate_delays()).map(|(group, delay)| group.seal_group(delay, logical_time)))
             .await;
         read_groups(&mut groups, *first_reader_index, &budget).await;
@@ -100,7 +108,9 @@ impl LogWriter {
             }
         }
         record_metadata(context, &previous.manifest, &mut manifest, &groups, start_time).await?;
-        if !context.append_file(chain, &previous, manifest, items).await? {
+        // The copier's clock bounds those of the leaders, so that one fast clock claims no later time.
+        let complete_until_ms = groups.iter().map(GroupRound::get_complete_time_ms).fold(start_unix_ms, u64::min);
+        if !context.append_file(chain, &previous, manifest, items, complete_until_ms).await? {
             return Ok(RoundResult::create_for_conflict());
         }
         drop(_permit);
@@ -111,10 +121,11 @@ impl LogWriter {
 
 async fn start_groups<'a>(readers: &'a mut [SeriesReader], manifest: &Manifest) -> Vec<GroupRound<'a>> {
     let mut starts = Vec::new();
-    for ((reader, stored), delay) in readers.iter_mut().zip(&manifest.groups).zip(iterate_delays()) {
+    for ((reader, (group, stored)), delay) in readers.iter_mut().zip(manifest.iterate_groups()).zip(iterate_delays()) {
+        let is_cursor_deleted = manifest.extension.groups_without_cursor.contains(&group);
         starts.push(async move {
             sleep(delay).await;
-            match reader.start_part(stored.series.last().copied().unwrap_or_default()).await {
+            match reader.start_part(stored.series.last().copied().unwrap_or_default(), is_cursor_deleted).await {
                 Ok(part) => GroupRound { reader, part: Some(part), failure: None },
                 Err(error) => GroupRound { reader, part: None, failure: Some(error) },
             }
@@ -151,6 +162,10 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
             }
         }
         stored.series.push(part.series);
+        let groups_without_cursor = &mut manifest.extension.groups_without_cursor;
+        groups_without_cursor.retain(|other_group| *other_group != group);
+        groups_without_cursor.extend(part.undated_commands.is_cursor_deleted.then_some(group));
+        groups_without_cursor.sort_unstable();
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
         for (generation, time) in &part.generation_times {
             stored.exclude_reused_times(previous.manifest.describe_recovery(group, *generation), *time);

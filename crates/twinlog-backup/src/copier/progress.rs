@@ -112,7 +112,7 @@ impl Progress {
 
     /// Updates the status after a round of `chain`.
     pub fn finish_round(&mut self, chain: &Chain, problem: Option<String>) {
-        if chain.kind == ChainKind::Base {
+        if chain.kind == ChainKind::Base && problem.is_none() {
             self.unchecked_partitions.remove(&chain.partition);
         }
         match problem {
@@ -123,33 +123,12 @@ impl Progress {
         self.status.restorable_time = self.catalog.get_restorable_times().last().map(|range| *range.end());
         let Some(restorable_time) = self.status.restorable_time else { return };
         let copied_until_ms = self.groups.iter().map(|group| group.copied_until_ms).min().filter(|time| *time > 0);
-        let has_all_changes = restorable_time >= self.get_required_time();
+        let has_all_changes = restorable_time >= self.catalog.get_required_time();
         let complete_until_ms = match copied_until_ms {
             Some(time) if has_all_changes => time,
             time => time.unwrap_or(u64::MAX).min(restorable_time),
         };
         self.status.complete_until_ms = self.status.complete_until_ms.max(Some(complete_until_ms));
-    }
-
-    /// Returns the time of the earliest snapshot that has every stored change, and allows the latest bases.
-    pub fn get_required_time(&self) -> u64 {
-        self.get_changed_time().max(self.get_min_latest_time())
-    }
-
-    /// Returns the time of the earliest snapshot that has every stored change.
-    pub fn get_changed_time(&self) -> u64 {
-        let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
-        groups.filter_map(|group| group.series.last()).map(Series::get_required_time).fold(0, u64::max)
-    }
-
-    /// Returns the time of the earliest snapshot that allows the latest bases, and follows all lost times and settings.
-    fn get_min_latest_time(&self) -> u64 {
-        let groups = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
-        let bases = groups.flat_map(|group| group.bases.last().into_iter().chain(&group.pending_base));
-        let logs = self.catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
-        let recovery_times = logs.filter_map(|group| Some(group.lost_times.last()?.end));
-        let settings_time = self.catalog.partitions[0].log.manifest.get_settings_time();
-        bases.map(|base| base.logical_time).chain(recovery_times).fold(settings_time, u64::max)
     }
 
     /// Returns the time of a snapshot with everything that was committed at the start, once the log files have that.
@@ -161,14 +140,14 @@ impl Progress {
     pub fn has_initial_snapshot(&self) -> bool {
         let mut bases = self.catalog.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
         self.get_initial_time()
-            .is_some_and(|time| self.status.restorable_time >= Some(time.max(self.get_min_latest_time())))
+            .is_some_and(|time| self.status.restorable_time >= Some(time.max(self.catalog.get_min_latest_time())))
             && self.unchecked_partitions.is_empty()
             && bases.all(|group| group.pending_base.is_none())
     }
 
     /// Returns whether [`Self::has_initial_snapshot`] waits for a round of the log `chain`.
     pub fn awaits_log_round(&self, chain: &Chain) -> bool {
-        let time = self.get_initial_time().map(|time| time.max(self.get_min_latest_time()));
+        let time = self.get_initial_time().map(|time| time.max(self.catalog.get_min_latest_time()));
         let log = &self.get_chain_state(ChainKind::Log, chain.partition).manifest;
         // A base fails, for example, if the log files lack a forced recovery.
         self.problems.contains_key(&Chain { kind: ChainKind::Base, ..chain.clone() }.get_directory())

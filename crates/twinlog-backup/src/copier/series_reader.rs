@@ -31,7 +31,7 @@ pub(super) struct SeriesPart {
     pub clock_steps: Vec<ClockReading>,
     /// How far the time in `status` is certainly ahead of the copier's clock. Unknown at the start of a series.
     pub clock_offset_ms: Option<i64>,
-    undated_commands: UndatedCommands,
+    pub undated_commands: UndatedCommands,
     /// The page without entries with which the round has started.
     pub status: ReadEntriesReply,
     /// The reads of this round end at this index.
@@ -49,7 +49,7 @@ impl SeriesPart {
             skipped_times: Vec::new(),
             clock_steps: Vec::new(),
             clock_offset_ms: None,
-            undated_commands: UndatedCommands::new(&series),
+            undated_commands: UndatedCommands::new(&series, false),
             end_index: status.protected_index,
             status,
         }
@@ -74,7 +74,7 @@ impl SeriesPart {
             let parsed = Command::verify(&command)?;
             let (was_at_recovery, previous_change_time) = (series.is_at_recovery, series.changed_logical_time);
             lost_times.extend(series.add_command(index, &parsed)?);
-            skipped_times.extend(undated_commands.add_command(&series, &parsed));
+            skipped_times.extend(undated_commands.add_command(&series, &parsed, page.unix_ms));
             if was_at_recovery && get_logical_time(&parsed) > 0 {
                 generation_time.get_or_insert((generation, series.logical_time));
             }
@@ -138,7 +138,7 @@ impl SeriesReader {
     }
 
     /// Returns an empty part of the `stored` series, or of a new one if the log does not continue that.
-    pub async fn start_part(&mut self, stored: Series) -> Result<SeriesPart> {
+    pub async fn start_part(&mut self, stored: Series, is_cursor_deleted: bool) -> Result<SeriesPart> {
         let call_start_ms = self.client.cluster.read_unix_ms();
         let status = self.client.read_status(stored.last_index).await?;
         let call_end_ms = self.client.cluster.read_unix_ms();
@@ -151,6 +151,7 @@ impl SeriesReader {
         self.cursor_position = None;
         self.commit_cursor(&series, false).await?;
         let mut part = SeriesPart::new(series, status);
+        part.undated_commands.is_cursor_deleted = is_cursor_deleted;
         part.clock_offset_ms = Some(part.status.unix_ms.wrapping_sub(copier_unix_ms).cast_signed());
         part.record_lead(part.status.unix_ms.max(self.client.cluster.read_unix_ms()));
         Ok(part)

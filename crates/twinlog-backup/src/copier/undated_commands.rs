@@ -13,68 +13,99 @@ use crate::manifest::Series;
 #[derive(Clone, Copy)]
 pub(super) struct UndatedCommands {
     follows_seal: bool,
-    /// The logical time of an undated command that no later time has followed yet.
-    pending_time: Option<u64>,
+    /// Set from the deletion of a backup's cursor to its next commit. Otherwise the group has one from the start of the series.
+    pub is_cursor_deleted: bool,
+    /// The possible real times of an undated command that no later time has followed yet.
+    pending_times: Option<(u64, u64)>,
 }
 
 impl UndatedCommands {
-    pub fn new(series: &Series) -> Self {
-        Self { follows_seal: series.changed_logical_time < series.logical_time, pending_time: None }
+    pub fn new(series: &Series, is_cursor_deleted: bool) -> Self {
+        let follows_seal = series.changed_logical_time < series.logical_time;
+        Self { follows_seal, is_cursor_deleted, pending_times: None }
     }
 
-    /// Returns the uncertain times that `command` ends. It is the last one of `series`.
-    pub fn add_command(&mut self, series: &Series, command: &Command<'_>) -> Option<Range<u64>> {
+    /// Returns the uncertain times that `command` ends. It is the last one of `series`, and was read at `unix_ms`.
+    pub fn add_command(&mut self, series: &Series, command: &Command<'_>, unix_ms: u64) -> Option<Range<u64>> {
         let needs_seal = match command {
-            Command::SetCursor { name, .. } => !name.starts_with(CURSOR_PREFIX),
-            command => matches!(command, Command::Trim { .. }),
+            Command::SetCursor { name, cursor } if name.starts_with(CURSOR_PREFIX) => {
+                self.is_cursor_deleted = cursor.is_none();
+                false
+            }
+            command => matches!(command, Command::SetCursor { .. } | Command::Trim { .. }),
         };
         if !std::mem::replace(&mut self.follows_seal, matches!(command, Command::Seal { .. })) && needs_seal {
-            self.pending_time = Some(series.logical_time);
+            let end_time = if self.is_cursor_deleted { unix_ms } else { series.first_unix_ms };
+            let earlier_end_time = self.pending_times.map_or(0, |(_, time)| time);
+            self.pending_times = Some((series.logical_time, end_time.max(earlier_end_time)));
         }
-        let start_time = self.pending_time.take_if(|time| *time < series.logical_time)?;
-        limit_times(series, start_time..series.logical_time)
+        let (start_time, end_time) = self.pending_times.take_if(|(time, _)| *time < series.logical_time)?;
+        limit_times(series, start_time..end_time.min(series.logical_time))
     }
 
     /// Returns the uncertain times that no command of `series` has ended.
     pub fn find_pending_times(&self, series: &Series) -> Option<Range<u64>> {
-        limit_times(series, self.pending_time?..u64::MAX)
+        self.pending_times.and_then(|(start_time, end_time)| limit_times(series, start_time..end_time))
     }
 }
 
-/// From the start of `series` on, the group has the backup's cursor.
 fn limit_times(series: &Series, times: Range<u64>) -> Option<Range<u64>> {
-    Some(times.start.max(series.min_snapshot_time)..times.end.min(series.first_unix_ms))
-        .filter(|times| !times.is_empty())
+    Some(times.start.max(series.min_snapshot_time)..times.end).filter(|times| !times.is_empty())
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use twinlog_state_machine::{CommandEncoder, CommandHeader, Cursor};
 
     use super::*;
 
+    fn encode_append(timestamp_ms: u64) -> Bytes {
+        let header = CommandHeader::new(twinlog_core::StoredVersion::V2, timestamp_ms);
+        CommandEncoder::default().encode_sparse_append(header, 0..0, std::iter::empty())
+    }
+
+    fn encode_cursor(name: &str) -> Bytes {
+        CommandEncoder::default()
+            .encode_cursor_change(name, Some(Cursor { offset: 0, generation: 1, is_holding: false }))
+    }
+
+    /// Returns the uncertain times of a series that has started at 500, and whose `commands` are read at 1000.
+    fn list_uncertain_times(commands: &[[Bytes; 2]]) -> Vec<Range<u64>> {
+        let mut series = Series { first_unix_ms: 500, ..Series::default() };
+        let (mut undated_commands, mut ranges) = (UndatedCommands::new(&series, false), Vec::new());
+        for (index, bytes) in (1..).zip(commands.as_flattened()) {
+            let command = Command::parse(bytes).unwrap();
+            series.add_command(index, &command).unwrap();
+            ranges.extend(undated_commands.add_command(&series, &command, 1000));
+        }
+        ranges.extend(undated_commands.find_pending_times(&series));
+        ranges
+    }
+
     #[test]
     fn cursor_without_a_seal_makes_the_times_up_to_the_next_entry_uncertain() {
-        let encode_append = |timestamp_ms| {
-            let header = CommandHeader::new(twinlog_core::StoredVersion::V2, timestamp_ms);
-            CommandEncoder::default().encode_sparse_append(header, 0..0, std::iter::empty())
-        };
-        let cursor = Some(Cursor { offset: 0, generation: 1, is_holding: false });
-        let encode_cursor = |name| CommandEncoder::default().encode_cursor_change(name, cursor);
         let commands = [
             [encode_append(100), encode_cursor("billing")],
             [CommandEncoder::default().encode_seal(200), encode_cursor("billing")],
             [encode_append(300), encode_cursor("backup-0")],
             [encode_append(400), CommandEncoder::default().encode_trim(0)],
         ];
-        let mut series = Series { first_unix_ms: 500, ..Series::default() };
-        let (mut undated_commands, mut ranges) = (UndatedCommands::new(&series), Vec::new());
-        for (index, bytes) in (1..).zip(commands.as_flattened()) {
-            let command = Command::parse(bytes).unwrap();
-            series.add_command(index, &command).unwrap();
-            ranges.extend(undated_commands.add_command(&series, &command));
-        }
-        ranges.extend(undated_commands.find_pending_times(&series));
-        assert_eq!(ranges, [100..200, 400..500]);
+        assert_eq!(list_uncertain_times(&commands), [100..200, 400..500]);
+    }
+
+    #[test]
+    fn trim_after_the_start_is_uncertain_only_while_the_cursor_is_deleted() {
+        let encode_trim = || CommandEncoder::default().encode_trim(0);
+        let encode_deletion = || CommandEncoder::default().encode_cursor_change("backup-0", None);
+        let commands = [
+            [encode_append(600), encode_deletion()],
+            [encode_append(700), encode_trim()],
+            [encode_append(750), encode_cursor("backup-0")],
+            [encode_append(800), encode_trim()],
+            [encode_append(850), encode_deletion()],
+            [encode_append(900), encode_trim()],
+        ];
+        assert_eq!(list_uncertain_times(&commands), [700..750, 900..1000]);
     }
 }

@@ -86,7 +86,11 @@ impl Backup {
         let backup_hash = xxh3_64(self.get_descriptor().backup_id.as_bytes());
         let begun_source = replies.iter().find_map(get_source);
         if let Some(source) = begun_source {
-            check_continuation(target, source, &replies, backup_hash, options.until)?;
+            let mut until = options.until;
+            if let Some(time) = until.filter(|time| *time > source.logical_time) {
+                until = Some(self.resolve_idle_time(&self.load_readable_catalog().await?, time).await?);
+            }
+            check_continuation(target, source, &replies, backup_hash, until)?;
             return Ok((source, self.plan_for_target(target, source.logical_time, &replies).await?));
         }
         let plan = self.plan_new_restore(target, options).await?;

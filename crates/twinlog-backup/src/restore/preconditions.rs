@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
-use twinlog_client::Client;
-use twinlog_cluster::AdminClient;
+use anyhow::{Result, ensure};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, DiskSpace, RetentionPolicy};
 
+use super::target::Target;
 use crate::key_count::KeyCounts;
 use crate::settings::has_access_list;
 use crate::{Catalog, Descriptor, GroupPlan, RestorePlan, format_logical_time, format_time_ranges};
@@ -124,18 +123,17 @@ fn estimate_node_bytes(groups: &[(u32, u64)], key_counts: &KeyCounts) -> u64 {
         + MAX_WAL_BYTES.min(3 * command_bytes)
 }
 
-pub(super) async fn check_disk_space(client: &Client, plan: &RestorePlan, key_counts: &KeyCounts) -> Result<()> {
-    let (metadata, mut groups_by_node) = (client.get_metadata(), BTreeMap::<u32, Vec<_>>::new());
+pub(super) async fn check_disk_space(target: &Target, plan: &RestorePlan, key_counts: &KeyCounts) -> Result<()> {
+    let (metadata, mut groups_by_node) = (target.client.get_metadata(), BTreeMap::<u32, Vec<_>>::new());
     for (&group, plan) in plan.partitions.iter().flat_map(|partition| &partition.groups) {
         for node_id in metadata.groups[group as usize].list_node_ids() {
             groups_by_node.entry(node_id).or_default().push((group, plan.byte_count));
         }
     }
-    let reports = AdminClient::new(client.get_config().network.clone()).collect_reports(&metadata).await;
+    let statuses = target.collect_statuses(&metadata, groups_by_node.keys().copied().collect()).await?;
     let mut bytes_by_file_system = BTreeMap::<_, u64>::new();
     for (node_id, groups) in groups_by_node {
-        let status = reports[&node_id].as_ref().map_err(|cause| anyhow!("node {node_id} does not answer: {cause}"))?;
-        let DiskSpace { spare_bytes, file_system_id, .. } = status.disk_space.unwrap_or_default();
+        let DiskSpace { spare_bytes, file_system_id, .. } = statuses[&node_id].disk_space.unwrap_or_default();
         let needed_bytes =
             bytes_by_file_system.entry((file_system_id, (file_system_id == 0).then_some(node_id))).or_default();
         let subject = if *needed_bytes > 0 { "the groups of the nodes on its file system" } else { "its groups" };

@@ -18,8 +18,12 @@ impl Backup {
             let (problems, times) = (catalog.problems.join("\n"), format_time_ranges(&catalog.get_selectable_times()));
             bail!("the latest snapshot is unknown:\n{problems}\nWith --until, the other files can restore {times}");
         }
-        let plan = self.plan_files(target, &catalog, options.until).await?;
-        if let Some(requested_time) = options.until {
+        let until = match options.until {
+            Some(time) => Some(self.resolve_idle_time(&catalog, time).await?),
+            None => None,
+        };
+        let plan = self.plan_files(target, &catalog, until).await?;
+        if let Some(requested_time) = until {
             preconditions::check_requested_time(&catalog, requested_time)?;
         }
         let plan = self.select_intact_bases(target, catalog, plan, !options.skips_disk_check).await?;
@@ -42,15 +46,13 @@ impl Backup {
     ) -> Result<RestorePlan> {
         loop {
             if checks_disks {
-                preconditions::check_disk_space(&target.client, &plan, &KeyCounts::default()).await?;
+                preconditions::check_disk_space(target, &plan, &KeyCounts::default()).await?;
             }
             let report_check = |done, total| target.progress.set_stage(RestoreStage::Checking, done, total);
             let error = match self.verify_plan(&plan, &report_check).await {
                 // Only the files show the number of keys.
                 Ok(summary) if checks_disks => {
-                    return preconditions::check_disk_space(&target.client, &plan, &summary.key_counts)
-                        .await
-                        .map(|()| plan);
+                    return preconditions::check_disk_space(target, &plan, &summary.key_counts).await.map(|()| plan);
                 }
                 Ok(_) => return Ok(plan),
                 Err(error) => error,

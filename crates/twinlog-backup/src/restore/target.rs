@@ -1,19 +1,25 @@
 //! Sends the steps of a restore to the groups of the new cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use twinlog_client::Client;
-use twinlog_proto::v1::{ErrorCode, RestorePhase, RestoreReply, RestoreRequest, RestoreSource};
+use twinlog_cluster::AdminClient;
+use twinlog_proto::v1::{
+    ClusterMetadata, ErrorCode, NodeStatus, RestorePhase, RestoreReply, RestoreRequest, RestoreSource,
+};
 
 use super::progress::RestoreProgress;
 
 /// For the steps without commands.
 const CONCURRENT_REQUEST_COUNT: usize = 256;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each attempt asks every node.
+const STATUS_RETRY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The cluster that is restored.
@@ -38,6 +44,25 @@ impl Target {
     pub async fn send_requests(&self, requests: Vec<RestoreRequest>) -> Result<Vec<RestoreReply>> {
         let replies = stream::iter(requests).map(|request| self.send_request(request));
         replies.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+    }
+
+    /// Returns the statuses of at least `node_ids`. Waits for a failed node as for a group.
+    pub async fn collect_statuses(
+        &self,
+        metadata: &ClusterMetadata,
+        node_ids: Vec<u32>,
+    ) -> Result<BTreeMap<u32, NodeStatus>> {
+        let (admin, start_time) = (AdminClient::new(self.client.get_config().network.clone()), Instant::now());
+        loop {
+            let reports = admin.collect_reports(metadata).await;
+            let Some((node_id, cause)) = node_ids.iter().find_map(|id| Some((id, reports[id].as_ref().err()?))) else {
+                return Ok(reports.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))).collect());
+            };
+            let problem = format!("node {node_id} does not answer: {cause}");
+            ensure!(start_time.elapsed() < self.group_timeout, problem);
+            self.progress.record_failure(problem);
+            sleep(STATUS_RETRY_DELAY).await;
+        }
     }
 
     /// Repeats `request` while its group is unavailable or has one copy.

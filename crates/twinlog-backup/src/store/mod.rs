@@ -120,6 +120,14 @@ impl BackupStore {
         result.with_context(|| format!("cannot read {}", self.get_url(name)))
     }
 
+    /// Returns whether `name` is known to have a version ID, with which a bucket keeps it after its deletion.
+    pub(crate) async fn has_version(&self, name: &str) -> bool {
+        self.is_s3
+            && limit_duration(self.objects.head(&self.get_path(name)))
+                .await
+                .is_ok_and(|result| result.is_ok_and(|object| object.version.is_some_and(|id| id != "null")))
+    }
+
     /// Returns the last components of the names in `directory_name`.
     pub(crate) async fn list_objects(&self, directory_name: &str) -> Result<BTreeSet<String>> {
         let list = async {

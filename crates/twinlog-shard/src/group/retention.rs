@@ -72,6 +72,8 @@ impl Group {
         if let Some(before_index) =
             log.find_idempotency_expiry_index(leader.state.get_trim_point(), deletion.key_expiry_ms)
         {
+            // Release 0.5 logs no seal here, so one could be any earlier call's. Two equal ones show a restore that it is the time.
+            self.append_seal(context);
             let command = context.encoder.encode_idempotency_key_expiry(before_index);
             self.append_untimed_command(context, command);
         }

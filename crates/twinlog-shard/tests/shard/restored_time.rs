@@ -31,7 +31,10 @@ fn restore_after_outage(source: &mut ShardPair) -> ShardPair {
 }
 
 fn restore_into(source: &mut ShardPair, mut target: ShardPair) -> ShardPair {
-    let call_id = source.start_call(LEADER, api::ReadEntriesRequest { max_bytes: 1 << 20, ..Default::default() });
+    let call_id = source.start_call(
+        LEADER,
+        api::ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() },
+    );
     let Some(Reply::ReadEntries(page)) = source.find_reply(call_id) else { panic!("the read of entries has failed") };
     let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
     for (index, command) in page.indexes.iter().zip(&page.commands) {

@@ -191,6 +191,11 @@ impl AppliedState {
         }
     }
 
+    /// Returns the newest version among the applied commands.
+    pub fn get_format_version(&self) -> StoredVersion {
+        self.format_version
+    }
+
     #[inline]
     fn raise_format_version(&mut self, format_version: StoredVersion) {
         self.format_version = self.format_version.max(format_version);

@@ -77,6 +77,10 @@ impl Cluster for SimulatedCluster {
         Box::pin(std::future::ready(Ok(self.lock_metadata().clone())))
     }
 
+    fn get_cached_metadata(&self) -> Arc<ClusterMetadata> {
+        self.lock_metadata().clone()
+    }
+
     fn read_unix_ms(&self) -> u64 {
         self.unix_ms.load(Relaxed)
     }

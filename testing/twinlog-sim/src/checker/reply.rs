@@ -311,6 +311,8 @@ fn check_error(
             .last()
             .is_none_or(|record| record.logical_time < seal.logical_time),
         (ErrorCode::InvalidArgument, Request::Seal(_)) => true,
+        // The copier has not noticed `finalize-upgrade` yet. Its last run must still have everything.
+        (ErrorCode::InvalidArgument, Request::ReadEntries(read)) => read.max_format_version == 0,
         (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
         (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),

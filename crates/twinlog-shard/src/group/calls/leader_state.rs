@@ -24,12 +24,18 @@ impl Group {
     /// so be part of earlier snapshots of a backup, which may start later. A seal therefore precedes it, also if a time
     /// mark has the same time, since backups do not count those.
     pub fn append_untimed_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
+        self.append_seal(context)?;
+        self.append_command(context, command)
+    }
+
+    /// Raises the logical time to the present, from format version 5. Returns `None` if the replica accepts no command.
+    pub fn append_seal(&mut self, context: &mut ShardContext) -> Option<()> {
         let (state, unix_ms) = (&self.leader_state.as_ref()?.state, context.clock.estimate_unix_ms(context.now));
         if context.get_format_version() >= ClusterVersion::V5 {
             let seal = context.encoder.encode_seal(unix_ms.max(state.get_logical_time()));
             self.append_command(context, seal)?;
         }
-        self.append_command(context, command)
+        Some(())
     }
 
     /// Like [`Self::append_command`], also while a restore has locked the group.

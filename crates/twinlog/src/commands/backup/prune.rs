@@ -5,7 +5,7 @@ use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 use crate::time_arguments::parse_time_or_age;
 
-/// Permanently delete the files that only snapshots before a time need. Needs no cluster
+/// Delete the files that only snapshots before a time need, permanently unless the bucket has versioning. Needs no cluster
 #[derive(clap::Args)]
 pub struct Arguments {
     /// s3://BUCKET/PREFIX, file:///DIRECTORY or the path of a directory
@@ -24,6 +24,12 @@ pub async fn run(Arguments { from, before, store, output }: Arguments) -> anyhow
     let summary = store.open_backup(&from).await?.prune_files(before, &create_check_progress()).await?;
     if output.json {
         print_json(&summary)
+    } else if summary.keeps_versions {
+        print_line(format_args!(
+            "marked {} files as deleted, but the bucket has versioning: they stay stored and readable until a lifecycle \
+             rule expires its noncurrent versions",
+            summary.deleted_file_count
+        ))
     } else {
         print_line(format_args!("deleted {} files", summary.deleted_file_count))
     }

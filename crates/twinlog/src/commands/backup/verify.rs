@@ -1,7 +1,7 @@
 //! `twinlog backup verify`.
 
 use bytesize::ByteSize;
-use twinlog_backup::format_time_ranges;
+use twinlog_backup::{format_logical_time, format_time_ranges};
 
 use super::common::{StoreArguments, create_check_progress};
 use crate::arguments::OutputArguments;
@@ -35,6 +35,9 @@ pub async fn run(Arguments { from, store, output }: Arguments) -> anyhow::Result
         ByteSize(summary.byte_count),
         format_time_ranges(&summary.restorable_times)
     ))?;
+    if let Some(time) = summary.idle_until_ms.map(format_logical_time) {
+        print_line(format_args!("the cluster was idle from then to {time}, so those times restore the last snapshot"))?;
+    }
     match &summary.groups_with_lost_keys[..] {
         [] => Ok(()),
         groups => print_line(format_args!(

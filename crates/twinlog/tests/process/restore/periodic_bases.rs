@@ -1,4 +1,4 @@
-//! A periodic base of a group that has lost records which the log files have.
+//! The periodic bases of single runs.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -16,16 +16,24 @@ use twinlog_tools::wait::wait_until;
 use super::fixture::TestBackup;
 use crate::support::{CONDITION_TIMEOUT, TestCluster};
 
-/// Answers a read of the first entries as a group with a lost range does.
-struct LostRangeCluster {
+/// Intercepts the reads of the first entries, with which a base starts.
+struct BaseReadCluster {
     client: Client,
-    has_refused_read: AtomicBool,
+    /// Answers them as a group with a lost range does. Otherwise they are slow.
+    has_lost_range: bool,
+    has_started_base: AtomicBool,
 }
 
-impl Cluster for LostRangeCluster {
+impl Cluster for BaseReadCluster {
     fn execute_call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, CallResult> {
         if matches!(&request, Request::ReadEntries(read) if read.after_index == 0 && read.max_bytes > 0) {
-            self.has_refused_read.store(true, SeqCst);
+            self.has_started_base.store(true, SeqCst);
+            if !self.has_lost_range {
+                return Box::pin(async move {
+                    tokio::time::sleep(Duration::from_secs(2)).await;
+                    self.client.execute_call(request, timeout).await
+                });
+            }
             let error = Error::not_applied(ErrorCode::DataDamaged, "offset 1 is lost");
             return Box::pin(async { CallResult::Error(error) });
         }
@@ -36,6 +44,10 @@ impl Cluster for LostRangeCluster {
         self.client.fetch_metadata()
     }
 
+    fn get_cached_metadata(&self) -> Arc<ClusterMetadata> {
+        self.client.get_metadata()
+    }
+
     fn read_unix_ms(&self) -> u64 {
         self.client.read_unix_ms()
     }
@@ -43,6 +55,16 @@ impl Cluster for LostRangeCluster {
 
 #[tokio::test]
 async fn periodic_base_with_lost_records_does_not_block_a_single_run() {
+    assert!(!run_until_base_is_due(true).await);
+}
+
+#[tokio::test]
+async fn single_run_stores_a_periodic_base_that_takes_longer_than_its_log() {
+    assert!(run_until_base_is_due(false).await);
+}
+
+/// Returns whether the backup has a base file afterwards.
+async fn run_until_base_is_due(has_lost_range: bool) -> bool {
     let directory = TempDir::new().unwrap();
     let (backup, cluster) = (TestBackup::new_in_directory(&directory), TestCluster::start(2, 1).await);
     let client = cluster.connect_client().await;
@@ -53,18 +75,18 @@ async fn periodic_base_with_lost_records_does_not_block_a_single_run() {
     let trim = TrimRequest { before_offset: 1, ..Default::default() };
     TrimReply::try_from(client.execute(trim, CONDITION_TIMEOUT).await).unwrap();
 
-    let source = Arc::new(LostRangeCluster { client: client.clone(), has_refused_read: false.into() });
+    let source = Arc::new(BaseReadCluster { client: client.clone(), has_lost_range, has_started_base: false.into() });
     let stored_backup = Backup::open(BackupStore::open(&backup.url, Default::default()).unwrap()).await.unwrap();
     let options = CopierOptions { base_interval: Duration::from_millis(1), ..Default::default() };
     let copy_once = async || {
         client.append(request.clone()).await.unwrap();
         Copier::new(source.clone(), stored_backup.clone(), options).run_once(CONDITION_TIMEOUT).await.unwrap();
-        source.has_refused_read.load(SeqCst)
+        source.has_started_base.load(SeqCst)
     };
     wait_until("a base is due", CONDITION_TIMEOUT, copy_once).await.unwrap();
-    // A run can end before it has stored the start of its base.
     for _ in 0..5 {
         copy_once().await;
     }
     stored_backup.verify_all_files(&|_, _| {}).await.unwrap();
+    directory.path().join("base/0000/000000000001.parquet").exists()
 }

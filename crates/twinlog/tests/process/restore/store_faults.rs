@@ -13,7 +13,7 @@ use twinlog_client::{AppendRequest, NewRecord};
 use twinlog_proto::v1::{TrimReply, TrimRequest};
 
 use super::fixture::{TestBackup, assert_failure, start_locked_cluster, wait_for_report};
-use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster};
+use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster, run_program};
 
 /// A backup of one group, whose last snapshots have a base.
 struct BackupHistory {
@@ -111,6 +111,27 @@ async fn corrupt_file_costs_only_the_snapshots_that_need_it() {
     flip_bit(&base_paths[0]);
     let cluster = start_locked_cluster(1).await;
     assert_failure(backup.start_restore(&cluster, &["--until", &snapshot_times[last_index]]), "is pruned").await;
+}
+
+#[tokio::test]
+async fn corrupt_descriptor_and_prune_marker_are_replaced_by_their_copies() {
+    let mut history = BackupHistory::create(3).await;
+    history.prune_files();
+    let url = history.backup.url.clone();
+    let verify_backup = || run_program(&["backup", "verify", "--from", &url]);
+    for name in ["pruned.json", "backup.json"] {
+        flip_bit(&history.directory.path().join(name));
+        let output = verify_backup();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{name} is corrupt")), "{output:?}");
+    }
+    let cluster = start_locked_cluster(1).await;
+    let report = wait_for_report(history.backup.start_restore(&cluster, &[])).await;
+    assert_eq!(report["record_count"], history.snapshot_times.len());
+
+    history.prune_files();
+    history.add_snapshot("7d").await;
+    let output = verify_backup();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]

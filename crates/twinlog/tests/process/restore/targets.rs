@@ -12,7 +12,7 @@ use twinlog_state_machine::{CommandEncoder, RestoreStream};
 use twinlog_tools::wait::wait_until;
 
 use super::fixture::{TestBackup, assert_failure, start_locked_cluster, wait_for_report};
-use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster, read_retained_records};
+use crate::support::{CONDITION_TIMEOUT, PROGRAM, TestCluster, read_retained_records, run_program};
 
 fn create_payment() -> AppendRequest {
     AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("bob", 5)])
@@ -88,7 +88,7 @@ async fn restored_group_keeps_its_records_until_all_groups_are_repaired() {
     let client = original.connect_client().await;
     let deposit = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("alice", 5).with_group(1)]);
     client.append(AppendRequest { group: Some(0), ..deposit }.with_idempotency_key("deposit")).await.unwrap();
-    let request = ReadEntriesRequest { max_bytes: 1 << 20, ..Default::default() };
+    let request = ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() };
     let page = ReadEntriesReply::try_from(client.execute(request, CONDITION_TIMEOUT).await).unwrap();
     let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
     for (index, command) in page.indexes.iter().zip(&page.commands) {
@@ -155,4 +155,48 @@ async fn restore_fails_until_each_node_knows_of_its_end() {
     assert!(target.run_command(&["cluster", "move-leader", "0", "--to", "0"]).status.success());
     target.inject("cut --from node:1 --to witness").await;
     assert_failure(backup.start_restore(&target, &["--timeout", "20s"]), "no hold expires until node 1 has read").await;
+}
+
+#[tokio::test]
+async fn time_of_an_idle_period_selects_the_last_snapshot() {
+    let directory = TempDir::new().unwrap();
+    let (backup, original) = (TestBackup::new_in_directory(&directory), TestCluster::start(2, 2).await);
+    let client = original.connect_client().await;
+    let append_record = async || {
+        client.append(AppendRequest { group: Some(1), ..AppendRequest::new([NewRecord::put("key", "value")]) }).await
+    };
+    let get_later_time = async || {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        unix_ms
+    };
+    append_record().await.unwrap();
+    backup.copy_once(&original).await;
+    let idle_time = get_later_time().await;
+    let cluster = start_locked_cluster(2).await;
+    assert_failure(backup.start_restore(&cluster, &["--until", &idle_time.to_string()]), "has no snapshot at").await;
+
+    // Only a later run shows that nothing has changed, and it shows nothing about the time after it.
+    backup.copy_once(&original).await;
+    append_record().await.unwrap();
+    let later_time = get_later_time().await.to_string();
+    assert_failure(backup.start_restore(&cluster, &["--until", &later_time]), "has no snapshot at").await;
+    let time_text = twinlog_backup::format_logical_time(idle_time);
+    let output = run_program(&["backup", "prune", "--from", &backup.url, "--before", &time_text]);
+    assert!(output.status.success(), "{output:?}");
+    let report = wait_for_report(backup.start_restore(&cluster, &["--until", &time_text])).await;
+    assert_eq!(report["record_count"], 1);
+}
+
+#[tokio::test]
+async fn restore_waits_for_a_node_that_is_down_at_its_start() {
+    let directory = TempDir::new().unwrap();
+    let (backup, cluster) = (create_backup(&directory).await, start_locked_cluster(1).await);
+    cluster.inject("kill --target node:1").await;
+    let mut restore = backup.start_restore(&cluster, &["--timeout", "5min"]);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(restore.try_wait().unwrap().is_none(), "the restore has ended without node 1");
+    cluster.heal_faults().await.unwrap();
+    wait_for_report(restore).await;
 }

@@ -12,8 +12,10 @@ use std::{env, fs};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use rustix::process::Signal;
+use twinlog_backup::{Backup, BackupStore, Copier};
 use twinlog_client::{Client, ClientConfig};
 use twinlog_proto::v1::{AppendRequest, ErrorCode, NewRecord, TrimRequest};
+use twinlog_proto::v1::{ReadEntriesReply, ReadEntriesRequest};
 use twinlog_tools::wait::wait_until;
 
 use crate::support::CONDITION_TIMEOUT;
@@ -316,4 +318,32 @@ async fn group_of_format_1_whose_producer_state_exceeds_a_frame_gets_its_second_
     assert_applied_without_result(&client.append(small_request).await.unwrap_err(), 0);
     assert_eq!(client.append(create_batch(1)).await.unwrap_err().code(), ErrorCode::ProducerExpired);
     assert_backup_is_exact(&fixture);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_follows_the_format_version_and_keeps_out_release_0_5() {
+    let mut fixture = Fixture::reserve("format-5", 5, 5, 2, &[]).await;
+    fixture.unpack_archive();
+    fixture.start_processes().await;
+    fixture.cluster.wait_until_paired("").await;
+    let (client, directory) = (fixture.connect_client().await, tempfile::tempdir().unwrap());
+    let url = directory.path().to_str().unwrap();
+    let read_backup_version = || {
+        let descriptor = std::fs::read(directory.path().join("backup.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&descriptor).unwrap()["format_version"].clone()
+    };
+    // This is the request of release 0.5.
+    let read_entries =
+        async || ReadEntriesReply::try_from(client.execute(ReadEntriesRequest::default(), CONDITION_TIMEOUT).await);
+    fixture.cluster.require_success(Current, &format!("backup run --once --timeout 2m --to {url}")).await;
+    assert_eq!(read_backup_version(), 2);
+    read_entries().await.unwrap();
+
+    let backup = Backup::open(BackupStore::open(url, Default::default()).unwrap()).await.unwrap();
+    let earlier_copier = Copier::new(Arc::new(client.clone()), backup, Default::default());
+    fixture.finalize_upgrade().await;
+    let is_refused = async || read_entries().await.is_err_and(|error| error.message.contains("release 0.6"));
+    wait_until("the leader to refuse release 0.5", CONDITION_TIMEOUT, is_refused).await.unwrap();
+    earlier_copier.run_once(CONDITION_TIMEOUT).await.unwrap();
+    fixture.cluster.require_success(Current, &format!("backup verify --from {url}")).await;
 }
