@@ -30,6 +30,16 @@ is the same in both encodings, and the first frame decides.
 
 With unchanged file sizes, the simulator's files held one page, and each flush switched files. The limits of the sizes now count one copy.
 
+## Cost
+
+The medians of 200 direct writes with `fdatasync` in µs, alternately of one and two copies, on a shared virtual disk at a load of 115 on 32 cores.
+The throughput of a node was not measured. One that its disk's bandwidth limits loses up to a third, since it writes each record three times instead of twice.
+
+| Flush | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 4 KiB | 534, 452 | 993, 1,141 | 352, 347 |
+| 64 KiB | 1,951, 2,148 | 1,104, 1,503 | 1,120, 1,364 |
+
 ## What the change has uncovered
 
 The simulator's timing changed, and four of its tests failed for older causes.

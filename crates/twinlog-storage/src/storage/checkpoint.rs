@@ -204,12 +204,13 @@ impl Checkpointer {
             + estimate_manifest_growth(context, &captures, |checkpoint| checkpoint.state.len() as u64);
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
         let peak_bytes = data_bytes + 2 * growth_bytes.max(0).unsigned_abs() + 2 * PAGE_BYTES as u64;
-        // Without a trim, the records only move from the WAL to segments, which is not worth the reserve.
+        // Without a trim, any records only move from the WAL to segments, which is not worth the reserve.
         if omitted_bytes > 0 {
             context.space.record_trim();
         }
         let wal_bytes = wal.count_bytes_before(self.wal_start.file_number);
-        let trimmed_bytes = if context.space.follows_trim() { wal_bytes.max(omitted_bytes) } else { 0 };
+        let trimmed_bytes =
+            if context.space.follows_trim() || data_bytes == 0 { wal_bytes.max(omitted_bytes) } else { 0 };
         let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
         let unapplied_bytes =
             count_entry_bytes(context.replicas.get_logs().flat_map(|log| &log.stored.checkpoint.unapplied_entries));

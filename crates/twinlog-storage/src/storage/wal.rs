@@ -13,6 +13,7 @@ use super::timers::Timer;
 use crate::disk::Disk;
 use crate::disk::manifest::StoredReplica;
 use crate::disk::pacing::PacedDisk;
+use crate::file_system::is_disk_full_error;
 use crate::recovery::RecoveredDirectory;
 use crate::wal::format::WalRecord;
 use crate::wal::format_file_name;
@@ -328,6 +329,10 @@ impl Wal {
                         inherited.into_iter().for_each(|file| self.inherited_files.push_front(file));
                         context.timers.ensure_started(Timer::WalPreparationRetry, RETRY_DELAY);
                         context.report_write_error("the preparation of a WAL file", &error);
+                        // No checkpoint frees the current file before the WAL has left it.
+                        if is_disk_full_error(&error) && context.replicas.get_memtable_bytes() == 0 {
+                            context.space.release_reserve(get_file_size_limits(context).0, self.current_file.size);
+                        }
                     }
                 }
             }

@@ -82,6 +82,24 @@ fn holding_cursor_keeps_later_entries_on_a_full_disk() {
 }
 
 #[test]
+fn base_omits_a_record_whose_tombstone_is_lost_although_the_index_has_forgotten_it() {
+    let mut pair = NodePair::new(20, StorageConfig::new_for_simulation());
+    pair.nodes[0].trim_group(GROUP, &mut pair.log, 20);
+    let records = [(format_key(11), None), (format_key(20), Some(format_value(GROUP, 21)))];
+    pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
+    // The merges of these checkpoints drop the tombstone from the index.
+    pair.nodes[0].put_keys(GROUP, &mut pair.log, 20..500);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(0, 21);
+    pair.run_rounds(1200);
+    let (node, log) = (&mut pair.nodes[0], &mut pair.log);
+    node.trim_group(GROUP, log, 24);
+    let entries = read_stored_entries(node, LogIndex(1)).unwrap();
+    let keys = Vec::from_iter(entries.iter().flat_map(|entry| iterate_records(entry, 0)).map(|record| record.key));
+    assert_eq!([10, 11].map(|number| keys.contains(&format_key(number).into())), [true, false]);
+}
+
+#[test]
 fn base_is_readable_once_a_lost_range_is_trimmed() {
     let mut pair = NodePair::new(10, StorageConfig::new_for_simulation());
     pair.nodes[0].trim_group(GROUP, &mut pair.log, 10);

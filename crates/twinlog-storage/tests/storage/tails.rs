@@ -148,6 +148,25 @@ fn tails_give_up_their_space_on_a_full_disk() {
 }
 
 #[test]
+fn full_disk_frees_the_wal_of_a_deleted_tail() {
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig { checkpoint_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    append_to_tail(&mut node, KEY, 11..=11);
+    node.run_for(Duration::from_secs(5));
+    node.storage.write_tail(create_update(KEY, 10, 11, 12..=1000));
+    node.storage.write_tail(TailWrite::Delete(KEY));
+    // Only the flush runs, so no further WAL file is prepared.
+    node.storage.poll_jobs(node.now, &mut node.jobs);
+    std::mem::take(&mut node.jobs).into_iter().for_each(|job| node.storage.complete_job(job.run()));
+    assert!(count_file_bytes(&disk, ".wal") > 200_000);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    node.run_for(Duration::from_secs(30));
+    assert!(count_file_bytes(&disk, ".wal") < 50_000, "{:?}", disk.list_files());
+    assert!(!node.storage.get_pressure().is_disk_full);
+}
+
+#[test]
 fn corrupt_record_makes_only_the_tail_of_its_group_old() {
     for corrupt_index in 11..=13 {
         let disk = SimulatedFileSystem::default();

@@ -237,7 +237,11 @@ impl Losses {
     pub(super) fn omit_replaced_records(&self, entry: Entry, encoder: &mut CommandEncoder) -> Option<Entry> {
         let is_replaced = |record: &Record| {
             let key = self.hash_key(record.get_index_key());
-            self.iterate_rows(&key).any(|row| row.get_target().get_offset() > Some(record.offset))
+            // If the key index had dropped the row of a lost tombstone, the salvage has marked the deleted record itself.
+            let deletion = RowTarget::Tombstone { offset: record.offset };
+            let mut targets = self.iterate_rows(&key).map(Version::get_target);
+            targets
+                .any(|target| target.get_offset() > Some(record.offset) || (target == deletion && !record.is_tombstone))
         };
         let offsets = Vec::from_iter(iterate_records(&entry, 0).filter(is_replaced).map(|record| record.offset));
         if offsets.is_empty() {

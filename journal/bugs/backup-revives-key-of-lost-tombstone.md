@@ -1,0 +1,9 @@
+# A backup brought back a key whose tombstone corruption had destroyed
+
+- **Found by:** the simulator, with `--backup --seed 700905`.
+- **Symptom:** A restore succeeded without a warning, and had a timer that the cluster had deleted. The same applied to any key, and to a hold.
+- **Cause:** The key index had dropped the row of the tombstone, so the salvage marked the deleted record itself. The read of a base omitted only records that a *later* lost record replaces.
+  Once a trim had made the lost range obsolete, the base did not count as incomplete either.
+- **Fix:** That read also omits a marked record.
+- **Cost:** None.
+- **Test:** `base_omits_a_record_whose_tombstone_is_lost_although_the_index_has_forgotten_it`.
