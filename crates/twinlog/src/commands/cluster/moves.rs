@@ -387,8 +387,9 @@ async fn wait_for_tails(editor: &ClusterEditor, options: &MoveOptions, node_ids:
         ensure!(
             activity_time.elapsed() < options.stall_timeout,
             "node {node_id} {} tails of the groups {}. A tail moves only while its group has a leader, another holder and \
-             the untrimmed entries, and otherwise stays until the group is recovered or paired; see `twinlog cluster \
-             status`, then run this command again",
+             the untrimmed entries, and otherwise stays until the group is recovered or paired. A group with lost offsets \
+             needs the node's answer: start it, on an empty disk if its own is lost. See `twinlog cluster status`, then run \
+             this command again",
             if reports.get(&node_id).is_some_and(Result::is_ok) {
                 "still holds"
             } else {
