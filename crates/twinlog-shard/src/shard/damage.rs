@@ -6,7 +6,7 @@ use twinlog_storage::ReplicaHealth;
 use super::Shard;
 use crate::context::ShardContext;
 use crate::damage::{Evidence, ReporterState};
-use crate::group::lost_ranges::list_loss_holders;
+use crate::group::lost_ranges::list_loss_sources;
 use crate::peers::frame::Item;
 
 impl ShardContext {
@@ -34,8 +34,8 @@ impl Shard {
         if context.storage.has_detached_entries(group_id) {
             group.reattach_entries(context, &sources);
         }
-        let loss_holders = list_loss_holders(context, group_id, &group.replica);
-        context.peers.is_outdated |= loss_holders.iter().any(|id| !context.peers.needed_node_ids.contains(id));
+        let loss_sources = list_loss_sources(context, group_id, &group.replica);
+        context.peers.is_outdated |= loss_sources.iter().any(|id| !context.peers.needed_node_ids.contains(id));
         let is_connected = |node_id: &NodeId| context.peers.get_healthy_replica(*node_id).is_some();
         let holder_node_ids = group.list_holder_node_ids(context).filter(is_connected).collect();
         context.storage.set_repair_holders(group_id, holder_node_ids);

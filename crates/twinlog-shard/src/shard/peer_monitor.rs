@@ -8,7 +8,7 @@ use twinlog_consensus::{MonotonicTime, NodeId, ProcessId};
 
 use super::Shard;
 use super::rack_cut::MIN_SILENT_PEER_COUNT;
-use crate::group::lost_ranges::list_loss_holders;
+use crate::group::lost_ranges::list_loss_sources;
 use crate::interface::{ConnectionKind, LinkId, Output};
 use crate::lifecycle::Lifecycle;
 use crate::peers::report::LinkReport;
@@ -131,7 +131,7 @@ impl Shard {
         node_ids.extend(context.holder_candidates.list_node_ids().chain(context.holder.list_queried_node_ids()));
         node_ids.extend(context.link_changes.get_survivor_neighbors());
         node_ids
-            .extend(self.groups.list_groups().flat_map(|group| list_loss_holders(context, group.id, &group.replica)));
+            .extend(self.groups.list_groups().flat_map(|group| list_loss_sources(context, group.id, &group.replica)));
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
             context.add_peer(node_id, grace);

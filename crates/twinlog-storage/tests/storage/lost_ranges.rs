@@ -246,6 +246,24 @@ fn without_the_index_every_key_that_was_not_written_since_fails() {
 }
 
 #[test]
+fn accepted_loss_ends_the_failure_of_a_scan_only_if_the_replica_knows_the_lost_keys() {
+    for has_index in [true, false] {
+        let mut pair = create_pair(100);
+        pair.damage_record(0, 50);
+        if !has_index {
+            pair.delete_index_files(0);
+        }
+        pair.salvage_and_transfer();
+        let offsets = pair.nodes[0].storage.list_lost_offsets(GROUP).remove(0);
+        let entry = pair.log.push_command(CommandEncoder::default().encode_loss_acceptance(&offsets));
+        pair.commit_on_both(entry);
+        let limits = ReadLimits { max_records: 1000, max_bytes: 1 << 20 };
+        let result = pair.nodes[0].scan_keys(GROUP, ModelScan::new("", limits).get_query());
+        assert_eq!(result.is_ok(), has_index, "{result:?}");
+    }
+}
+
+#[test]
 fn damaged_index_page_costs_only_the_keys_of_its_hashes() {
     let mut pair = NodePair::new(1000, create_config_with_one_segment());
     pair.damage_record(0, 990);

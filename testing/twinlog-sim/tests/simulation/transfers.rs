@@ -854,11 +854,7 @@ fn count_credits_that_wait_for_the_peer(seed: u64) -> Result<usize, Violation> {
     simulation.allow_lost_records();
     let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
     let source = find_group_outside(&simulation, 4, pair);
-    let transfer_to_all_accounts = |simulation: &mut Simulation| {
-        (0..100)
-            .try_for_each(|number| execute_transfer_to(simulation, source, (0, format!("account-{number}"))).map(drop))
-    };
-    transfer_to_all_accounts(&mut simulation)?;
+    transfer_to_all_accounts(&mut simulation, source)?;
     simulation.run_for(5 * SECOND)?;
     let stop = simulation.start_fault(Fault::Stop { node_id: follower });
     simulation.run_for(2 * SECOND)?;
@@ -867,7 +863,7 @@ fn count_credits_that_wait_for_the_peer(seed: u64) -> Result<usize, Violation> {
     }
     simulation.inject_fault(Fault::Stop { node_id: leader }, SECOND);
     simulation.run_for(330 * SECOND)?;
-    transfer_to_all_accounts(&mut simulation)?;
+    transfer_to_all_accounts(&mut simulation, source)?;
     let has_loss = !simulation.list_lost_offsets(leader, 0).is_empty();
     let waiting_count = if has_loss { simulation.count_credits_in_transit() } else { 0 };
     simulation.end_fault(stop);
@@ -899,13 +895,9 @@ fn count_credits_that_wait_for_the_holder(seed: u64, is_tail_lost: bool) -> Resu
     simulation.allow_lost_records();
     let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
     let source = find_group_outside(&simulation, 5, pair);
-    let transfer_to_all_accounts = |simulation: &mut Simulation| {
-        (0..100)
-            .try_for_each(|number| execute_transfer_to(simulation, source, (0, format!("account-{number}"))).map(drop))
-    };
     let follower_kill = simulation.start_fault(Fault::Kill { node_id: follower });
     simulation.run_for(2 * SECOND)?;
-    transfer_to_all_accounts(&mut simulation)?;
+    transfer_to_all_accounts(&mut simulation, source)?;
     simulation.run_for(5 * SECOND)?;
     let node_id = simulation.get_replica(leader, 0).unwrap().get_holder().unwrap().replica_id.node_id.0;
     for _ in 0..4 {
@@ -915,7 +907,7 @@ fn count_credits_that_wait_for_the_holder(seed: u64, is_tail_lost: bool) -> Resu
         simulation.start_fault(if is_tail_lost { Fault::Wipe { node_id } } else { Fault::Kill { node_id } });
     simulation.end_fault(follower_kill);
     simulation.run_for(60 * SECOND)?;
-    transfer_to_all_accounts(&mut simulation)?;
+    transfer_to_all_accounts(&mut simulation, source)?;
     let has_loss = !simulation.list_lost_offsets(leader, 0).is_empty();
     let waiting_count = if has_loss { simulation.count_credits_in_transit() } else { 0 };
     simulation.end_fault(holder_fault);
@@ -923,6 +915,42 @@ fn count_credits_that_wait_for_the_holder(seed: u64, is_tail_lost: bool) -> Resu
     assert_eq!(simulation.count_credits_in_transit(), 0, "seed {seed}");
     assert!(is_tail_lost || simulation.sum_metric("credit_rejections")? == 0, "seed {seed}");
     simulation.finish().map(|()| waiting_count)
+}
+
+#[test]
+fn credits_wait_for_a_replaced_replica_that_has_the_lost_balances() -> TestResult {
+    let mut waiting_count = 0;
+    for seed in 0..4 {
+        let mut simulation = start_cluster(create_config(seed, 6, 3, 0.0))?;
+        simulation.allow_lost_records();
+        let pair @ [leader, follower] = simulation.find_pair(0).unwrap();
+        let source = find_group_outside(&simulation, 3, pair);
+        transfer_to_all_accounts(&mut simulation, source)?;
+        simulation.run_for(5 * SECOND)?;
+        let kill = simulation.start_fault(Fault::Kill { node_id: follower });
+        for _ in 0..4 {
+            simulation.start_fault(Fault::FlipBit { node_id: leader, file_name_part: ".data" });
+        }
+        simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: follower }), MoveGoal::default());
+        simulation.run_for(60 * SECOND)?;
+        assert!(simulation.find_pair(0).is_some_and(|pair| !pair.contains(&follower)), "seed {seed}");
+        transfer_to_all_accounts(&mut simulation, source)?;
+        waiting_count += simulation.count_credits_in_transit();
+        simulation.end_fault(kill);
+        simulation.run_for(30 * SECOND)?;
+        assert_eq!(
+            (simulation.count_credits_in_transit(), simulation.sum_metric("credit_rejections")?),
+            (0, 0),
+            "seed {seed}"
+        );
+        simulation.finish()?;
+    }
+    assert!(waiting_count > 0);
+    Ok(())
+}
+
+fn transfer_to_all_accounts(simulation: &mut Simulation, source: u32) -> TestResult {
+    (0..100).try_for_each(|number| execute_transfer_to(simulation, source, (0, format!("account-{number}"))).map(drop))
 }
 
 #[test]

@@ -69,6 +69,12 @@ impl Group {
         {
             return Err(format!("group {group_id} has no lost range with exactly the offsets {offsets:?}"));
         }
+        if storage.has_unknown_lost_keys(group_id, offsets) {
+            return Err(format!(
+                "the key index of the offsets {offsets:?} of group {group_id} is lost too, so scans would omit every earlier \
+                 key; move the leader to the other replica, or scan with allow_lost_keys"
+            ));
+        }
         if !are_replicas_exhausted(context, group_id, &self.replica) {
             return Err(format!("another replica of group {group_id} may still restore the offsets {offsets:?}"));
         }

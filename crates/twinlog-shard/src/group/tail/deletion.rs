@@ -4,16 +4,17 @@ use twinlog_consensus::{LogIndex, LogPosition, NodeId, ReplicaId, TailId, TailRe
 
 use crate::context::ShardContext;
 use crate::group::Group;
-use crate::group::lost_ranges::list_loss_holders;
+use crate::group::lost_ranges::list_loss_sources;
 use crate::peers::frame::Item;
 
 impl Group {
-    /// Returns the present and former holders that may have a tail of the group. A node can repeat.
+    /// Returns the present and former holders that may have a tail of the group, and the other sources of its lost entries.
+    /// A node can repeat.
     pub(crate) fn list_holder_node_ids(&self, context: &ShardContext) -> impl Iterator<Item = NodeId> + use<'_> {
         let logged = self.list_logged_holders(self.replica.get_two_copy_index());
         let started = self.tail.started_tails.iter().map(|started| started.holder);
         let node_ids = started.chain(logged).map(|holder| holder.node_id);
-        node_ids.chain(self.tail.querying_node_ids.iter().copied()).chain(list_loss_holders(
+        node_ids.chain(self.tail.querying_node_ids.iter().copied()).chain(list_loss_sources(
             context,
             self.id,
             &self.replica,

@@ -68,6 +68,11 @@ impl Storage {
         })
     }
 
+    /// Returns whether the replica cannot name the keys that it has lost at `offsets`.
+    pub fn has_unknown_lost_keys(&self, group_id: GroupId, offsets: &Range<u64>) -> bool {
+        self.get_log(group_id).is_some_and(|log| log.stored.layout.losses.has_unknown_keys(offsets))
+    }
+
     /// Returns the offsets that a scan names because the latest record of a key is lost, or may be.
     pub fn list_lost_key_offsets(&self, group_id: GroupId) -> Vec<Range<u64>> {
         let Some(log) = self.get_log(group_id) else { return Vec::new() };

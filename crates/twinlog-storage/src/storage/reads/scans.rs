@@ -11,7 +11,7 @@
 //!    the page early if the reads are slow.
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId};
@@ -143,7 +143,9 @@ fn find_lost_offsets(log: &GroupLog, query: &ScanQuery) -> Option<LostOffsets> {
         return later_offsets;
     }
     let state = log.get_state();
-    losses.iterate_lost_keys(state.get_trim_point()).find(|LostOffsets(offsets)| !state.is_loss_accepted(offsets))
+    // A scan would omit every earlier key for such a range, although another replica may have named only one at the acceptance.
+    let is_accepted = |offsets: &Range<u64>| state.is_loss_accepted(offsets) && !losses.has_unknown_keys(offsets);
+    losses.iterate_lost_keys(state.get_trim_point()).find(|LostOffsets(offsets)| !is_accepted(offsets))
 }
 
 fn prepare_collection(log: &GroupLog, query: &ScanQuery) -> Result<Step, StorageError> {

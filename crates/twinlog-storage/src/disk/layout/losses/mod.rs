@@ -233,6 +233,11 @@ impl Losses {
         self.ranges.iter().filter(has_keys).map(LostRange::describe).chain(unconfirmed_records.map(describe_record))
     }
 
+    /// Returns whether a range at `offsets` may have had the record of any key, because the key index was corrupt too.
+    pub fn has_unknown_keys(&self, offsets: &Range<u64>) -> bool {
+        self.ranges.iter().any(|range| range.unknown_rows.is_some() && range.offsets == *offsets)
+    }
+
     /// Returns `entry` without the records that a lost record or tombstone is known to replace.
     pub(super) fn omit_replaced_records(&self, entry: Entry, encoder: &mut CommandEncoder) -> Option<Entry> {
         let is_replaced = |record: &Record| {
