@@ -21,4 +21,7 @@ Take two names with grants on different accounts, which send different requests 
 - In another they are unrelated, and the second request should succeed.
 
 The requests and the access lists are equal, so no rule without the operator's input serves both. The second binding would serve the second deployment, and make the first pay twice without an error.
-The only other default denies IDs to every restricted name. That refuses all of its payments in order to prevent the refusal of some. So the default stays, and the grant is the input.
+The grant is that input. Two defaults would force it, and neither is built:
+
+- To deny IDs to every restricted name refuses all of its payments in order to prevent the refusal of some.
+- `access grant` could refuse a new name without a grant of `id`, as a second reader has pointed out. That breaks each documented command of 0.5.0 that creates a list, and leaves the existing lists open.
