@@ -35,7 +35,9 @@ That takes three faults, and its fix would need the readers and the checksums on
 
 An exhaustive scenario with a clone beside a release did not finish in 4 minutes, so a scripted test covers that.
 
-One of the walks found that the model's oracle called a survivor electable that had seen its tail released, after a restore of the holder had lost that tail. The oracle now knows of that reply.
+A walk found that a release created a verified tail on a holder that knew its disk to be old. A missing tail there now stays missing.
+
+Another found that the model's oracle called a survivor electable that had seen its tail released, after a restore of the holder had lost that tail. The oracle now knows of that reply.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 //! A pair that leaves its tails without the witness (T7).
 
-use twinlog_consensus::{CommitMode, PeerHealth, TailUse::Repair};
+use twinlog_consensus::{CommitMode, DiskCheckResult, PeerHealth, TailUse::Repair};
 use twinlog_model::{Action, HolderAction, RestartKind};
 
 use crate::test_group::*;
@@ -175,4 +175,18 @@ fn reverted_leader_does_not_pair_after_a_release() {
     assert!(group.world.get_holder(HOLDER).disk.values().all(|tail| tail.stored.state.is_released));
     group.run(PAIR);
     assert_eq!(group.get_status(A).commit_mode, Some(CommitMode::Fencing));
+}
+
+/// A verified tail in its place would let the peer's vote elect a restored survivor.
+#[test]
+fn release_does_not_replace_a_tail_that_a_reverted_holder_has_lost() {
+    let mut group = TestGroup::start_with_holders(2, Repair);
+    group.run(Action::Holder(HOLDER, HolderAction::BackUpMemory));
+    group.run(Action::Fence(A));
+    start_witness_outage(&mut group);
+    group.run(Action::SetHolder { node: A, holder: None });
+    group.run(Action::Holder(HOLDER, HolderAction::SwapMemory));
+    group.run(Action::Holder(HOLDER, HolderAction::InvalidateDisk(DiskCheckResult::RolledBack)));
+    group.run(PAIR);
+    assert!(group.world.get_holder(HOLDER).disk.is_empty());
 }

@@ -69,7 +69,12 @@ impl Holder {
         release: TailRelease,
     ) {
         let peer = ProcessId { replica_id: release.peer_replica_id, boot_id: release.peer_boot_id };
-        // A missing tail would support a restored survivor, so the release creates it.
+        let may_be_lost =
+            self.disk_verification == Verification::RolledBack || self.corrupt_group_ids.contains(&key.group_id);
+        if may_be_lost && !self.tails.contains_key(&key) {
+            return;
+        }
+        // Any other missing tail would support a restored survivor, so the release creates it.
         let readers = self.missing_tail_readers.get(&key.group_id).filter(|(tail_id, _)| *tail_id == key.tail_id);
         let was_read_by_pair = release.holder_boot_id == self.boot_id
             && readers.is_some_and(|(_, readers)| readers.include_only(sender) || readers.include_only(peer));
