@@ -172,7 +172,11 @@ async fn time_of_an_idle_period_selects_the_last_snapshot() {
         unix_ms
     };
     append_record().await.unwrap();
-    backup.copy_once(&original).await;
+    // The first runs move the backup's cursors, which the next one seals like any change.
+    let is_idle = async || {
+        wait_for_report(backup.start_copy(&original, &["--once", "--timeout", "120s"])).await["file_count"] == 0
+    };
+    wait_until("a run that stores no file", CONDITION_TIMEOUT, is_idle).await.unwrap();
     let idle_time = get_later_time().await;
     let cluster = start_locked_cluster(2).await;
     assert_failure(backup.start_restore(&cluster, &["--until", &idle_time.to_string()]), "has no snapshot at").await;
@@ -186,7 +190,7 @@ async fn time_of_an_idle_period_selects_the_last_snapshot() {
     let output = run_program(&["backup", "prune", "--from", &backup.url, "--before", &time_text]);
     assert!(output.status.success(), "{output:?}");
     let report = wait_for_report(backup.start_restore(&cluster, &["--until", &time_text])).await;
-    assert_eq!(report["record_count"], 1);
+    assert!(report["record_count"] == 1 && report["logical_time"].as_u64().unwrap() < idle_time, "{report}");
 }
 
 #[tokio::test]
