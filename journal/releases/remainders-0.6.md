@@ -31,7 +31,6 @@ Most are from reading the code.
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 | `credits_*_on_a_nearly_full_disk` | Its disk no longer counts as nearly full. |
 | `settled_credits_whose_debits_are_trimmed_*` | It has lost the case of a rack cut. `check_credits_of_trimmed_group_in_cut` no longer shows a trim without an operator. |
-| Four scripts of `tails/` that throttle a backfill | They no longer cover a compacted log. The two `recovery_omits_*` should assert that the new holder does not protect yet. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 | `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |
 

@@ -1,4 +1,4 @@
-# Expected failure: the bug is open.
+# Covered by: seals_of_a_backup_do_not_prevent_the_takeover_of_an_idle_group
 """With a running backup, the peer no longer takes over a group that no client has written since its fence.
 
 Steps:

@@ -1,10 +1,11 @@
-# Expected failure: the bug is open.
+# Covered by: restarted_holder_gets_only_the_entries_that_it_has_missed
 """After a restart of a holder, a backfill copies its whole tail again. Above half of the budget, that never completes.
 
 The script runs in its own mount namespace, so it needs root or user namespaces.
 
 Steps, on 4 nodes with 2 groups and default settings. Node 2 has a tmpfs of 2,000 MiB, so its tails have 200 MiB.
-1. Kill node 1, and append 110 MB to its group, which node 0 now leads alone. --control appends 40 MB.
+1. Kill nodes 1 and 3, so that node 2 is the only holder. Append 110 MB to the group of node 1,
+   which node 0 now leads alone. --control appends 40 MB.
 2. Restart node 2, the holder, while the group takes payments.
 3. Send transfers from that group to the other one for 40 s.
 
@@ -39,6 +40,7 @@ with DiskCluster(4) as cluster:
     cluster.start_cluster(2)
     group = next(group for group, node_ids in enumerate(cluster.list_placements()) if 0 in node_ids)
     cluster.stop_process("node-1")
+    cluster.stop_process("node-3")
     assert cluster.list_placements()[group] == (0, 1), f"group {group} is not on nodes 0 and 1"
     assert wait_until(lambda: is_transfer_applied(cluster, group), 20), "no credit is applied 20 s after the kill"
     for _ in range(40 if IS_CONTROL else 110):

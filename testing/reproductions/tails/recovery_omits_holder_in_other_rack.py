@@ -3,7 +3,7 @@
 
 Steps, on 8 nodes with 4 groups. A backfill is limited to 1 KiB/s:
 1. Kill node 1. Group 0 acknowledges 20 transfers on node 0, with a tail in rack-b. Append 3 MB, which no new
-   holder gets in time.
+   holder gets in time. With --compacted, the leader compacts them instead.
 2. Kill the holder, and run `cluster drain-node` for it. Node 0 continues with the next holder.
    With --no-ledger-leader nothing is drained, and each transfer only opens a hold in group 0, so that no group
    with transfers has a leader in step 3. --control does neither.
@@ -17,6 +17,7 @@ import os
 import sys
 import time
 
+from backlog_support import NODE_FLAGS, append_backlog, mount_leader_disk, unmount_leader_disk
 from ledger_support import create_transfer
 from operator_support import IS_CONTROL, PaymentCluster
 from support import append_with_retries, report_result, wait_until
@@ -34,9 +35,8 @@ def send_transfer(cluster):
     return append_with_retries(cluster.create_stubs(), request, attempt_timeout_s=5)
 
 
-NODE_FLAGS = ["--set", "shard.catch_up_bytes_per_second=1024"]
-
 with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
+    mount_leader_disk(cluster)
     cluster.start_cluster(group_count=4)
     send_transfer(cluster)
     time.sleep(3)
@@ -50,14 +50,15 @@ with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
     replies = [send_transfer(cluster) for _ in range(20)]
     assert all(reply.tail_protected for reply in replies), "a transfer is not protected by the tail"
     protected_balance = replies[-1].payer_balance
-    for _ in range(3):
-        cluster.append_values(0, [os.urandom(10**6)], [0])
+    append_backlog(cluster)
     assert (holder_id := find_remote_holder()), "the tail has left rack-b"
     cluster.stop_process(f"node-{holder_id}")
-    cluster.append_values(0, [b"next epoch"], [0])
+    assert not cluster.append_values(0, [b"next epoch"], [0]).tail_protected, "the next holder protects the write"
     if not IS_CONTROL and not HAS_NO_LEDGER_LEADER:
         cluster.run_cluster_command("drain-node", holder_id, "--stall-timeout", "8s")
     time.sleep(2)
+    assert not cluster.find_single_copy_group(0)["is_tail_protected"], "the next holder has the whole tail"
+    unmount_leader_disk(cluster)
     cluster.erase_node(0)
     cluster.start_node(1)
     time.sleep(4)

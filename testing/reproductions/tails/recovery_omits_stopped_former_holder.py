@@ -3,7 +3,7 @@
 
 Steps, on 6 nodes with 1 group. A backfill is limited to 1 KiB/s:
 1. Kill node 1. Node 0 acknowledges 20 payments with `tail_protected`. Append 3 MB, which no new
-   holder gets in time.
+   holder gets in time. With --compacted, the leader compacts them instead.
 2. Kill the holder. Node 0 continues with the next holder. --control starts the former holder again now.
 3. Node 0 loses its disk. Start node 1, and recover the group with `--stopped-node 0`, which does not name the holder.
 4. Start the former holder. If the recovery was refused, repeat it.
@@ -11,16 +11,17 @@ Steps, on 6 nodes with 1 group. A backfill is limited to 1 KiB/s:
 Expected: the 20 payments survive, because only one of their two disks is lost. Duration: about 45 s.
 """
 
-import os
 import shutil
 import time
 
+from backlog_support import NODE_FLAGS, append_backlog, mount_leader_disk, unmount_leader_disk
 from rollback_support import IS_CONTROL, FaultCluster
-from support import append_with_retries, create_stub, log_pb2, report_result, wait_until
+from support import report_result, wait_until
 
 RECOVERY_FLAGS = ["--group", 0, "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss"]
 
-with FaultCluster(6, ["--set", "shard.catch_up_bytes_per_second=1024"]) as cluster:
+with FaultCluster(6, NODE_FLAGS) as cluster:
+    mount_leader_disk(cluster)
     cluster.start_led_by_node_0()
     cluster.stop_process("node-1")
     assert wait_until(lambda: cluster.append_payment(0, 1).tail_protected, 20), "no payment is protected after 20 s"
@@ -28,14 +29,14 @@ with FaultCluster(6, ["--set", "shard.catch_up_bytes_per_second=1024"]) as clust
     replies = [cluster.append_payment(0, 1) for _ in range(20)]
     assert all(reply.tail_protected for reply in replies), "a payment is not protected by the tail"
     protected_balance = replies[-1].balances[0]
-    for index in range(3):
-        request = log_pb2.AppendRequest(group=0, idempotency_key=b"%d" % index, records=[{"value": os.urandom(10**6)}])
-        append_with_retries([create_stub(cluster.endpoints[0])], request)
+    append_backlog(cluster)
     cluster.stop_process(f"node-{holder_id}")
     cluster.append_payment(0, 0)
     if IS_CONTROL:
         cluster.start_node(holder_id)
     time.sleep(2)
+    assert not cluster.append_payment(0, 0).tail_protected, "the next holder has the whole tail"
+    unmount_leader_disk(cluster)
     cluster.cut_power("node-0")
     shutil.rmtree(cluster.directory / "node-0")
     cluster.start_node(1)

@@ -3,7 +3,7 @@
 
 Steps, on 8 nodes with 4 groups. A backfill is limited to 1 KiB/s:
 1. Kill node 1. Group 0 acknowledges 20 payments on node 0, with `tail_protected`. Append 3 MB, which no new
-   holder gets in time.
+   holder gets in time. With --compacted, the leader compacts them instead.
 2. Kill the holder. Node 0 continues with the next holder. --control starts the former holder again now.
 3. Run `cluster remove-node HOLDER`. If it succeeds, erase that disk, as docs/reference/placement.md says.
    Otherwise start the holder.
@@ -12,15 +12,14 @@ Steps, on 8 nodes with 4 groups. A backfill is limited to 1 KiB/s:
 Expected: `remove-node` refuses, and every payment survives. Duration: about 50 s.
 """
 
-import os
 import time
 
+from backlog_support import NODE_FLAGS, append_backlog, mount_leader_disk, unmount_leader_disk
 from operator_support import IS_CONTROL, PaymentCluster
 from support import report_result
 
-NODE_FLAGS = ["--set", "shard.catch_up_bytes_per_second=1024"]
-
 with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
+    mount_leader_disk(cluster)
     cluster.start_cluster(group_count=4)
     assert cluster.send_payment(0)
     cluster.stop_process("node-1")
@@ -28,8 +27,7 @@ with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
     replies = [cluster.send_payment(0) for _ in range(20)]
     assert all(reply.tail_protected for reply in replies), "a payment is not protected by the tail"
     protected_balance = replies[-1].balances[0]
-    for _ in range(3):
-        cluster.append_values(0, [os.urandom(10**6)], [0])
+    append_backlog(cluster)
     holder_id = cluster.wait_until_protected(0)["holder_node_id"]
     cluster.stop_process(f"node-{holder_id}")
     cluster.append_values(0, [b"next epoch"], [0])
@@ -41,6 +39,7 @@ with PaymentCluster(node_count=8, node_flags=NODE_FLAGS) as cluster:
         cluster.erase_node(holder_id)
     elif not IS_CONTROL:
         cluster.start_node(holder_id)
+    unmount_leader_disk(cluster)
     cluster.erase_node(0)
     cluster.start_node(1)
     time.sleep(5)

@@ -35,6 +35,23 @@ const SOLO_WITH_COMMAND: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::
 /// Like `SOLO`, with a backup of the holder's memory from before any command.
 const WITH_HOLDER_BACKUP: &[Action] =
     &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::Holder(FIRST_HOLDER, HolderAction::BackUpMemory)];
+/// The same, from between two background commands.
+const WITH_MARKED_HOLDER_BACKUP: &[Action] = &[
+    ELECT,
+    Action::Disconnect(0, 1),
+    Action::Fence(0),
+    Action::AppendTimeMark(0),
+    Action::Holder(FIRST_HOLDER, HolderAction::BackUpMemory),
+];
+/// The holder has an earlier tail, and has missed a command.
+const WITH_FORMER_HOLDER: &[Action] = &[
+    ELECT,
+    Action::Disconnect(0, 1),
+    Action::Fence(0),
+    Action::Append(0),
+    Action::SetHolder { node: 0, holder: None },
+    Action::Append(0),
+];
 /// Node 0 is a clone with its restart marker, which lacks a commit of the original, node 2.
 const WITH_CLONE: &[Action] = &[
     ELECT,
@@ -297,6 +314,13 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
     vec![
         new("tail-clone", Repair, WITH_CLONE, &[(Campaign, 1), (Append, 1), (Read, 1), (HolderFailure, 1)]),
         new("tail-holder-revert", Repair, WITH_HOLDER_BACKUP, &[(Append, 1), (HolderCopy, 1), (Campaign, 1)]),
+        new(
+            "tail-background-command",
+            Repair,
+            WITH_MARKED_HOLDER_BACKUP,
+            &[(TimeMark, 1), (Append, 1), (HolderCopy, 1), (Campaign, 1)],
+        ),
+        new("tail-returned-holder", Takeover, WITH_FORMER_HOLDER, &[(Backfill, 1), (HolderChange, 1), (Campaign, 1)]),
         new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
         new("tail-time-mark", Repair, WITH_TIME_MARK, &[(Fence, 1), (TimeMark, 1), (Campaign, 1)]),
         new("tail-sealed-reboot", Takeover, SOLO, &[(Seal, 1), (Append, 1), (Reboot, 1), (Campaign, 1)]),

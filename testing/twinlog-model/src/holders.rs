@@ -204,10 +204,11 @@ impl World {
             .get_holder_progress()
             .is_some_and(|progress| progress.base_index > replica.get_log().get_compacted_index());
         actions.extend(can_backfill.then_some(Action::Backfill(index)));
-        if let Some(current) = replica.get_holder()
+        let current = replica.get_holder();
+        if (current.is_some() || replica.get_commit_mode() == Some(CommitMode::Solo))
             && get_prefill_base(replica) < replica.get_commit_index()
         {
-            let others = (FIRST_HOLDER..).zip(&self.holders).filter(|(_, node)| node.process_id != current);
+            let others = (FIRST_HOLDER..).zip(&self.holders).filter(|(_, node)| Some(node.process_id) != current);
             actions.extend(others.map(|(holder, _)| Action::Holder(holder, HolderAction::Prefill(index))));
         }
         if matches!(replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo)) {
@@ -387,9 +388,14 @@ impl World {
         let node = &self.nodes[index];
         let replica = node.get_leading_replica().ok_or("the node does not lead")?;
         let indexes = get_prefill_base(replica).0 + 1..=replica.get_commit_index().0;
-        let entries = indexes.filter_map(|index| node.disk.get_entry(LogIndex(index)).cloned()).collect();
-        let request = replica.build_tail_prefill(entries).map_err(|error| format!("interface: {error}"))?;
-        self.send_payload(index, holder, Payload::TailRequest(request));
+        let entries = Vec::from_iter(indexes.filter_map(|index| node.disk.get_entry(LogIndex(index)).cloned()));
+        // A returned holder ignores the parts that it has, and adopts its earlier tail with the next one.
+        let parts = entries.chunks(if replica.get_holder().is_some() { usize::MAX } else { 1 });
+        let requests: Result<Vec<_>, _> =
+            parts.map(|part| replica.build_tail_prefill(part.iter().cloned().collect())).collect();
+        for request in requests.map_err(|error| format!("interface: {error}"))? {
+            self.send_payload(index, holder, Payload::TailRequest(request));
+        }
         Ok(())
     }
 

@@ -96,7 +96,16 @@ impl Replica {
     /// Declares a leader's last entry a time mark, which no client has asked for. If it is the only command that is
     /// uncommitted at the next fence, the peer can still take over by itself (T5).
     pub fn declare_time_mark(&mut self) {
-        if let Some(leadership) = &mut self.leadership {
+        self.declare_background_commands(self.log.get_last_index().get_previous());
+    }
+
+    /// Declares that a leader's entries after `previous_index` change nothing that its clients have written. Unless they
+    /// follow an uncommitted command, the peer can take over by itself from a tail with them (T5, T9).
+    pub fn declare_background_commands(&mut self, previous_index: LogIndex) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_epoch_start = previous_index == leadership.epoch_start_index;
+        let committed_end = if is_epoch_start { self.commit_index.get_next() } else { self.commit_index };
+        if leadership.tail.is_none() || previous_index <= committed_end {
             leadership.time_mark_index = self.log.get_last_index();
         }
     }
@@ -213,7 +222,7 @@ impl Replica {
 
     /// Builds the request that stores `entries` on the holder of the next epoch (T6). They must be committed.
     pub fn build_tail_prefill(&self, entries: Entries) -> Result<TailRequest, RequestError> {
-        self.get_tail_writer().ok_or(RequestError::NoHolder)?;
+        self.get_leadership()?;
         let next_index = entries.first().map_or(LogIndex(1), |entry| entry.index);
         let are_committed = |previous: &LogPosition| {
             Entry::check_sequence(*previous, &entries)

@@ -188,7 +188,9 @@ impl Replica {
             }
         }
         if let RecoveryPurpose::Takeover { may_take_commands } = scope.purpose {
-            let has_commands = state.has_commands_with(&entries);
+            // The state covers the entries of the tail's own epoch.
+            let earlier_count = entries.partition_point(|entry| entry.epoch < scope.tail_id.epoch);
+            let has_commands = state.has_commands_with(&entries[..earlier_count]);
             if result != TailCheckResult::Complete || (has_commands && !may_take_commands) {
                 return RecoveryPhase::Stopped(result);
             }

@@ -436,9 +436,17 @@ impl Holder {
         }
         entries.drain(..stored_count as usize);
         session.acknowledgement.read_round = read_round;
+        let has_commands = stored.state.has_commands_with(&entries);
+        let is_background = has_commands
+            && !stored.state.has_commands
+            && session.gate.is_some()
+            && entries.iter().all(|entry| !entry.is_command() || entry.index <= time_mark_index);
+        if let Some(gate) = session.gate.as_mut().filter(|_| is_background) {
+            gate.record_background_command();
+        }
         let state = TailState {
             is_released: stored.state.is_released || is_released,
-            has_commands: stored.state.has_commands_with(&entries),
+            has_commands: has_commands && !is_background,
             ..stored.state
         };
         // The first commit of the epoch proves its fence. Any other waits for the next write.
@@ -449,8 +457,7 @@ impl Holder {
             return session.send_acknowledgement(context, key, stored.state.has_commands);
         }
         session.checksum = entries.iter().fold(session.checksum, extend_checksum);
-        let (mut base, is_gated) =
-            (stored.base, session.gate.is_some() && state.has_commands != stored.state.has_commands);
+        let (mut base, is_gated) = (stored.base, session.gate.is_some() && has_commands != stored.state.has_commands);
         if is_new {
             base = self.adopt_earlier_tail(context, key, state, &mut entries).unwrap_or(base);
         }

@@ -81,7 +81,8 @@ pub struct TailAppend {
     pub commit: LogPosition,
     /// The leader's peer has the log at least up to this index. A tail whose base is not after it can be retained (T8).
     pub peer_index: LogIndex,
-    /// The last time mark of the leader's term, or 0.
+    /// The last time mark or other background command of the leader's term, or 0. In a tail epoch, no other command before it
+    /// was uncommitted at its append (T9).
     pub time_mark_index: LogIndex,
     pub read_round: u64,
     /// The leader is about to start a paired epoch (T7).

@@ -39,7 +39,7 @@ pub struct TailState {
     pub verification: Verification,
     /// Entries that the tail lacks may have committed in a paired epoch (T7).
     pub is_released: bool,
-    /// An append has had a command. Neither a trim nor a backfill changes this.
+    /// An append has had a command that is no background command (T9). Neither a trim nor a backfill changes this.
     pub has_commands: bool,
     /// The leader may count the entries as protected, so they stay until the peer or a later tail has them (T8).
     pub is_retained: bool,

@@ -55,6 +55,8 @@ struct Candidate {
     timed_append: Option<TimedAppend>,
     backoff: Backoff,
     excluded_until: MonotonicTime,
+    /// The last connection that `link` has had.
+    last_link_id: Option<LinkId>,
     /// The node drains, or an added node precedes it.
     is_retired: bool,
     /// The node is in the other rack, so it holds only the tails of groups with transfers (T10).
@@ -69,6 +71,7 @@ impl Candidate {
             timed_append: None,
             backoff: FAILURE_BACKOFF,
             excluded_until: MonotonicTime(0),
+            last_link_id: None,
             is_retired: false,
             is_remote,
         }
@@ -210,6 +213,12 @@ impl HolderCandidates {
         for candidate in self.candidates.iter_mut().filter(|candidate| self.needs_other_rack || !candidate.is_remote) {
             let link = candidate.find_link(now, peers, durable_sequence, timeout);
             self.has_changed |= mem::replace(&mut candidate.link, link) != link;
+            // Credits rely on one rack while a remote node is excluded, so only a failure on its current connection counts.
+            if link.is_some_and(|link| candidate.last_link_id.replace(link.link_id) != Some(link.link_id))
+                && candidate.is_remote
+            {
+                candidate.excluded_until = candidate.excluded_until.min(now);
+            }
             // An overdue ping can be the start of a rack cut, in which a second fence would prolong the failover.
             let is_answering = || !peers.nodes[&candidate.node_id].detector.get_ping_timer().is_overdue(now, config);
             let process = candidate.find_eligible_process(now).filter(|_| candidate.is_remote && is_witness_available);
@@ -254,11 +263,15 @@ impl HolderCandidates {
         });
     }
 
-    /// Excludes `node_id` from the choice for a while, because a leader replaces it.
-    pub fn record_failure(&mut self, now: MonotonicTime, node_id: NodeId) {
+    /// Excludes the node of `holder` from the choice for a while, because a leader replaces it.
+    pub fn record_failure(&mut self, now: MonotonicTime, holder: ProcessId) {
+        let node_id = holder.replica_id.node_id;
         let Some(candidate) = self.find_candidate(node_id).filter(|candidate| now >= candidate.excluded_until) else {
             return;
         };
+        if candidate.is_remote && candidate.link.is_some_and(|link| link.process != holder) {
+            return;
+        }
         if now >= candidate.excluded_until + STABLE_DURATION {
             candidate.backoff.record_success();
         }

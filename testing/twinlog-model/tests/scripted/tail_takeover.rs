@@ -108,6 +108,19 @@ fn prefill_lets_the_peer_take_over_from_a_new_holder_without_a_backfill() {
 }
 
 #[test]
+fn prefill_of_a_returned_holder_continues_its_earlier_tail() {
+    let mut group = TestGroup::start_tail_epoch(Takeover);
+    for action in [Action::Append(A), Action::SetHolder { node: A, holder: None }, Action::Append(A)] {
+        group.run(action);
+    }
+    group.run(Action::Holder(HOLDER, HolderAction::Prefill(A)));
+    group.run(Action::SetHolder { node: A, holder: Some(HOLDER) });
+    group.run(Action::Wipe(A));
+    group.campaign_alone(B);
+    group.assert_solo(B);
+}
+
+#[test]
 fn partly_filled_tail_does_not_elect_the_peer() {
     let mut group = TestGroup::start_tail_epoch(Takeover);
     let to_new_holder = Hold::MessagesBetween { source: A, destination: SECOND_HOLDER };
@@ -321,14 +334,18 @@ fn reboot_of_the_holder_leaves_a_tail_complete_only_if_its_disk_has_the_seal() {
 }
 
 #[test]
-fn time_mark_needs_no_consent_only_if_it_precedes_the_fence() {
+fn time_mark_needs_no_consent_unless_a_command_precedes_it_or_the_holder_is_reverted() {
     let (mark, fence) = (Action::AppendTimeMark(A), Action::Fence(A));
     let [back_up, revert] =
         [HolderAction::BackUpMemory, HolderAction::SwapMemory].map(|action| Action::Holder(HOLDER, action));
     for (actions, expects_takeover) in [
         (&[mark, fence][..], true),
-        (&[fence, mark], false),
+        (&[fence, mark], true),
+        (&[fence, mark, mark], true),
         (&[fence, back_up, mark, revert], false),
+        (&[fence, mark, back_up, mark, revert], false),
+        (&[fence, mark, Action::Append(A)], false),
+        (&[fence, Action::Append(A), mark], false),
         (&[Action::Append(A), mark, fence], false),
     ] {
         let mut group = TestGroup::start_with_holders(2, Repair);

@@ -20,10 +20,24 @@ impl Holder {
             return;
         }
         let state = TailState::new(self.disk_verification.max(Verification::Unverified));
+        let is_new = !self.tails.contains_key(&key);
+        // A later part continues that tail, which is then adopted.
+        let has_part = |source: &StoredTail| {
+            source.base <= previous
+                && commit < source.get_last_position()
+                && source.find_nearest_position(commit.index) == commit
+        };
+        if is_new && self.iterate_adoptable_tails(key).any(|(_, source)| has_part(source)) {
+            return;
+        }
         let create_tail =
             || Tail { prefill_sender: Some(sender), ..Tail::new_sealed(StoredTail::new(previous, state)) };
-        let Tail { stored, prefill_sender, .. } = self.tails.entry(key).or_insert_with(create_tail);
-        if *prefill_sender == Some(sender)
+        self.tails.entry(key).or_insert_with(create_tail);
+        if is_new {
+            self.adopt_earlier_tail(context, key, state, &mut entries.clone());
+        }
+        if let Some(Tail { stored, prefill_sender, .. }) = self.tails.get_mut(&key)
+            && *prefill_sender == Some(sender)
             && let Some(stored_count) = count_stored_entries(stored, previous, &entries)
         {
             entries.drain(..stored_count);
@@ -43,15 +57,9 @@ impl Holder {
         entries: &mut Entries,
     ) -> Option<LogPosition> {
         let previous = self.tails.get(&key)?.stored.base;
-        let first_key = TailKey { tail_id: TailId { epoch: Epoch::default(), ..key.tail_id }, ..key };
         let (source_id, source, stored_count) = self
-            .tails
-            .range(first_key..key)
-            .filter(|(_, tail)| !tail.is_unreadable)
-            .map(|(key, tail)| (key.tail_id, &tail.stored))
-            .filter(|(_, source)| {
-                source.base < previous && !source.is_trimmed && source.state.verification != Verification::RolledBack
-            })
+            .iterate_adoptable_tails(key)
+            .filter(|(_, source)| source.base < previous)
             .filter_map(|(source_id, source)| {
                 Some((source_id, source, count_stored_entries(source, previous, entries)?))
             })
@@ -62,6 +70,15 @@ impl Holder {
         self.writes.start_write(context, TailWrite::Copy { key, source_id, state }, None);
         entries.drain(..stored_count);
         Some(base)
+    }
+
+    /// Iterates over the intact, untrimmed tails of the group and generation of `key` that precede it.
+    fn iterate_adoptable_tails(&self, key: TailKey) -> impl Iterator<Item = (TailId, &StoredTail)> {
+        let first_key = TailKey { tail_id: TailId { epoch: Epoch::default(), ..key.tail_id }, ..key };
+        let tails = self.tails.range(first_key..key).filter(|(_, tail)| !tail.is_unreadable);
+        tails
+            .map(|(key, tail)| (key.tail_id, &tail.stored))
+            .filter(|(_, source)| !source.is_trimmed && source.state.verification != Verification::RolledBack)
     }
 }
 

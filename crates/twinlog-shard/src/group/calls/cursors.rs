@@ -120,7 +120,12 @@ impl Group {
         reply: Reply,
     ) {
         let command = context.encoder.encode_cursor_change(name, cursor);
+        let previous_index = self.replica.get_log().get_last_index();
         let index = self.append_untimed_command(context, command);
+        // A backup moves its cursor after the group's last write.
+        if index.is_some() && cursor.is_some_and(|cursor| cursor.is_holding) {
+            self.replica.declare_background_commands(previous_index);
+        }
         self.reply_after_commit(context, caller, index, reply, 1);
     }
 

@@ -97,6 +97,7 @@ impl Group {
             }
             let command = context.encoder.encode_seal(logical_time.saturating_add(1));
             index = self.append_command(context, command);
+            index.inspect(|index| self.replica.declare_background_commands(index.get_previous()));
         }
         self.reply_after_commit(context, caller, index, reply, 1);
     }

@@ -46,6 +46,10 @@ impl Group {
             return self.start_prefill_part(context, holder);
         }
         let Some(progress) = self.find_incomplete_tail(context) else {
+            // A leader whose prefill has become impossible takes a holder without one.
+            if self.replica.get_holder().is_none() {
+                self.mark_ready(context);
+            }
             return context.catch_up.backfills.remove_current_group();
         };
         if await_backfill_window(context, progress.holder).is_none() {

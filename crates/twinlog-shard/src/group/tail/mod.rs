@@ -58,6 +58,8 @@ struct StartedTail {
     holder: ReplicaId,
     /// The latest tail on `holder`.
     tail_id: TailId,
+    /// A tail on `holder` has protected the entries up to this index.
+    protected_index: LogIndex,
     /// `holder` has been asked to delete the tails that are not retained.
     is_deletion_requested: bool,
 }
@@ -173,10 +175,13 @@ impl Group {
         };
         self.tail.sent_commit_index = self.replica.get_commit_index();
         if let Some(last_index) = last_index {
+            let previous = self.tail.started_tails.iter().find(|started| started.holder == holder.replica_id);
+            let protected_index = previous.map_or(LogIndex(0), |started| started.protected_index);
             self.tail.started_tails.retain(|started| started.holder != holder.replica_id);
             self.tail.started_tails.push(StartedTail {
                 holder: holder.replica_id,
                 tail_id: request.tail_id,
+                protected_index: protected_index.max(self.replica.get_tail_index()),
                 is_deletion_requested: false,
             });
             let (key, sequence) =
@@ -209,6 +214,7 @@ impl Group {
                     && self.choose_holder(context).is_some()
                     && (!self.calls.is_empty() || self.has_unprotected_commands(context))
                     && self.has_register(context)
+                    && self.find_returned_holder(context).is_none()
             }
         }
     }
@@ -266,7 +272,7 @@ impl Group {
             return;
         }
         if let Some(holder) = self.replica.get_holder() {
-            context.holder_candidates.record_failure(context.now.monotonic, holder.replica_id.node_id);
+            context.holder_candidates.record_failure(context.now.monotonic, holder);
         }
         context.counters.holder_changes += 1;
         self.step_replica(context, Replica::replace_holder);

@@ -1,12 +1,13 @@
 //! Moves a tail away from a holder that stops or drains (T6), or to the other rack (T10). The next holder gets the committed entries before the
-//! fence names it, so they stay protected.
+//! fence names it, so they stay protected. A holder that returns gets those that it has missed in the same way.
 
-use twinlog_consensus::{Entry, Epoch, LogIndex, ProcessId, Replica};
+use twinlog_consensus::{CommitMode, Entry, Epoch, LogIndex, ProcessId, Replica};
 
 use super::backfill::{PART_BYTES, await_backfill_window, charge_part};
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::interface::LinkId;
+use crate::lifecycle::Lifecycle;
 
 /// What one connection has carried in one epoch.
 pub(super) struct Prefill {
@@ -18,8 +19,30 @@ pub(super) struct Prefill {
 }
 
 impl Group {
-    /// Returns the successor of a holder whose tail protects entries, if those should move and can.
+    /// Returns the holder that a leader without one would take, and the end of the entries that it has protected, if it
+    /// lacks later ones. A backfill would store the whole tail a second time.
+    pub(super) fn find_returned_holder(&self, context: &ShardContext) -> Option<(ProcessId, LogIndex)> {
+        if self.tail.started_tails.is_empty() || self.replica.get_commit_mode() != Some(CommitMode::Solo) {
+            return None;
+        }
+        let holder = self.choose_holder(context)?;
+        let started = self.tail.started_tails.iter().find(|started| started.holder == holder.replica_id)?;
+        let index = started.protected_index;
+        let is_due = self.replica.get_holder().is_none()
+            && (self.replica.get_replicated_index().get_next()..self.replica.get_commit_index()).contains(&index)
+            && context.get_log(self.id).get_first_sendable_index() <= index.get_next()
+            && context.lifecycle == Lifecycle::Running
+            && self.has_unprotected_commands(context)
+            && self.has_register(context);
+        is_due.then_some((holder, index))
+    }
+
+    /// Returns the node that is due a prefill: a returned holder, or the successor of one whose tail protects entries, if
+    /// those should move and can.
     pub(super) fn find_next_holder(&self, context: &ShardContext) -> Option<ProcessId> {
+        if self.replica.get_holder().is_none() {
+            return Some(self.find_returned_holder(context)?.0);
+        }
         self.replica
             .get_holder()
             .filter(|holder| context.holder_candidates.is_leaving(*holder) || self.is_remote_move_due(context))?;
@@ -43,7 +66,8 @@ impl Group {
     pub(super) fn start_prefill_part(&mut self, context: &mut ShardContext, holder: ProcessId) {
         let Some(link_id) = await_backfill_window(context, holder) else { return };
         let (epoch, paced_index) = (self.replica.get_epoch(), self.replica.get_commit_index());
-        let next_index = self.replica.get_replicated_index().get_next();
+        let stored_index = self.find_returned_holder(context).map(|(_, index)| index);
+        let next_index = stored_index.unwrap_or(self.replica.get_replicated_index()).get_next();
         self.tail.prefill.take_if(|prefill| (prefill.link_id, prefill.epoch) != (link_id, epoch));
         let prefill =
             self.tail.prefill.get_or_insert_with(|| Box::new(Prefill { link_id, epoch, next_index, paced_index }));
@@ -56,6 +80,10 @@ impl Group {
         let commit_index = self.replica.get_commit_index();
         entries.retain(|entry| entry.index <= commit_index);
         let first_index = entries.first().map(|entry| entry.index);
+        if first_index.is_none() {
+            // A leader without a holder must not wait for entries that it cannot read.
+            self.tail.started_tails.iter_mut().for_each(|started| started.protected_index = LogIndex(0));
+        }
         let Some(mut prefill) = self.tail.prefill.take_if(|prefill| first_index == Some(prefill.next_index)) else {
             return context.catch_up.backfills.record_failure(context.now.monotonic);
         };

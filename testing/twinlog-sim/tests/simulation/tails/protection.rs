@@ -175,7 +175,6 @@ fn peer_finds_a_new_holder_although_none_of_its_links_has_changed() -> TestResul
 }
 
 #[test]
-#[ignore = "expected failure: a seal counts as a write"]
 fn seals_of_a_backup_do_not_prevent_the_takeover_of_an_idle_group() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 4, 1))?;
     simulation.run_backup_once()?;
@@ -229,7 +228,6 @@ fn backfill_waits_for_the_checkpoints_of_a_slow_holder() -> TestResult {
 }
 
 #[test]
-#[ignore = "expected failure: a backfill copies the whole tail again"]
 fn restarted_holder_gets_only_the_entries_that_it_has_missed() -> TestResult {
     for fault in
         [Fault::Stop { node_id: HOLDER }, Fault::Kill { node_id: HOLDER }, Fault::PowerLoss { node_id: HOLDER }]
@@ -250,4 +248,20 @@ fn restarted_holder_gets_only_the_entries_that_it_has_missed() -> TestResult {
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn tail_returns_to_the_other_rack_after_each_restart_of_its_holder() -> TestResult {
+    const REMOTE_HOLDER: u32 = 3;
+    let mut simulation =
+        start_cluster(SimulationConfig { transfer_share: 0.5, request_rate: 50.0, ..create_config(0, 4, 2) })?;
+    simulation.run_for(SECOND * 2)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    for restart_count in 0..6 {
+        simulation.run_for(SECOND * 3)?;
+        let holder = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder);
+        assert_eq!(holder.map(|holder| holder.replica_id.node_id.0), Some(REMOTE_HOLDER), "{restart_count} restarts");
+        simulation.inject_fault(Fault::Kill { node_id: REMOTE_HOLDER }, SECOND / 2);
+    }
+    simulation.finish()
 }
