@@ -304,6 +304,24 @@ class ClientTest(unittest.TestCase):
             with self.subTest(receive_reply.__name__):
                 asyncio.run(check_subscription(receive_reply))
 
+    @unittest.expectedFailure  # The program can reach the task, and might read its result later.
+    def test_reply_whose_task_a_stored_exception_keeps_is_repeated(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                subscription, errors = client.subscribe(15, start_offset), []
+                task = asyncio.ensure_future(anext(subscription))
+                await asyncio.wait([task])
+                try:
+                    await asyncio.wait_for(asyncio.gather(task, asyncio.sleep(60)), 0.1)
+                except TimeoutError as error:
+                    errors.append(error)
+                del task
+                await client.append([NewRecord.put("", "")], group=15)
+                self.assertEqual((await anext(subscription)).records[0].offset, start_offset)
+
+        asyncio.run(check_subscription())
+
     def test_step_directly_after_a_timeout_around_gather_repeats_the_discarded_reply(self) -> None:
         async def check_subscription() -> None:
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:

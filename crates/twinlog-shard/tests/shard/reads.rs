@@ -65,13 +65,24 @@ fn cursor_list_has_the_earlier_ends_of_the_log_after_a_step_of_the_clocks() {
 
 #[test]
 fn successor_dates_the_records_whose_timestamps_are_in_the_future() {
+    check_age_bound_of_successor(Duration::from_secs(15));
+}
+
+#[test]
+#[ignore = "expected failure: only a later time mark dates a record whose timestamp is in the future"]
+fn successor_dates_such_records_exactly() {
+    check_age_bound_of_successor(Duration::from_secs(2));
+}
+
+/// Checks that the bound for the age of 4 s is between a payment of about 2.5 s ago and one that is `gap` older.
+fn check_age_bound_of_successor(gap: Duration) {
     let mut pair = ShardPair::start(1);
     for (clock_error_ms, idempotency_key) in [(3_600_000, "ahead"), (0, "old")] {
         pair.clock_error_ms = clock_error_ms;
         pair.run_for(Duration::from_secs(6));
         pair.start_call(LEADER, create_payment(idempotency_key, 1));
     }
-    pair.run_for(Duration::from_secs(15));
+    pair.run_for(gap);
     pair.start_call(LEADER, create_payment("new", 1));
     pair.run_for(Duration::from_secs(2));
     pair.fail_over_to(FOLLOWER);
