@@ -138,9 +138,10 @@ impl Dispatcher {
 
     pub(super) fn handle_ping_timer(&mut self, node_id: u32, timer_ms: u64) {
         self.hedge_limits.record_delay(self.now_ms - timer_ms);
+        let margin_ms = self.hedge_limits.get_ping_margin_ms() + self.get_silence_margin_ms();
         let health = &mut self.links.entry(node_id).or_default().health;
         let Some(deadline_ms) = health.get_ping_deadline_ms() else { return };
-        let deadline_ms = deadline_ms + self.hedge_limits.get_ping_margin_ms();
+        let deadline_ms = deadline_ms + margin_ms;
         if self.now_ms < deadline_ms {
             return self.start_timer(deadline_ms, Timer::Ping { node_id });
         }

@@ -64,6 +64,8 @@ pub struct Link {
     has_flush_timer: bool,
     /// The last time at which a part of a large reply has arrived on the current connection.
     pub receive_progress_ms: Option<u64>,
+    /// Set if no reply has ended since then, and no call has been sent.
+    pub is_receiving_reply: bool,
     pub health: Health,
     pub congestion: Congestion,
 }
@@ -174,6 +176,8 @@ impl Dispatcher {
             message.encode_length_delimited(&mut batch).expect("a Vec grows as needed");
             call_count += 1;
         }
+        // The last bytes may have been metadata, after which the node had nothing to send.
+        link.is_receiving_reply &= batch.is_empty();
         link.health.record_sent_batch(self.now_ms, batch.len());
         if batch.is_empty() {
             link.waker = Some(waker.clone());
@@ -200,9 +204,18 @@ impl Dispatcher {
     pub fn handle_receive_progress(&mut self, node_id: u32, connection_id: u64) {
         let link = self.links.entry(node_id).or_default();
         if link.connection_id == connection_id && link.state == ConnectionState::Established {
-            link.receive_progress_ms = Some(self.now_ms);
+            let previous_ms = link.receive_progress_ms.replace(self.now_ms);
+            let was_receiving_reply = std::mem::replace(&mut link.is_receiving_reply, true);
+            if let (Some(gaps), Some(previous_ms), true) = (&mut self.receive_gaps, previous_ms, was_receiving_reply) {
+                gaps.record_gap(self.now_ms, self.now_ms - previous_ms);
+            }
             self.record_contact(node_id);
         }
+    }
+
+    /// Returns for how much longer a connection may be silent, because the client's link is slow.
+    pub fn get_silence_margin_ms(&self) -> u64 {
+        self.receive_gaps.as_ref().map_or(0, |gaps| gaps.get_margin_ms(self.now_ms))
     }
 
     /// Fails the attempts on the node. Those that were sent keep their unknown outcome.

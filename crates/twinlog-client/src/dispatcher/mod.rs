@@ -15,6 +15,7 @@ mod hedging;
 mod link;
 mod producer;
 mod producer_replacement;
+mod receive_gaps;
 mod replies;
 mod sorted_deque;
 #[cfg(test)]
@@ -35,6 +36,7 @@ use group::Group;
 use hedge_limits::HedgeLimits;
 pub use link::ConnectionRequest;
 use link::Link;
+use receive_gaps::ReceiveGaps;
 use timers::Timer;
 
 use crate::{CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, Request};
@@ -87,6 +89,8 @@ pub struct Dispatcher {
     allow_forwarding: bool,
     hedge_delay_ms: u64,
     hedge_limits: HedgeLimits,
+    /// Set from the first call with an idle timeout on. Other calls must leave a silent node early.
+    receive_gaps: Option<ReceiveGaps>,
     now_ms: u64,
     /// The Unix time at which `now_ms` was 0.
     start_unix_ms: Option<u64>,
@@ -122,6 +126,7 @@ impl Dispatcher {
             allow_forwarding: config.allow_forwarding,
             hedge_delay_ms: convert_to_ms(config.hedge_delay),
             hedge_limits: HedgeLimits::new(),
+            receive_gaps: None,
             now_ms: 0,
             start_unix_ms: None,
             initial_producer_id: random.random(),
@@ -215,6 +220,9 @@ impl Dispatcher {
                 return self.effects.completions.push((callback, CallResult::Error(error)));
             }
         };
+        if is_idle_timeout {
+            self.receive_gaps.get_or_insert_default();
+        }
         request.set_no_forward(true);
         let mut call = PendingCall::new(kind, request, self.now_ms, convert_to_ms(timeout));
         (call.is_idle_timeout, call.reserved_bytes, call.callback) = (is_idle_timeout, reserved_bytes, Some(callback));

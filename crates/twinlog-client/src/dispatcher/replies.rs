@@ -53,7 +53,9 @@ fn describe_failure(error: &Error) -> String {
 impl Dispatcher {
     /// Handles one `BatchReply` from `node_id`.
     pub fn handle_replies(&mut self, node_id: u32, replies: Vec<CallReply>) {
-        self.links.entry(node_id).or_default().record_replies();
+        let link = self.links.entry(node_id).or_default();
+        link.record_replies();
+        link.is_receiving_reply &= replies.is_empty();
         self.record_contact(node_id);
         self.effects.completions.reserve(replies.len());
         let stall_ms = self.get_node_stall_ms();

@@ -96,10 +96,11 @@ impl Dispatcher {
     }
 
     fn handle_deadline_timer(&mut self, call_id: CallId) {
+        let margin_ms = self.get_silence_margin_ms();
         let Some(call) = self.calls.get_mut(&call_id) else { return };
         let attempt = call.attempt.filter(|_| call.is_idle_timeout);
         let progress_ms = attempt.and_then(|attempt| self.links.get(&attempt.node_id)?.receive_progress_ms);
-        match progress_ms.map(|time_ms| time_ms + call.timeout_ms + 1) {
+        match progress_ms.map(|time_ms| time_ms + call.timeout_ms + margin_ms + 1) {
             Some(deadline_ms) if deadline_ms > self.now_ms => {
                 call.deadline_ms = deadline_ms;
                 self.start_deadline_timer(call_id);

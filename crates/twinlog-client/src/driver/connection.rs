@@ -29,6 +29,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 pub struct Connection {
     pub channel: Channel,
     pub ping_requested: Notify,
+    /// An empty batch keeps the node from closing a connection on which its own ping waits behind pages.
+    empty_batch_requested: Notify,
     node_id: u32,
     connection_id: u64,
     has_received_bytes: Arc<AtomicBool>,
@@ -68,8 +70,15 @@ async fn serve_connection(driver: &Arc<Driver>, request: &ConnectionRequest) -> 
         run_with_timeout("response", HANDSHAKE_TIMEOUT, channel.start_call("Batch", None)).await?;
     let expected_node_id = replies.identity.filter(|_| request.is_gateway).map_or(node_id, |identity| identity.node_id);
     check_node_identity(driver, &channel, replies.identity, expected_node_id, &request.address).await?;
-    let ping_requested = Notify::new();
-    let connection = Arc::new(Connection { channel, ping_requested, node_id, connection_id, has_received_bytes });
+    let (ping_requested, empty_batch_requested) = Default::default();
+    let connection = Arc::new(Connection {
+        channel,
+        ping_requested,
+        empty_batch_requested,
+        node_id,
+        connection_id,
+        has_received_bytes,
+    });
     driver.lock_connections().insert(node_id, connection.clone());
     driver.update_dispatcher(|dispatcher| dispatcher.handle_connection_established(node_id));
     let mut tasks = JoinSet::new();
@@ -142,7 +151,12 @@ impl Connection {
                     dispatcher.poll_batch(self.node_id, self.connection_id, context.waker())
                 })
             });
-            let Some(batch) = batch.await else { return Ok(()) };
+            let batch = tokio::select! {
+                biased;
+                batch = batch => batch,
+                () = self.empty_batch_requested.notified() => Some(Bytes::new()),
+            };
+            let Some(batch) = batch else { return Ok(()) };
             if split_into_frames(frame_message(&batch)).any(|frame| stream.send_data(frame, false).is_err()) {
                 return Ok(());
             }
@@ -165,12 +179,22 @@ impl Connection {
             self.ping_requested.notified().await;
             self.has_received_bytes.store(false, Ordering::Relaxed);
             let mut pong = pin!(ping_pong.ping(Ping::opaque()));
+            let mut silence_duration = Duration::ZERO;
             loop {
                 match tokio::time::timeout(SILENCE_TIMEOUT, &mut pong).await {
                     Ok(Ok(_)) => break driver.update_dispatcher(|dispatcher| dispatcher.handle_pong(self.node_id)),
                     Ok(Err(_closed)) => return Ok(()),
-                    Err(_) if self.has_received_bytes.swap(false, Ordering::Relaxed) => {}
-                    Err(_) => return Err(create_transport_error(format_args!("no answer within {SILENCE_TIMEOUT:?}"))),
+                    Err(_) if self.has_received_bytes.swap(false, Ordering::Relaxed) => {
+                        silence_duration = Duration::ZERO;
+                        self.empty_batch_requested.notify_one();
+                    }
+                    Err(_) => {
+                        silence_duration += SILENCE_TIMEOUT;
+                        let margin_ms = driver.update_dispatcher(|dispatcher| dispatcher.get_silence_margin_ms());
+                        if silence_duration > Duration::from_millis(margin_ms) {
+                            return Err(create_transport_error(format_args!("no answer within {silence_duration:?}")));
+                        }
+                    }
                 }
             }
         }

@@ -65,7 +65,7 @@ pub(super) async fn serve_connection(
         return;
     };
     let pings = connection.ping_pong().expect("nothing else sends pings");
-    let mut silence = pin!(wait_for_silence(pings, &backend, client.clone()));
+    let mut silence = pin!(wait_for_silence(pings, read_limit.clone(), &backend, client.clone()));
     // A client with a renewed certificate moves to a new connection without a failed call.
     let mut draining =
         pin!(backend.shard.get_draining_token().child_token().run_until_cancelled_owned(invalid_certificate));
@@ -187,16 +187,52 @@ impl ConnectionDriver {
 }
 
 /// Returns once the client has left a ping unanswered. In a rack cut, tells the shard whether a recent caller still reaches this node.
-async fn wait_for_silence(mut pings: PingPong, backend: &LogBackend, client: Arc<ClientConnection>) {
+async fn wait_for_silence(
+    mut pings: PingPong,
+    read_limit: ReadLimit,
+    backend: &LogBackend,
+    client: Arc<ClientConnection>,
+) {
     let mut client_pings = backend.shard.subscribe_to_client_pings();
     loop {
         let wait_for_request = async { while client_pings.changed().await.is_ok() && !client.has_recent_call() {} };
         let is_requested = timeout(SERVER_KEEPALIVE_INTERVAL, wait_for_request).await.is_ok();
-        if !matches!(timeout(SERVER_KEEPALIVE_INTERVAL, pings.ping(Ping::opaque())).await, Ok(Ok(_))) {
+        if !matches!(wait_while_reading(pings.ping(Ping::opaque()), &read_limit).await, Some(Ok(_))) {
             return;
         }
         if is_requested {
             backend.shard.report_client_answer(client.has_recent_append());
         }
+    }
+}
+
+/// Returns `None` after a keepalive interval without `answer` or any other byte. On a slow link, a ping waits behind pages.
+async fn wait_while_reading<T>(answer: impl Future<Output = T>, read_limit: &ReadLimit) -> Option<T> {
+    let mut answer = pin!(answer);
+    read_limit.take_read_flag();
+    loop {
+        match timeout(SERVER_KEEPALIVE_INTERVAL, &mut answer).await {
+            Err(_) if read_limit.take_read_flag() => {}
+            result => return result.ok(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn ping_times_out_only_after_an_interval_without_a_byte() {
+        let (read_limit, start_time) = (ReadLimit::default(), tokio::time::Instant::now());
+        let send_bytes = async {
+            for _ in 0..4 {
+                tokio::time::sleep(SERVER_KEEPALIVE_INTERVAL * 2 / 3).await;
+                read_limit.record_read(5);
+            }
+            std::future::pending::<()>().await
+        };
+        assert_eq!(wait_while_reading(send_bytes, &read_limit).await, None);
+        assert_eq!(start_time.elapsed(), SERVER_KEEPALIVE_INTERVAL * 4);
     }
 }

@@ -5,7 +5,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll},
 };
@@ -15,16 +15,39 @@ use twinlog_net::Connection;
 
 /// The number of bytes after which a [`LimitedSocket`] starts no further read.
 #[derive(Clone)]
-pub(super) struct ReadLimit(Arc<AtomicUsize>);
+pub(super) struct ReadLimit(Arc<ReadState>);
+
+struct ReadState {
+    remaining_bytes: AtomicUsize,
+    has_read_bytes: AtomicBool,
+}
+
+impl Default for ReadLimit {
+    fn default() -> Self {
+        Self(Arc::new(ReadState { remaining_bytes: usize::MAX.into(), has_read_bytes: false.into() }))
+    }
+}
 
 impl ReadLimit {
     /// Wakes no task, so poll the connection after raising the limit.
     pub fn set_remaining_bytes(&self, byte_count: usize) {
-        self.0.store(byte_count, Relaxed);
+        self.0.remaining_bytes.store(byte_count, Relaxed);
     }
 
     pub fn get_remaining_bytes(&self) -> usize {
-        self.0.load(Relaxed)
+        self.0.remaining_bytes.load(Relaxed)
+    }
+
+    pub fn record_read(&self, byte_count: usize) {
+        self.set_remaining_bytes(self.get_remaining_bytes().saturating_sub(byte_count));
+        if byte_count > 0 {
+            self.0.has_read_bytes.store(true, Relaxed);
+        }
+    }
+
+    /// Returns whether the socket has read any byte since the last call.
+    pub fn take_read_flag(&self) -> bool {
+        self.0.has_read_bytes.swap(false, Relaxed)
     }
 }
 
@@ -36,7 +59,7 @@ pub(super) struct LimitedSocket {
 impl LimitedSocket {
     /// The limit starts at `usize::MAX`.
     pub fn new(socket: Connection) -> (Self, ReadLimit) {
-        let limit = ReadLimit(Arc::new(usize::MAX.into()));
+        let limit = ReadLimit::default();
         (Self { socket, limit: limit.clone() }, limit)
     }
 }
@@ -52,7 +75,7 @@ impl AsyncRead for LimitedSocket {
             return Poll::Pending;
         }
         let result = Pin::new(&mut self.socket).poll_read(context, buffer);
-        self.limit.set_remaining_bytes(remaining_bytes.saturating_sub(buffer.filled().len() - filled_bytes));
+        self.limit.record_read(buffer.filled().len() - filled_bytes);
         result
     }
 }

@@ -53,7 +53,7 @@ pub(crate) enum DiskRead {
     Records { call: Call<api::ReadRequest>, reply: api::ReadReply },
     Entries(Call<Box<api::ReadEntriesReply>>),
     Scan { caller: Caller, header: api::ReplyHeader },
-    History { caller: Caller, header: api::ReplyHeader },
+    History { caller: Caller, header: api::ReplyHeader, timestamps_ms: std::ops::Range<u64> },
     Offset { call: Call<api::ReadRequest>, header: api::ReplyHeader },
 }
 

@@ -113,7 +113,7 @@ impl Shard {
 
     pub(crate) fn handle_records_read(&mut self, read_id: ReadId, result: Result<RecordPage, StorageError>) {
         match self.context.calls.take_disk_read(read_id) {
-            Some((_, DiskRead::Records { call, reply })) => self.context.finish_read(call, reply, result),
+            Some((_, DiskRead::Records { call, reply })) => self.finish_disk_read(call, reply, result),
             Some((group_id, DiskRead::Append(mut append))) => {
                 append.reads.logged_records = Some(result.unwrap_or_default().iterate_records().collect());
                 self.resume_append(group_id, append, Ok(()));
@@ -123,6 +123,27 @@ impl Shard {
                     group.handle_logical_time_read(&mut self.context, read_id, result);
                 }
             }
+        }
+    }
+
+    /// A search by time ends at a lost range. If a repair has filled that during the read, the search is repeated.
+    fn finish_disk_read(
+        &mut self,
+        mut call: Call<api::ReadRequest>,
+        reply: api::ReadReply,
+        result: Result<RecordPage, StorageError>,
+    ) {
+        let (context, from_time) = (&mut self.context, call.request.from_time);
+        let records = result.iter().filter(|_| from_time != 0).flat_map(RecordPage::iterate_records);
+        let last_early_offset =
+            records.take_while(|record| record.attributes.timestamp_ms < from_time).last().map(|record| record.offset);
+        let Some((last_early_offset, header)) = last_early_offset.zip(reply.header) else {
+            return context.finish_read(call, reply, result);
+        };
+        (call.request.from_offset, call.request.generation) = (last_early_offset + 1, header.generation);
+        match get_unrecovered_group(&mut self.groups, context, header) {
+            Ok(group) => group.serve_read(context, call),
+            Err(error) => context.refuse_call(call.caller, error),
         }
     }
 
@@ -174,9 +195,12 @@ impl Shard {
 
     pub(crate) fn handle_history_read(&mut self, read_id: ReadId, result: Result<KeyHistory, StorageError>) {
         let context = &mut self.context;
-        let Some((_, DiskRead::History { caller, header })) = context.calls.take_disk_read(read_id) else { return };
+        let Some((_, DiskRead::History { caller, header, timestamps_ms })) = context.calls.take_disk_read(read_id)
+        else {
+            return;
+        };
         match get_unrecovered_group(&mut self.groups, context, header) {
-            Ok(_) => Group::finish_history(context, caller, header, result),
+            Ok(_) => Group::finish_history(context, caller, header, timestamps_ms, result),
             Err(error) => context.refuse_call(caller, error),
         }
     }

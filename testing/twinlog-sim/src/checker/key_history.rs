@@ -26,10 +26,12 @@ pub(super) fn check_key_history(
         Some(cursor) => cursor.start_offset..cursor.end_offset,
         None => find_offset_at_time(history, request.from_time)..find_offset_at_time(history, to_time),
     };
+    let timestamps_ms = request.from_time..to_time;
     let records: Vec<_> = reply.changes.iter().filter_map(|change| change.record.as_ref()).collect();
     let end_offset = records.first().map_or(0, |record| record.offset + 1).max(min_end_offset).min(offsets.end);
     let candidates = history.records.get(offsets.start as usize..end_offset as usize).unwrap_or_default();
-    let mut expected = candidates.iter().rev().filter(|record| record.key == request.key);
+    let mut expected =
+        candidates.iter().rev().filter(|record| record.key == request.key && timestamps_ms.contains(&record.timestamp));
     let is_prefix = records.iter().all(|record| expected.next() == Some(record));
     require!(is_prefix, Linearizability, "the changes differ from the key's newest records in {offsets:?}");
     let remaining_offsets = match reply.next_cursor {

@@ -3,7 +3,7 @@
 use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup, find_needed_holder};
 use twinlog_consensus::{GroupState, LogPosition, Replica};
 use twinlog_proto::format::ClusterVersion;
-use twinlog_proto::v1::{SealRequest, call_reply::Result as CallResult};
+use twinlog_proto::v1::{HistoryRequest, ReadRequest, Record, SealRequest, call_reply::Result as CallResult};
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
@@ -248,6 +248,60 @@ fn check_return_of_holder(format_version: ClusterVersion) -> TestResult {
         assert_eq!([NODE_A, NODE_B].map(|node_id| simulation.list_lost_offsets(node_id, 0)), [[], []], "seed {seed}");
         simulation.finish()?;
     }
+    Ok(())
+}
+
+fn read_records(simulation: &mut Simulation, request: ReadRequest) -> Result<Vec<Record>, Violation> {
+    let result = simulation.call_node(NODE_A, 0, request.into())?;
+    Ok(if let Some(CallResult::Read(page)) = result { page.records } else { Vec::new() })
+}
+
+#[test]
+fn read_from_a_time_skips_the_earlier_records_that_a_repair_restores_meanwhile() -> TestResult {
+    query_lost_ranges(|simulation, timestamps| {
+        let from_time = timestamps[timestamps.len() - 1];
+        let records = read_records(simulation, ReadRequest { from_time, max_records: 1, ..Default::default() })?;
+        assert!(records.iter().all(|record| record.timestamp == from_time), "from_time {from_time}: {records:?}");
+        Ok(records.len())
+    })
+}
+
+#[test]
+fn history_until_a_time_omits_the_later_records_that_a_repair_restores_meanwhile() -> TestResult {
+    query_lost_ranges(|simulation, timestamps| {
+        let to_time = timestamps[0] + 1;
+        let request = HistoryRequest { group: Some(0), to_time, ..HistoryRequest::new("key-2") };
+        let Some(CallResult::History(page)) = simulation.call_node(NODE_A, 0, request.into())? else { return Ok(0) };
+        let records = Vec::from_iter(page.changes.iter().flat_map(|change| &change.record));
+        assert!(records.iter().all(|record| record.timestamp < to_time), "to_time {to_time}: {records:?}");
+        Ok(records.len())
+    })
+}
+
+/// Calls `query` with the timestamps of a range while that is lost. It returns the number of records in its reply.
+fn query_lost_ranges(query: impl Fn(&mut Simulation, &[u64]) -> Result<usize, Violation>) -> TestResult {
+    let mut success_count = 0;
+    for seed in 0..12 {
+        let (mut simulation, peer_kill, _) = start_protected_group(seed)?;
+        let mut timestamps = Vec::new();
+        while let request = (ReadRequest { from_offset: timestamps.len() as u64, ..Default::default() })
+            && let records @ [_, ..] = &read_records(&mut simulation, request)?[..]
+        {
+            timestamps.extend(records.iter().map(|record| record.timestamp));
+        }
+        // Neither the peer nor the tail has the whole first segment, so a corrupt one is salvaged and then filled.
+        (0..10).for_each(|_| flip_data_bits(&mut simulation, NODE_A));
+        simulation.end_fault(peer_kill);
+        let end_time = simulation.get_time() + SECOND * 30;
+        while simulation.get_time() < end_time {
+            simulation.run_for(SECOND / 1000)?;
+            let Some(lost_offsets) = simulation.list_lost_offsets(NODE_A, 0).pop() else { continue };
+            success_count +=
+                query(&mut simulation, &timestamps[lost_offsets.start as usize..lost_offsets.end as usize])?;
+        }
+        simulation.finish()?;
+    }
+    assert!(success_count > 0, "no read of a lost range has waited for its repair");
     Ok(())
 }
 

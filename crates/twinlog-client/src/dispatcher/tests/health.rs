@@ -158,9 +158,30 @@ fn only_an_idle_timeout_restarts_while_replies_arrive() {
     for _ in 0..10 {
         client.advance_time(500);
         client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
+        client.dispatcher.handle_replies(NODE_A, vec![CallReply::default()]);
     }
     client.advance_time(700);
     assert_eq!(call_indexes.map(|index| client.get_result(index).is_some()), [true, false]);
     client.advance_time(1);
     assert_eq!(client.get_error(call_indexes[1]).code(), ErrorCode::DeadlineExceeded);
+}
+
+#[test]
+fn gaps_within_a_reply_extend_the_timeouts_of_a_consumer_for_a_while() {
+    let mut client = TestClient::new();
+    client.uses_idle_timeout = true;
+    let index = client.submit_with(None, ReadRequest::default().into(), 700);
+    client.receive_one_call(NODE_A);
+    client.silent_nodes.insert(NODE_A);
+    for gap_ms in [50, 50, 150, 400, 1000, 2500, 4000, 4000] {
+        client.advance_time(gap_ms);
+        client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
+        let is_repeated = |call: &Call| matches!(&call.request, Some(Request::Read(read)) if read.from_offset == 0);
+        assert!(!client.receive_calls(NODE_B).iter().any(is_repeated), "the read is repeated after {gap_ms} ms");
+        assert_eq!(client.get_result(index), None, "gap_ms {gap_ms}");
+    }
+    client.advance_time(20_000);
+    assert_eq!(client.get_error(index).code(), ErrorCode::DeadlineExceeded);
+    client.advance_time(44_000);
+    assert_eq!(client.dispatcher.get_silence_margin_ms(), 0);
 }

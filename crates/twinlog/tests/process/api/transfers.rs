@@ -134,10 +134,10 @@ async fn credits_leave_a_relay_that_answers_but_has_no_route() {
 #[tokio::test]
 async fn waits_for_an_unavailable_group_leave_capacity_for_other_calls() {
     for setting in ["limits.max_buffer_per_address_mb=24", "shard.max_pending_call_bytes=8000000"] {
-        let setup = ClusterSetup { node_settings: vec![setting.into()], ..Default::default() };
-        let cluster = TestCluster::start_with_options(&create_options(4, 8, setup)).await;
+        // A failover or a retry of the client would repeat the first transfer while the node's memory is short.
+        let cluster = start_without_failover(4, 8, &[setting]).await;
         let client = cluster.connect_client().await;
-        let metadata = client.get_metadata();
+        let (metadata, leader_node_id) = (client.get_metadata(), find_leader(&client).await);
         let stopped_group = find_group_with_shared_nodes(&metadata, 0);
         for node_id in metadata.groups[stopped_group as usize].list_node_ids() {
             cluster.inject(&format!("kill --target node:{node_id}")).await;
@@ -148,7 +148,9 @@ async fn waits_for_an_unavailable_group_leave_capacity_for_other_calls() {
             let mut request = create_deposit(index, [Credit::new("shop", 1).with_group(stopped_group)]);
             request.records = vec![NewRecord::put("", vec![0; 250_000])];
             let sender = client.clone();
-            waits.push(tokio::spawn(async move { sender.append(request).await }));
+            waits.push(tokio::spawn(async move {
+                AppendReply::try_from(sender.execute_on_node(leader_node_id, request, CONDITION_TIMEOUT).await)
+            }));
             let is_debited = async || get_balance(&client, 0, "bank").await == Some(-index - 1);
             wait_until("the debit", Duration::from_millis(WAIT_MS.into()) / 2, is_debited).await.unwrap();
         }
