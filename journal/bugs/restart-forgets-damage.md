@@ -17,6 +17,6 @@
   the block, and in the other just after, before any write or message is complete. All disks and processes then have the same
   state, so no process can tell that the block was found. The window is one manifest write, in which no manifest delay applies.
   The next read or scrub finds the block again.
-  The only rule that passes the test counts every replica as damaged after each crash, until a scrub has read it. That takes hours, and still cannot promise an intact
-  block, which can fail just after its scrub. The status promises only that no damage is *known*.
+  This holds only until the first write or message can complete, and for today's reads. A durable note of the segments that are about to be read would let a restart check those,
+  at one flush for each cold read. That was not built, so the bug is unfixed. It would not prevent the same harm from a block that nobody has read.
   `crash_during_the_manifest_write_keeps_new_damage` is expected to fail.

@@ -21,8 +21,8 @@ It restores the inode and the change time too. `memory_image_of_follower_wins_al
 | 3 | The leader crashes, and the machine continues. | The leader crashes, and the machine continues from the image. |
 
 The follower's memory, disk and record are equal. In A it must take over, since the suspension can be too short to notice and the crash is one ordinary fault.
-The leader could write its peer's stamp into its own record. That would shorten the window of a follower without the witness to one period, and was not built. Only a write to the store
-before each paired commit would close it, and a pair must commit without the witness.
+The leader could write its peer's stamp into its own record. That would shorten the window of a follower without the witness to one period, and was not built. With two nodes, only a write to the store
+before each paired commit would close it, and a pair must commit without the witness. With more, [a third node in each commit](unrecorded-windows.md) could, so there the bug is unfixed, and not impossible to fix.
 
 The second premise is that a follower takes over after one crash of its leader. A rule that is safe in B must refuse that in A, and A with a suspension of no length is just that crash.
 Two rules would narrow the window, and were not built:

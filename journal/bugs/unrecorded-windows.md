@@ -32,5 +32,7 @@ A durable mark "I have lost the witness", with an operator after a joint reboot 
 witness loses power first would need that operator. In a larger cluster a third node could keep the counter during a witness outage, which would shorten the window
 from that outage to one period. That was not built, and the reproduction has no third node.
 
-The proof makes no assumption about the cost, the formats or the protocol. It allows any state on the nodes' disks and in the store. Only the payer has a trace of B, and the reader
+The proof has a third premise: no third node takes part in a paired commit. That is given with two nodes. With more, a third node that acknowledges a counter before each paired
+commit would close the window, at one more message per commit, and a stall while both it and the witness are down. So for larger clusters this bug is unfixed, and not impossible to fix.
+The same holds for the remainder of the rejoin above, which is a trade-off. With two nodes, the proof allows any state on their disks and in the store. Only the payer has a trace of B, and the reader
 at step 3 can be another client, so positions that clients present cannot close it. What falls is a premise: a rule that is safe in B stops a pair without the witness, or A without an operator.

@@ -13,7 +13,7 @@ A segment differs: its key index names what a lost block has changed, so only th
 | Keep the later entries, and report the destroyed one as a lost range | Rejected. Nothing names its keys, its idempotency key, its producer, its credits or its holds. Every key that was not written since, and every new idempotency key, would fail for good, and the sequence numbers of the outbox would have a hole. |
 | Log the hashes of each entry's keys in another page | It costs a second page for each flush too, and still loses the entry. |
 | Correct one bit with the sector's checksum | It does not cover a lost sector or page. |
-| XOR parity over WAL pages | A usual flush is one page, so parity is a copy there. A torn write would leave parity that does not fit its stripe. |
+| XOR parity over WAL pages | Not built. It was rejected because a flush of one page has a copy as its parity, but at 150,000 payments/s a flush has 4 to 5 pages, so it would be much cheaper. It needs frames that start at a page, since a flush now rewrites the last one. |
 | A second WAL file | Two flushes for each commit. |
 | A copy of each page at a distance in the same file | A second direct write for each commit, and files grow in larger steps on a full disk. |
 | **Each WAL page twice in a row** | One write and one flush, as before. It does not cover the loss of both pages. |
@@ -33,7 +33,8 @@ With unchanged file sizes, the simulator's files held one page, and each flush s
 ## Cost
 
 The medians of 200 direct writes with `fdatasync` in µs, alternately of one and two copies, on a shared virtual disk at a load of 115 on 32 cores.
-The throughput of a node was not measured. One that its disk's bandwidth limits loses up to a third, since it writes each record three times instead of twice.
+That understates the cost under load. At 150,000 payments/s on eight nodes that share one disk, with all fixes of this release, the WAL wrote 82% more bytes than that of 0.5.0.
+The healthy median rose from 3.05 to 3.86 ms, the p99 on one copy from 9 to 18 ms, and one of three runs failed 86,000 calls in the catch-up. The cause was not isolated.
 
 | Flush | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -47,4 +48,5 @@ The simulator's timing changed, and four of its tests failed for older causes.
 - A measurement of the free space forgot the writes that waited for a flush. It now counts them.
 - One entry with 200 expiries of holds could exceed what a full disk may borrow. Beside a full disk an entry now has 16 for each queue.
 - [A former replica was removed](../bugs/snapshot-sender-keeps-lost-range.md) while the follower lacked entries.
+- `credits_wait_for_a_peer_that_has_the_lost_balances` needs a random flip to hit a balance, and has 24 seeds instead of 6.
 - `backup run --once` could end before the first round of its bases, and so never replaced a base that lacked keys.

@@ -139,6 +139,8 @@ pub enum TailEvent {
     TrimDue(Vec<Vec<TailKey>>),
     /// The scrub has found entries of this tail that are corrupt.
     Corrupt(TailKey),
+    /// The scrub has found corruption that the parity of the tail's files corrects.
+    Degraded(TailKey),
     /// The file system has returned an error to the scrub of this tail.
     Unreadable(TailKey),
 }

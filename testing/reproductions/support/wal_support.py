@@ -42,7 +42,7 @@ def read_stream(path):
     contents = b"".join(contents[position : position + PAGE_BYTES] for position in page_positions)
     # A frame starts with the directory's magic number, and a trailer with half of it.
     trailer = contents[SECTOR_BYTES - TRAILER_BYTES : SECTOR_BYTES]
-    has_trailers = trailer[:4] == contents[:4] and trailer != contents[:8]
+    has_trailers = count_copies(path) == 2 or (trailer[:4] == contents[:4] and trailer != contents[:8])
     payload_bytes = SECTOR_BYTES - TRAILER_BYTES * has_trailers
     sectors = (contents[start : start + payload_bytes] for start in range(0, len(contents), SECTOR_BYTES))
     return b"".join(sectors), payload_bytes

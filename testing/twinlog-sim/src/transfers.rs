@@ -60,7 +60,13 @@ impl Simulation {
             (_, 10..15) => {
                 let last_time = history.records.last().map_or(0, |record| record.logical_time);
                 let logical_time = last_time.saturating_add_signed(choose(random, &[-20, 0, 0, 20, 20, 300, 2000]));
-                Request::Seal(api::SealRequest { group, logical_time, generation: generation.0, no_forward: true })
+                Request::Seal(api::SealRequest {
+                    group,
+                    logical_time,
+                    generation: generation.0,
+                    no_forward: true,
+                    ..Default::default()
+                })
             }
             (_, kind) => {
                 let mut request = if kind < 22 { self.draw_closure(group) } else { self.draw_transfer(group) };

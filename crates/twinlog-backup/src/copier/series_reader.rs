@@ -208,8 +208,10 @@ impl SeriesReader {
         // The present time also covers the changes that the rounds of other partitions have not seen yet.
         let logical_time = logical_time.max(part.status.logical_time).max(part.status.unix_ms);
         let (group, generation) = (self.client.group, part.series.generation);
-        let _: SealReply =
-            self.client.send_request(SealRequest { group, logical_time, generation, no_forward: false }).await?;
+        // A further copy is needed most during a repair. Release 0.5.0 rejects this field, but never reports such a copy.
+        let allow_corrupt_copy = part.status.has_corrupt_copy;
+        let request = SealRequest { group, logical_time, generation, no_forward: false, allow_corrupt_copy };
+        let _: SealReply = self.client.send_request(request).await?;
         part.end_index = u64::MAX;
         Ok(())
     }

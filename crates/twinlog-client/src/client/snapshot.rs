@@ -308,8 +308,12 @@ impl GroupReader {
     }
 
     async fn seal_group(self, logical_time: u64) -> Result<Self, Error> {
-        let request =
-            SealRequest { group: self.group, logical_time, generation: self.snapshot.generation, no_forward: false };
+        let request = SealRequest {
+            group: self.group,
+            logical_time,
+            generation: self.snapshot.generation,
+            ..SealRequest::default()
+        };
         let sealed_end_offset = self.client.seal(request).await?.end_offset;
         Ok(Self { logical_time, sealed_end_offset, ..self })
     }

@@ -111,6 +111,8 @@ struct Tail {
     prefill_sender: Option<ProcessId>,
     /// This process has had an I/O error for the entries, so no later tail adopts them.
     is_unreadable: bool,
+    /// The same for corruption that storage corrects.
+    is_degraded: bool,
 }
 
 /// The state of a tail that accepts appends.
@@ -245,6 +247,12 @@ impl Holder {
     /// Reports an I/O error for entries of the tail of `key`. A running leader then starts and backfills another tail.
     pub fn handle_unreadable_tail(&mut self, context: &mut HolderContext, key: TailKey) {
         self.tails.entry(key).and_modify(|tail| tail.is_unreadable = true);
+        self.seal_tail(context, key);
+    }
+
+    /// Like [`Self::handle_unreadable_tail`], for entries that storage can still read, so the tail stays complete.
+    pub fn handle_degraded_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+        self.tails.entry(key).and_modify(|tail| tail.is_degraded = true);
         self.seal_tail(context, key);
     }
 
@@ -607,6 +615,7 @@ impl Tail {
             takeover_record: TakeoverRecord::NotRequested,
             prefill_sender: None,
             is_unreadable: false,
+            is_degraded: false,
         }
     }
 

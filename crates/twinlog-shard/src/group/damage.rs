@@ -54,6 +54,11 @@ impl Group {
         self.get_pair_health(context).get_corrupt_offset()
     }
 
+    /// Returns whether a replica is known to be unable to read an entry. A corrupt key index affects none.
+    pub fn has_corrupt_copy(&self, context: &ShardContext) -> bool {
+        self.get_replication_state(context).first_corrupt_offset.is_some()
+    }
+
     /// Returns whether the peer may lack records that this replica has restored, without reporting that as damage.
     pub fn is_peer_presumed_damaged(&self, context: &ShardContext) -> bool {
         self.get_peer_health(context, Evidence::Presumed) != ReplicaHealth::Intact

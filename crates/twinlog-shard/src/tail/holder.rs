@@ -145,6 +145,9 @@ impl HolderDriver {
             TailEvent::Unreadable(key) => {
                 self.step_holder(io, |holder, context| holder.handle_unreadable_tail(context, key))
             }
+            TailEvent::Degraded(key) => {
+                self.step_holder(io, |holder, context| holder.handle_degraded_tail(context, key))
+            }
             TailEvent::Corrupt(key) => self.step_holder(io, |holder, context| holder.invalidate_tail(context, key)),
         }
         0

@@ -231,8 +231,22 @@ impl Chain {
         Ok(())
     }
 
-    /// Reads every entry from the device. It fails for corruption that the parity could correct, so that the tail is replaced.
-    pub async fn verify(self, disk: &PacedDisk) -> Result<(), ReadError> {
+    /// Reads every entry from the device. Returns the error of corruption that the parity corrects.
+    pub async fn verify(self, disk: &PacedDisk) -> Result<Option<ReadError>, ReadError> {
+        let error = match self.verify_without_parity(disk).await {
+            Err(error) if error.kind == ReadErrorKind::Corrupt => error,
+            result => return result.map(|()| None),
+        };
+        let (mut reader, mut next_index) = (ChainReader::new(self), self.first_index);
+        while next_index <= self.last_index {
+            let entries = reader.read_entries(disk, next_index, disk.config.step_bytes)?;
+            next_index = entries.last().map_or(next_index, |entry| entry.index.get_next());
+            disk.pace_bytes(disk.config.step_bytes).await;
+        }
+        Ok(Some(error))
+    }
+
+    async fn verify_without_parity(self, disk: &PacedDisk) -> Result<(), ReadError> {
         let mut unverified_count = self.last_index.0.saturating_sub(self.first_index.0) + 1;
         let mut next_link = Some(self.head);
         while unverified_count > 0 {

@@ -99,13 +99,17 @@ pub(crate) fn recover_directory(
     let (mut validities, mut has_single_copy_write) = (BTreeMap::new(), false);
     for file in wal_files.iter_mut().filter(|file| file.number >= wal_start.file_number) {
         let contents = read_wal_file(&**file_system, *file, &mut unreadable_pages)?;
-        let (stream, validity) = decode_file(contents, identity.wal_magic);
+        let (stream, validity) = decode_file(contents, file.number, identity.wal_magic);
         (file.encoding, file.is_formatted) = (validity.get_encoding(), validity.are_all_valid());
         reader.read_file(file.number, &stream, file.encoding);
         let sector_count =
             validity.count_single_copy_sectors(reader.find_next_frame_position(file.number).unwrap_or(stream.len()));
         if sector_count > 0 {
-            tracing::warn!(file_number = file.number, sector_count, "using the second copy of corrupt WAL sectors");
+            tracing::warn!(
+                file_number = file.number,
+                sector_count,
+                "WAL sectors have only one intact and current copy"
+            );
             has_single_copy_write = true;
         }
         if file.encoding.has_trailers() {

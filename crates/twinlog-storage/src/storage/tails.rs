@@ -24,7 +24,7 @@ const MAX_FILE_COUNT: u64 = 50_000;
 /// `base_index` is that of the tail when the job started.
 pub(super) enum TailCompletion {
     Read { key: TailKey, base_index: LogIndex, reader: Box<ChainReader>, result: Result<Entries, ReadError> },
-    Verified { key: TailKey, base_index: LogIndex, result: Result<(), ReadError> },
+    Verified { key: TailKey, base_index: LogIndex, result: Result<Option<ReadError>, ReadError> },
     FilesChecked(Vec<(TailKey, LogIndex, Result<(), ReadError>)>),
 }
 
@@ -156,7 +156,12 @@ impl TailManager {
             }
             TailCompletion::Verified { key, base_index, result } => {
                 self.is_verifying = false;
-                report_check_result(context, key, base_index, result);
+                if let Ok(Some(error)) = &result {
+                    tracing::warn!(group_id = %key.group_id, %error, "a tail is corrupt, and its parity corrects that");
+                    context.counters.detected_corruption += 1;
+                    context.events.push_back(Event::Tail(TailEvent::Degraded(key)));
+                }
+                report_check_result(context, key, base_index, result.map(drop));
             }
             TailCompletion::FilesChecked(results) => {
                 self.is_checking_files = false;

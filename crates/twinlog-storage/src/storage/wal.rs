@@ -278,9 +278,8 @@ impl Wal {
             let is_lost = self.is_current_file_lost();
             let encoding = FileEncoding::select_for_version(context.get_format_version());
             writer.raise_encoding(encoding);
-            let needs_file = std::mem::take(&mut self.is_switch_requested)
-                || !writer.has_space(batch)
-                || writer.get_file_info().encoding < encoding;
+            let is_outdated = writer.get_file_info().encoding < encoding;
+            let needs_file = std::mem::take(&mut self.is_switch_requested) || !writer.has_space(batch) || is_outdated;
             if let Some(file) = self.prepared_file.take_if(|_| needs_file) {
                 if !is_lost {
                     self.full_files.push_back(writer.get_file_info());
@@ -288,7 +287,8 @@ impl Wal {
                 self.current_file = file.info;
                 writer.switch_file(file, self.durable_sequence, is_lost);
                 writer.raise_encoding(encoding);
-                if is_lost {
+                // The later entries depend on those that have only one copy.
+                if is_lost || (is_outdated && encoding == FileEncoding::Mirrored) {
                     context.request_checkpoint();
                 }
             }

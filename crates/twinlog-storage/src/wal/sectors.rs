@@ -3,8 +3,8 @@
 //! A sector is valid before any frame is written to it, and the disk writes it atomically. So a power loss leaves only
 //! valid sectors, old or new. The frames lie in the *stream*, which is the file without the trailers of its sectors.
 //!
-//! From format version 6 a file is *mirrored*: it has each page twice in a row, and recovery takes each sector from a valid
-//! copy. Positions in this module refer to a single copy. An erased sector has the trailer of version 4 in any file, so the
+//! From format version 6 a file is *mirrored*: it has each page twice in a row, and recovery takes each sector from the newest
+//! valid copy. Positions in this module refer to a single copy. An erased sector has the trailer of version 4 in any file, so the
 //! first frame decides the encoding, and no file is formatted again for it.
 
 use std::{io, ops::Range};
@@ -21,6 +21,8 @@ const PAYLOAD_BYTES: usize = SECTOR_BYTES - TRAILER_BYTES;
 const PAGE_SECTOR_COUNT: usize = PAGE_BYTES / SECTOR_BYTES;
 /// Set in the position to which the checksum of a mirrored sector is bound.
 const MIRRORED_FLAG: u64 = 1 << 63;
+/// The *version* of a mirrored sector has its used bytes in this many bits, and the low bits of the file number above them.
+const USED_BYTES_BITS: u32 = 10;
 
 /// How a WAL file holds its stream, from the oldest encoding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,13 +52,25 @@ impl FileEncoding {
         length.next_multiple_of(PAGE_BYTES as u64) * self.get_copy_count()
     }
 
-    /// Seals `pages`, which start at `position`, and writes all their copies with one call.
-    pub fn write_pages(self, file: &dyn File, pages: &mut [u8], position: u64, magic: [u8; 8]) -> io::Result<()> {
+    /// Seals `pages`, whose used part is `range` of the file `file_number`, and writes all their copies with one call.
+    pub fn write_pages(
+        self,
+        (file, file_number): (&dyn File, u64),
+        pages: &mut [u8],
+        range: Range<u64>,
+        magic: [u8; 8],
+    ) -> io::Result<()> {
+        let position = range.start;
         match self {
             Self::Plain => {}
             Self::Sectors => seal_sectors(pages, position, magic),
             Self::Mirrored => {
-                seal_sectors(pages, position | MIRRORED_FLAG, magic);
+                for (position, sector) in (position..).step_by(SECTOR_BYTES).zip(pages.chunks_exact_mut(SECTOR_BYTES)) {
+                    let used_bytes = range.end.saturating_sub(position).min(SECTOR_BYTES as u64) as u32;
+                    let version = (file_number as u32) << USED_BYTES_BITS | used_bytes;
+                    let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
+                    trailer.copy_from_slice(&compute_mirrored_trailer(payload, position, magic, version));
+                }
                 let mut copies = AlignedBuffer::with_capacity(2 * position, 2 * pages.len());
                 pages.chunks(PAGE_BYTES).flat_map(|page| [page; 2]).for_each(|page| copies.append_bytes(page));
                 return copies.write_whole_pages(file);
@@ -127,6 +141,12 @@ fn compute_trailer(payload: &[u8], position: u64, magic: [u8; 8]) -> [u8; TRAILE
     trailer
 }
 
+fn compute_mirrored_trailer(payload: &[u8], position: u64, magic: [u8; 8], version: u32) -> [u8; TRAILER_BYTES] {
+    let seed = u64::from_le_bytes(magic) ^ u64::from(version);
+    let checksum = compute_bound_checksum(payload, seed, position | MIRRORED_FLAG);
+    (u64::from(checksum) << 32 | u64::from(version)).to_le_bytes()
+}
+
 /// Fills in the trailers of `sectors`, which start at `file_position`.
 pub(super) fn seal_sectors(sectors: &mut [u8], file_position: u64, magic: [u8; 8]) {
     for (position, sector) in (file_position..).step_by(SECTOR_BYTES).zip(sectors.chunks_exact_mut(SECTOR_BYTES)) {
@@ -135,13 +155,26 @@ pub(super) fn seal_sectors(sectors: &mut [u8], file_position: u64, magic: [u8; 8
     }
 }
 
-/// Returns the encoding whose trailer `sector` has at `file_position`, which counts both copies, or `None` if it is invalid.
-fn classify_sector(sector: &[u8], file_position: usize, magic: [u8; 8]) -> Option<FileEncoding> {
+/// What the trailer of a valid sector says. Of two copies, the higher one is the later write.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SectorVersion {
+    encoding: FileEncoding,
+    /// `None` for a sector that is erased, not mirrored, or from an earlier use of the file.
+    used_bytes: Option<u32>,
+}
+
+/// Returns `None` if `sector` is invalid. `file_position` counts both copies.
+fn classify_sector(sector: &[u8], file_position: usize, file_number: u64, magic: [u8; 8]) -> Option<SectorVersion> {
     let (payload, trailer) = sector.split_at_checked(PAYLOAD_BYTES)?;
     let copy_position = file_position / (2 * PAGE_BYTES) * PAGE_BYTES + file_position % PAGE_BYTES;
-    [(FileEncoding::Mirrored, copy_position as u64 | MIRRORED_FLAG), (FileEncoding::Sectors, file_position as u64)]
-        .into_iter()
-        .find_map(|(encoding, position)| (trailer == compute_trailer(payload, position, magic)).then_some(encoding))
+    let version = u32::from_le_bytes(*trailer.first_chunk()?);
+    if trailer == compute_mirrored_trailer(payload, copy_position as u64, magic, version) {
+        let used_bytes = Some(version ^ (file_number as u32) << USED_BYTES_BITS);
+        let used_bytes = used_bytes.filter(|used_bytes| used_bytes >> USED_BYTES_BITS == 0);
+        return Some(SectorVersion { encoding: FileEncoding::Mirrored, used_bytes });
+    }
+    let is_valid = trailer == compute_trailer(payload, file_position as u64, magic);
+    is_valid.then_some(SectorVersion { encoding: FileEncoding::Sectors, used_bytes: None })
 }
 
 /// Whether each sector of a file has a matching trailer.
@@ -150,7 +183,7 @@ pub(crate) struct SectorValidity {
     /// For each sector of the stream, whether any copy is valid.
     sectors: Vec<bool>,
     are_all_copies_valid: bool,
-    /// The sectors of the stream that have one valid and one invalid copy.
+    /// The sectors of the stream of which one copy is invalid or outdated.
     single_copy_sectors: Vec<usize>,
 }
 
@@ -176,27 +209,28 @@ impl SectorValidity {
 }
 
 /// Returns the stream of a file. It includes the sectors without a valid copy, since records have checksums of their own.
-pub(crate) fn decode_file(mut contents: Vec<u8>, magic: [u8; 8]) -> (Bytes, SectorValidity) {
+pub(crate) fn decode_file(mut contents: Vec<u8>, file_number: u64, magic: [u8; 8]) -> (Bytes, SectorValidity) {
     let sectors = (0..).step_by(SECTOR_BYTES).zip(contents.chunks(SECTOR_BYTES));
-    let encodings = Vec::from_iter(sectors.map(|(position, sector)| classify_sector(sector, position, magic)));
+    let versions =
+        Vec::from_iter(sectors.map(|(position, sector)| classify_sector(sector, position, file_number, magic)));
     let mut validity = SectorValidity {
-        encoding: encodings.iter().flatten().max().copied().unwrap_or_default(),
-        sectors: encodings.iter().map(Option::is_some).collect(),
-        are_all_copies_valid: !encodings.is_empty() && !encodings.contains(&None),
+        encoding: versions.iter().flatten().map(|version| version.encoding).max().unwrap_or_default(),
+        sectors: versions.iter().map(Option::is_some).collect(),
+        are_all_copies_valid: !versions.is_empty() && !versions.contains(&None),
         single_copy_sectors: Vec::new(),
     };
     if validity.encoding == FileEncoding::Mirrored {
         validity.sectors.clear();
         let mut length = 0;
-        for first_index in (0..encodings.len()).filter(|index| (index / PAGE_SECTOR_COUNT).is_multiple_of(2)) {
+        for first_index in (0..versions.len()).filter(|index| (index / PAGE_SECTOR_COUNT).is_multiple_of(2)) {
             // The second copy is missing at the end of a file with an odd number of pages.
             let second_index = first_index + PAGE_SECTOR_COUNT;
-            let [first, second] = [first_index, second_index].map(|index| encodings.get(index).copied().flatten());
-            if first.is_some() != second.is_some() {
+            let [first, second] = [first_index, second_index].map(|index| versions.get(index).copied().flatten());
+            if first != second {
                 validity.single_copy_sectors.push(validity.sectors.len());
             }
             validity.sectors.push(first.or(second).is_some());
-            let start = SECTOR_BYTES * if first.is_none() && second.is_some() { second_index } else { first_index };
+            let start = SECTOR_BYTES * if second > first { second_index } else { first_index };
             let range = start..contents.len().min(start + SECTOR_BYTES);
             contents.copy_within(range.clone(), length);
             length += range.len();

@@ -98,7 +98,8 @@ impl WalFile {
 
     fn write_encoded(&self, disk: &Disk, buffer: &mut AlignedBuffer, encoding: FileEncoding) -> io::Result<()> {
         let magic = disk.node_file.get_identity().wal_magic;
-        buffer.write_padded_with(|pages, position| encoding.write_pages(&*self.handle, pages, position, magic))
+        let (file, end_position) = ((&*self.handle, self.info.number), buffer.get_end_position());
+        buffer.write_padded_with(|pages, position| encoding.write_pages(file, pages, position..end_position, magic))
     }
 
     /// Returns the size that the file needs for `stream_length` further bytes of frames after `position`.

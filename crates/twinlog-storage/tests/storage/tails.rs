@@ -1,5 +1,6 @@
 //! The tails that a node holds for other nodes.
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -231,11 +232,18 @@ fn scrub_reports_only_the_tail_with_a_corrupt_block() {
     let (name, position) = find_bytes(&disk, ".data", format_command(KEY, 11).as_bytes());
     disk.flip_bit(&name, position);
     node.run_for(Duration::from_secs(5));
+    let reports = BTreeSet::from_iter(node.events.iter().filter_map(|event| match event {
+        Event::Tail(TailEvent::Degraded(key)) => Some((*key, "degraded")),
+        Event::Tail(TailEvent::Corrupt(key)) => Some((*key, "corrupt")),
+        _ => None,
+    }));
+    assert_eq!(reports, [(KEY, "degraded")].into(), "the parity corrects the block");
+    assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(11..=200), Ok(11..=200)]);
+    corrupt_parity(&disk, &name);
+    node.run_for(Duration::from_secs(5));
     let is_reported =
         |key| node.events.iter().any(|event| matches!(event, Event::Tail(TailEvent::Corrupt(other)) if *other == key));
     assert_eq!([KEY, OTHER_KEY].map(is_reported), [true, false]);
-    assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(11..=200), Ok(11..=200)]);
-    corrupt_parity(&disk, &name);
     assert_eq!(
         [KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)),
         [Err((11, TailReadError::Corrupt)), Ok(11..=200)]

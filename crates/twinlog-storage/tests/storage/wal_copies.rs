@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_storage::{ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, SimulatedFileSystem, StorageConfig};
 
 use crate::model::ModelLog;
-use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes, format_key, format_value};
 
 fn open_node(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
     let config = StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
@@ -73,6 +73,33 @@ fn corrupt_or_unreadable_wal_page_costs_no_entry() {
 }
 
 #[test]
+fn lost_write_of_one_copy_of_a_page_costs_no_entry() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open(&disk);
+    node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
+    let mut log = node.create_group(GROUP);
+    // The later writes go to recycled files.
+    for number in 0..300 {
+        let previous_image = disk.save_image();
+        node.put_keys(GROUP, &mut log, [number]);
+        let Some((name, position)) = find_all_bytes(&disk, ".wal", &format_value(GROUP, number)).pop() else {
+            continue;
+        };
+        for start in [0, PAGE_BYTES].map(|shift| position / PAGE_BYTES * PAGE_BYTES + shift) {
+            let page = start..start + PAGE_BYTES;
+            let Some(previous_page) = previous_image.0.get(&name).and_then(|contents| contents.get(page.clone()))
+            else {
+                continue;
+            };
+            let mut image = disk.save_image();
+            image.0.get_mut(&name).unwrap()[page].copy_from_slice(previous_page);
+            let node = TestNode::open(&create_disk(image));
+            assert_eq!(node.get_last_index(GROUP), log.get_last_index(), "position {start} of {name}");
+        }
+    }
+}
+
+#[test]
 fn corruption_of_one_copy_of_every_sector_costs_no_entry() {
     let (image, log) = create_image();
     let disk = create_disk(image.clone());
@@ -105,6 +132,22 @@ fn checkpoint_replaces_a_write_that_has_lost_a_copy() {
     disk.flip_bit_of_one_copy(&name, position + PAGE_BYTES);
     disk.lose_power(0);
     assert_log_is_whole(&disk, &log, "both copies");
+}
+
+#[test]
+fn checkpoint_replaces_the_writes_from_before_format_version_6() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk, ClusterVersion::V5);
+    let mut log = node.create_group(GROUP);
+    node.put_keys(GROUP, &mut log, 0..3);
+    node.storage.raise_format_version(ClusterVersion::V6);
+    node.put_keys(GROUP, &mut log, 3..6);
+    node.run_for(Duration::from_secs(5));
+    for (name, position) in find_all_bytes(&disk, ".wal", &format_value(GROUP, 1)) {
+        disk.flip_bit(&name, position);
+    }
+    disk.lose_power(0);
+    assert_log_is_whole(&disk, &log, "a write from before the change");
 }
 
 #[test]

@@ -14,8 +14,16 @@ const LAST_KEY: &[u8] = b"the last key";
 /// Returns the files of a node of a cluster whose last frame has a value of `value_length` zeros, and the file and the
 /// position of that value's key.
 fn create_image(record_count: u64, value_length: usize) -> (DiskImage, String, usize) {
+    create_image_at_version(record_count, value_length, ClusterVersion::NEWEST)
+}
+
+fn create_image_at_version(
+    record_count: u64,
+    value_length: usize,
+    version: ClusterVersion,
+) -> (DiskImage, String, usize) {
     let disk = SimulatedFileSystem::default();
-    let mut node = TestNode::open(&disk);
+    let mut node = TestNode::open_at_version(&disk, StorageConfig::new_for_simulation(), 0, version);
     node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
     let mut log = node.create_group(GROUP);
     node.put_keys(GROUP, &mut log, 0..record_count);
@@ -46,14 +54,20 @@ fn recover_changed_image(image: &DiskImage, name: &str, change: impl FnOnce(&mut
 
 #[test]
 fn corruption_in_the_last_frame_makes_the_disk_old() {
+    check_corruption_in_the_last_frame(ClusterVersion::V5, 1);
+    check_corruption_in_the_last_frame(ClusterVersion::V6, 2);
+}
+
+fn check_corruption_in_the_last_frame(version: ClusterVersion, copy_count: usize) {
     for (record_count, value_length) in [(3, 10), (3, 1500), (200, 1500)] {
-        let (image, name, key_position) = create_image(record_count, value_length);
+        let (image, name, key_position) = create_image_at_version(record_count, value_length, version);
         // The range includes most of the header of the frame.
-        let stream_position = key_position / (2 * PAGE_BYTES) * PAGE_BYTES + key_position % PAGE_BYTES;
+        let stream_position = key_position / (copy_count * PAGE_BYTES) * PAGE_BYTES + key_position % PAGE_BYTES;
         for position in stream_position.saturating_sub(80)..stream_position + value_length {
-            let position = position + position / PAGE_BYTES * PAGE_BYTES;
-            let flip_bits = |contents: &mut Vec<u8>| [0, PAGE_BYTES].map(|shift| contents[position + shift] ^= 1);
-            let status = recover_changed_image(&image, &name, |contents| _ = flip_bits(contents));
+            let position = position + position / PAGE_BYTES * (copy_count - 1) * PAGE_BYTES;
+            let flip_bits =
+                |contents: &mut Vec<u8>| (0..copy_count).for_each(|index| contents[position + index * PAGE_BYTES] ^= 1);
+            let status = recover_changed_image(&image, &name, flip_bits);
             // A trailer is not needed if the checksum of its frame matches.
             assert!(status == DiskStatus::RolledBack || position % 512 >= 504, "position {position}");
         }

@@ -83,7 +83,7 @@ impl LedgerLoad {
                 group,
                 logical_time,
                 generation,
-                no_forward: false,
+                ..Default::default()
             }))
             .await?;
             let records = self.read_log(group, generation, scan_end).await?.1;

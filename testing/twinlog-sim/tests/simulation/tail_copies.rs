@@ -345,9 +345,19 @@ fn tail_stays_as_an_archive_unless_the_forced_recovery_has_appended_it() -> Test
 
 #[test]
 fn forced_recovery_appends_the_entries_after_a_corrupt_block_of_a_tail() -> TestResult {
+    check_recovery_from_corrupt_tail(1)
+}
+
+#[test]
+#[ignore = "expected failure: a log has no gap, so the entries after a block that the parity cannot correct go only to the archive"]
+fn forced_recovery_appends_the_entries_after_corruption_beyond_the_parity_of_a_tail() -> TestResult {
+    check_recovery_from_corrupt_tail(100)
+}
+
+fn check_recovery_from_corrupt_tail(round_count: usize) -> TestResult {
     let (mut simulation, peer_kill, last_position) = start_protected_group(0)?;
     simulation.start_fault(Fault::Wipe { node_id: NODE_A });
-    flip_data_bits(&mut simulation, HOLDER);
+    (0..round_count).for_each(|_| flip_data_bits(&mut simulation, HOLDER));
     simulation.end_fault(peer_kill);
     simulation.run_for(SECOND * 3)?;
     assert!(simulation.recover_group(0, NODE_B, Some(NODE_A))?);
@@ -377,7 +387,6 @@ fn restarted_leader_reports_a_silent_former_holder_whose_epoch_it_has_compacted(
 }
 
 #[test]
-#[ignore = "expected failure: Seal counts a replica with known corruption, so that snapshots and backups can still copy the rest"]
 fn seal_waits_while_corruption_leaves_a_record_on_one_copy() -> TestResult {
     let (mut simulation, peer_kill, _) = start_protected_group(0)?;
     simulation.end_fault(peer_kill);
@@ -394,6 +403,9 @@ fn seal_waits_while_corruption_leaves_a_record_on_one_copy() -> TestResult {
     let request = SealRequest { group: 0, logical_time: 1, ..Default::default() };
     let is_sealed = matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Seal(_)));
     assert!(!(is_sealed && has_single_copy_record(&mut simulation)?), "Seal has succeeded with one intact copy");
+    let request = SealRequest { allow_corrupt_copy: true, ..request };
+    assert!(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Seal(_))));
+    assert!(has_single_copy_record(&mut simulation)?, "the corruption has ended before the seal of a backup");
     Ok(())
 }
 

@@ -75,7 +75,7 @@ impl Holder {
     /// Iterates over the intact, untrimmed tails of the group and generation of `key` that precede it.
     fn iterate_adoptable_tails(&self, key: TailKey) -> impl Iterator<Item = (TailId, &StoredTail)> {
         let first_key = TailKey { tail_id: TailId { epoch: Epoch::default(), ..key.tail_id }, ..key };
-        let tails = self.tails.range(first_key..key).filter(|(_, tail)| !tail.is_unreadable);
+        let tails = self.tails.range(first_key..key).filter(|(_, tail)| !tail.is_unreadable && !tail.is_degraded);
         tails
             .map(|(key, tail)| (key.tail_id, &tail.stored))
             .filter(|(_, source)| !source.is_trimmed && source.state.verification != Verification::RolledBack)

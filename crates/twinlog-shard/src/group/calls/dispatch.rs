@@ -3,8 +3,8 @@
 use std::mem;
 
 use twinlog_consensus::{BlockedReason, CommitMode};
-use twinlog_proto::v1::ErrorCode;
 use twinlog_proto::v1::call::Request;
+use twinlog_proto::v1::{Error, ErrorCode};
 
 use crate::calls::{Call, Expiry};
 use crate::context::ShardContext;
@@ -52,6 +52,11 @@ impl Group {
             Request::Trim(request) => self.start_trim(context, Call { caller, request }),
             Request::CommitCursor(request) => self.commit_cursor(context, Call { caller, request }),
             Request::DeleteCursor(request) => self.delete_cursor(context, Call { caller, request }),
+            Request::Seal(request) if !request.allow_corrupt_copy && self.has_corrupt_copy(context) => {
+                let message = format!("group {} has records on one copy until a corrupt replica is repaired", self.id);
+                let error = Error::not_applied(ErrorCode::Overloaded, message);
+                context.refuse_call(caller, error.with_header(self.create_header(context)))
+            }
             Request::Seal(request) => self.start_seal(context, Call { caller, request }),
             Request::Reconcile(request) => self.start_reconciliation(context, Call { caller, request }),
             Request::Deliver(_) | Request::Fetch(_) => unreachable!("the call has no group"),

@@ -78,6 +78,7 @@ impl Group {
             unix_ms: context.clock.estimate_unix_ms(context.now),
             first_lost_index: mark.map_or(0, |mark| mark.first_lost_index),
             has_lost_keys: context.storage.get_lost_entries(self.id).is_some(),
+            has_corrupt_copy: self.has_corrupt_copy(context),
             ..Default::default()
         })
     }

@@ -180,7 +180,13 @@ fn expiries_of_holds_leave_the_space_for_a_trim() -> TestResult {
 fn list_seal_errors(simulation: &mut Simulation, group: u32, seal_count: u64) -> Result<Vec<ErrorCode>, Violation> {
     let mut errors = Vec::new();
     for number in 0..seal_count {
-        let request = SealRequest { group, logical_time: (1 << 41) + 10 * number, generation: 1, no_forward: true };
+        let request = SealRequest {
+            group,
+            logical_time: (1 << 41) + 10 * number,
+            generation: 1,
+            no_forward: true,
+            ..Default::default()
+        };
         if let Some(CallResult::Error(error)) = simulation.execute_request(group, Request::Seal(request))? {
             errors.push(error.code());
         }
