@@ -33,6 +33,8 @@ pub(crate) struct Link {
     sent_bytes: u64,
     /// The part of `sent_bytes` that the remote process has flushed.
     acknowledged_bytes: u64,
+    /// For each part of a backfill or a prefill in flight, `sent_bytes` at its end, and its size.
+    backfill_parts: VecDeque<(u64, u64)>,
     received_bytes: u64,
     /// The part of `received_bytes` that this process has flushed, and the part of that which it has reported.
     flushed_bytes: u64,
@@ -60,6 +62,7 @@ impl Link {
             buffer: Vec::new(),
             sent_bytes: 0,
             acknowledged_bytes: 0,
+            backfill_parts: VecDeque::new(),
             received_bytes: 0,
             flushed_bytes: 0,
             reported_bytes: 0,
@@ -80,6 +83,18 @@ impl Link {
         if self.buffer.len() >= TARGET_FRAME_BYTES {
             self.full_buffers.push(mem::take(&mut self.buffer));
         }
+    }
+
+    /// Like [`Self::send_item`], for an item that counts for [`Self::count_backfill_bytes_in_flight`].
+    pub fn send_backfill_item(&mut self, item: &Item) {
+        let start = self.sent_bytes;
+        self.send_item(item);
+        self.backfill_parts.push_back((self.sent_bytes, self.sent_bytes - start));
+    }
+
+    pub fn count_backfill_bytes_in_flight(&mut self) -> u64 {
+        self.backfill_parts.retain(|(end, _)| *end > self.acknowledged_bytes);
+        self.backfill_parts.iter().map(|(_, byte_count)| byte_count).sum()
     }
 
     /// Adds `notice` to the report of the next frame.

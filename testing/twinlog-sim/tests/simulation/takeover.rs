@@ -188,6 +188,9 @@ fn one_rack_takes_over_in_a_one_way_cut() -> TestResult {
         let is_alone = |mode| matches!(mode, CommitMode::Solo | CommitMode::Fencing);
         assert_eq!(measure_percentages(&simulation, is_alone)[rack], 100, "seed {seed}");
         assert_eq!(measure_solo_percentages(&simulation)[1 - rack], 0, "seed {seed}");
+        simulation.run_until("every fence ends", SECOND, |simulation| {
+            Ok(measure_solo_percentages(simulation)[rack] == 100)
+        })?;
     }
     Ok(())
 }

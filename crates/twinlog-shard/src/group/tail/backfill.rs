@@ -2,19 +2,21 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{Entry, EntryPayload, HolderProgress, LogIndex, ProcessId};
+use twinlog_consensus::{Entry, EntryPayload, HolderProgress, LogIndex, ProcessId, TailRequest};
 use twinlog_storage::{Lookup, StorageError};
 
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::interface::LinkId;
+use crate::peers::frame::Item;
 
 /// The size of one part. It prolongs one loop iteration and one flush of the holder.
 pub(super) const PART_BYTES: usize = 128 << 10;
 const FIRST_PART_ENTRY_COUNT: usize = 256;
 /// What an entry counts for, beside its command.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
-/// No part starts while the holder has this much unflushed. It also withholds its window while its memory is full.
+/// No part starts while the holder has this much of the parts unflushed, or withholds their window because its memory is
+/// full. Appends do not count, since they can keep more than this in flight permanently.
 const WINDOW_BYTES: u64 = 1 << 20;
 const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -91,10 +93,16 @@ impl Group {
             Ok(request) => {
                 self.tail.backfill_entry_count = Some(entry_count * PART_BYTES / byte_count);
                 context.catch_up.backfills.await_base(now, progress.base_index);
-                self.send_to_holder(context, progress.holder.replica_id, request);
+                self.send_part(context, progress.holder, request);
             }
             // The read has ended before the base.
             Err(_) => self.tail.backfill_entry_count = Some((progress.base_index.0 - base_index.0) as usize / 2),
+        }
+    }
+
+    pub(super) fn send_part(&self, context: &mut ShardContext, holder: ProcessId, request: TailRequest) {
+        if let Some(link) = context.peers.get_link(holder.replica_id.node_id).filter(|link| link.remote == holder) {
+            link.send_backfill_item(&Item::TailRequest { group_id: self.id, request });
         }
     }
 }
@@ -102,7 +110,7 @@ impl Group {
 /// Returns the link to `holder` if its window has space for a part. Otherwise it delays the next part.
 pub(super) fn await_backfill_window(context: &mut ShardContext, holder: ProcessId) -> Option<LinkId> {
     let link = context.peers.get_link(holder.replica_id.node_id);
-    let link_id = link.filter(|link| link.get_bytes_in_flight() < WINDOW_BYTES).map(|link| link.id);
+    let link_id = link.and_then(|link| (link.count_backfill_bytes_in_flight() < WINDOW_BYTES).then_some(link.id));
     if link_id.is_none() {
         context.catch_up.backfills.delay_next_part(context.now.monotonic, WINDOW_POLL_INTERVAL);
     }

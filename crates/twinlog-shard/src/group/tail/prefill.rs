@@ -92,7 +92,7 @@ impl Group {
         let Ok(request) = self.replica.build_tail_prefill(entries.into()) else {
             return context.catch_up.backfills.record_failure(context.now.monotonic);
         };
-        self.send_to_holder(context, holder.replica_id, request);
+        self.send_part(context, holder, request);
         if prefill.next_index <= commit_index {
             self.tail.prefill = Some(prefill);
         } else {

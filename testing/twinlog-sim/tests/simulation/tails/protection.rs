@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_cluster::SingleCopyGroup;
 use twinlog_consensus::{CommitMode, Replica};
+use twinlog_proto::v1::{AppendRequest, NewRecord, RetentionPolicy};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
 use super::{HOLDER, SECOND_HOLDER};
@@ -184,7 +185,7 @@ fn seals_of_a_backup_do_not_prevent_the_takeover_of_an_idle_group() -> TestResul
     simulation.run_for(SECOND * 10)?;
     // The first run moves its cursor, and each change of the settings causes a seal.
     for max_age_ms in [3_600_000, 7_200_000] {
-        simulation.set_retention(twinlog_proto::v1::RetentionPolicy { max_age_ms, ..Default::default() });
+        simulation.set_retention(RetentionPolicy { max_age_ms, ..Default::default() });
         simulation.run_backup_once()?;
         simulation.run_for(SECOND * 70)?;
     }
@@ -225,6 +226,36 @@ fn backfill_waits_for_the_checkpoints_of_a_slow_holder() -> TestResult {
     assert!((1 << 18..2 << 20).contains(&peak_bytes), "{peak_bytes}");
     assert_eq!(simulation.sum_metric("holder_changes")?, 1);
     simulation.finish()
+}
+
+#[test]
+fn backfill_ends_while_appends_keep_megabytes_in_flight_to_the_holder() -> TestResult {
+    let mut config = SimulationConfig { max_value_bytes: 3000, ..create_config(0, 4, 1) };
+    config.storage = twinlog_storage::StorageConfig { min_free_disk_bytes: 0, ..Default::default() };
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    let holder_kill = simulation.start_fault(Fault::Kill { node_id: HOLDER });
+    load_solo_group(&mut simulation)?;
+    // The holder is never slower than its leader.
+    for (node_id, delay) in [(NODE_A, SECOND / 4), (HOLDER, SECOND / 8)] {
+        simulation.start_fault(Fault::SlowDisk { node_id, delay });
+    }
+    simulation.end_fault(holder_kill);
+    simulation.run_until("A has a holder", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).is_some())
+    })?;
+    simulation.run_for(SECOND * 3 / 4)?;
+    assert!(!simulation.get_cluster_status()?.single_copy_groups[0].is_tail_protected);
+    simulation.run_until("the tail is complete", SECOND * 5, |simulation| {
+        let records = [NewRecord::put("", vec![0; 600_000])];
+        simulation.submit_call(
+            NODE_A,
+            0,
+            AppendRequest { group: Some(0), generation: 1, ..AppendRequest::new(records) }.into(),
+        );
+        simulation.run_for(SECOND / 100)?;
+        Ok(simulation.get_cluster_status()?.single_copy_groups[0].is_tail_protected)
+    })
 }
 
 #[test]
