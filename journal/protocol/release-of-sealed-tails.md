@@ -30,7 +30,8 @@ The model now requires a commit without the witness from every state of two scen
 | The peer had an equal log, contested each pre-vote, and needed the witness itself. | The process that has led the epoch wins the tie. |
 | The peer took over from the tail, and the witness failed between its vote and its fence. | None: see the fourth option. It takes a fence, the silence of the survivor, and an outage that starts within one round trip. |
 
-The simulator's `--rejoin` met that last limit in 1 of 1,200 seeds, and no other stall. A restart of the survivor or of its holder in an outage still waits for the witness.
+The simulator's `--rejoin` met that last limit in 1 of 1,200 seeds, and no other stall. `takeover_that_a_witness_outage_interrupts_ends_with_the_return_of_the_survivor` is its expected failure.
+A restart of the survivor or of its holder in an outage still waits for the witness.
 That takes three faults, and its fix would need the readers and the checksums on the disk.
 
 An exhaustive scenario with a clone beside a release did not finish in 4 minutes, so a scripted test covers that.

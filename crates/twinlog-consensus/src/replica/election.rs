@@ -343,8 +343,8 @@ impl Replica {
             if let Some(campaign) = &mut self.campaign {
                 campaign.witness_use = WitnessUse::Refused;
             }
-            if self.is_tail_bound() && self.is_qualified_for_peer_vote() && phase != Phase::Vote {
-                // The peer may have contested the election before the register ruled it out.
+            if self.is_tail_bound() && self.is_qualified_for_peer_vote() {
+                // The peer may have contested the election before the register ruled it out, or voted while there was none.
                 self.request_peer_vote(context);
             }
         } else if self.witness.is_call_in_flight() || self.deadline.is_some() {

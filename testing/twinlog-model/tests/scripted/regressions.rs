@@ -261,3 +261,27 @@ fn tail_recovery_can_replace_entries_that_a_later_leader_has_sent() {
     (0..2).for_each(|_| group.campaign_alone(B));
     assert_eq!(group.get_replica(B).get_log().get_last_position().epoch, group.get_register().last_epoch);
 }
+
+#[test]
+fn survivor_of_a_released_tail_asks_again_for_a_vote_that_it_could_not_use_without_a_register() {
+    let mut group = TestGroup::start_with_holders(2, Repair);
+    group.hold(Hold::Requests(A));
+    group.run(Action::Fence(A));
+    group.hold(Hold::Flushes(A));
+    group.hold(Hold::AppendsFrom(A));
+    group.run(Action::PairWith { leader: A, follower: B });
+    group.restart(A, RestartKind::Crash);
+    group.release(Hold::Requests(A));
+    group.campaign_alone(A);
+    for action in [Action::StartNewStore, Action::SwitchStore(A), Action::SwitchStore(B), Action::Connect(A, B)] {
+        group.run(action);
+    }
+    group.release(Hold::Flushes(A));
+    for action in
+        [Action::ReportLog(A), Action::ReportLog(B), Action::CreateRegister(B, A), Action::ExecuteAbandonedWrite(0)]
+    {
+        group.run(action);
+    }
+    (0..2).for_each(|_| group.run(Action::ExpireDeadline(A)));
+    group.assert_solo(A);
+}

@@ -190,3 +190,17 @@ fn release_does_not_replace_a_tail_that_a_reverted_holder_has_lost() {
     group.run(PAIR);
     assert!(group.world.get_holder(HOLDER).disk.is_empty());
 }
+
+#[test]
+#[ignore = "expected failure: only the process that has started a tail can have it released"]
+fn takeover_that_a_witness_outage_interrupts_ends_with_the_return_of_the_survivor() {
+    let mut group = TestGroup::start_tail_epoch(Repair);
+    group.campaign_alone(B);
+    start_witness_outage(&mut group);
+    group.run(Action::AllowTakeover(B));
+    while !group.is_leader(B) {
+        group.run(Action::ExecuteCall(B));
+    }
+    group.connect_and_pair(B, A);
+    group.assert_commits(B);
+}
