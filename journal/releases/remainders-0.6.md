@@ -41,8 +41,10 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` and the las
 - No tester has tried 985f7754, 9c2cc4bd or the trust in the siblings of the own CA. `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
   `client_with_metadata_from_before_the_finalization_uses_cursor_versions` did not run on the code before their fixes.
 - The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
-  `tail-corruption`, `tail-memory-reverts`, `tail-rebuild-rejoin` and `tail-snapshot` did not run after the changes to the deletion of tails.
-- The claim, the copies of debits and the overdue holds are simulated, but not in the model. The long model scenarios did not run after the changes to R7 and R13.
+- The claim, the copies of debits and the overdue holds are simulated, but not in the model. Of the long model scenarios without a tail, only `duels`, `refused-snapshot`,
+  `restore-entries-recovery` and `restore-entries-rejoin` ran after the changes to R7 and R13. `forced-recovery` and `restore-entries-failed-leader` did not finish in 4 minutes on a busy machine.
+  All long scenarios with a tail ran after the changes to T5, T7 and T11, but before the last small fixes that the walks led to.
+- A reboot during a rebuild in a move, and a campaign beside the old disk of a follower in a withdrawn move, are still only in the walks. With the new store or the backup in the setup, neither search finished in 400 s on 3 threads.
 - Most Rust tests of restricted names and of memory reservations, and the unit tests of the claim and of the routes of credits, were never seen to fail. Their scripts were.
   `pauses_of_all_nodes_count_for_retention` passes without its fix.
 - A healthy cluster at its peak rate was not checked for false failovers after the claim. One of two overloaded runs of a debug build failed over.
