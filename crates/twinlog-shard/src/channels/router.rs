@@ -82,6 +82,8 @@ struct FailedDestination {
 struct Destination {
     /// Without a hint, the primary node is tried first.
     leader_hint: Option<NodeId>,
+    /// The metadata version at the last reply or failure. Until the next one, the hint may be newer than the placement.
+    hint_metadata_version: u64,
     /// The highest term of an acknowledgement.
     max_term: u64,
     /// No later term had acknowledged a credit to any node before this time.
@@ -193,6 +195,7 @@ impl ChannelRouter {
                         } else {
                             Some(sender)
                         },
+                        hint_metadata_version: metadata.version,
                         max_term: destination.max_term.max(acknowledgement.term),
                         confirmed_at: destination
                             .confirmed_at
@@ -306,7 +309,12 @@ impl ChannelRouter {
     }
 
     fn find_leader(&self, metadata: &ClusterMetadata, group_id: GroupId) -> Option<NodeId> {
-        let hint = self.destinations.get(group_id.0 as usize).and_then(|destination| destination.leader_hint);
+        let destination = self.destinations.get(group_id.0 as usize).copied().unwrap_or_default();
+        // A node that is no longer the primary or the secondary may be lost, and a delivery to it would take a whole timeout.
+        let hint = destination.leader_hint.filter(|hint| {
+            destination.hint_metadata_version == metadata.version
+                || list_placement(metadata, group_id).take(2).any(|id| id == *hint)
+        });
         hint.or_else(|| list_placement(metadata, group_id).next())
     }
 
@@ -340,7 +348,7 @@ impl ChannelRouter {
     fn fail_attempt(&mut self, metadata: &ClusterMetadata, task: DeliveryTask, node_id: NodeId, hint: Option<NodeId>) {
         let next_node_id = list_placement(metadata, task.destination_group).skip_while(|id| *id != node_id).nth(1);
         if let Some(destination) = self.find_destination(metadata, task.destination_group) {
-            destination.leader_hint = hint.or(next_node_id);
+            (destination.leader_hint, destination.hint_metadata_version) = (hint.or(next_node_id), metadata.version);
         }
         self.add_failed_task(task);
     }

@@ -713,9 +713,7 @@ fn loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_par
         simulation.run_for(2 * SECOND)?;
         lose_rack(&mut simulation);
         wait_for_colocated_groups(&mut simulation, 2)?;
-        // The first delivery can go to the lost leader, and then takes a timeout of 1 s.
-        assert!(execute_transfer(&mut simulation, source, destination)?.is_ok());
-        simulation.run_until("it is applied", SECOND, |simulation| Ok(simulation.count_credits_in_transit() == 0))?;
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
         simulation.run_for(5 * SECOND)?;
         assert!(simulation.list_groups_with_repair_cursor().is_empty(), "no group would outlast the loss of this rack");
         simulation.end_all_faults();
