@@ -57,6 +57,12 @@ impl Simulation {
         storage.map_or_else(Vec::new, |storage| storage.list_lost_offsets(GroupId(group)))
     }
 
+    /// Returns the offsets whose loss the node's applied state accepts.
+    pub fn list_accepted_losses(&self, node_id: u32, group: u32) -> Vec<Range<u64>> {
+        let log = self.get_process(node_id).and_then(|process| process.shard.get_storage().get_log(GroupId(group)));
+        log.map_or_else(Vec::new, |log| log.get_state().get_accepted_losses().to_vec())
+    }
+
     /// Returns the offsets of the committed records that the node's replica has, unless they are lost or damaged.
     fn get_stored_offsets(&self, node_id: u32, group: u32) -> Option<Range<u64>> {
         let generation = self.checker.get_history(group as usize).0;

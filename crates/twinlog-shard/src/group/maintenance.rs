@@ -19,6 +19,7 @@ impl Group {
         if matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo)) {
             self.log_due_time_mark(context);
             apply_retention(self, context);
+            self.withdraw_obsolete_acceptance(context);
             self.expire_idle_producers(context);
             let limits = self.get_producer_limits(context);
             self.expire_excess_producers(context, &limits, None);

@@ -238,8 +238,8 @@ mod cursor_tests {
     #[test]
     fn accepted_losses_are_encoded_but_not_restored() {
         let mut state = AppliedState::default();
-        state.apply(LogIndex(1), &Command::AcceptLoss { start_offset: 0, end_offset: 3 });
-        state.apply(LogIndex(2), &Command::AcceptLoss { start_offset: 128, end_offset: 130 });
+        state.apply(LogIndex(1), &Command::AcceptLoss { start_offset: 0, end_offset: 3, is_accepted: true });
+        state.apply(LogIndex(2), &Command::AcceptLoss { start_offset: 128, end_offset: 130, is_accepted: true });
         state.apply(LogIndex(3), &Command::Seal { logical_time: 1 << 49 });
         assert_eq!(AppliedState::decode(&state.encode()).unwrap(), state);
         let offset_ranges = [0..3, 129..130, 2..4, 127..130];

@@ -119,9 +119,10 @@ impl AppliedState {
                 self.raise_format_version(StoredVersion::V6);
                 self.min_generation_sum = self.min_generation_sum.max(*min_generation_sum);
             }
-            Command::AcceptLoss { start_offset, end_offset } => {
+            Command::AcceptLoss { start_offset, end_offset, is_accepted } => {
                 self.raise_format_version(StoredVersion::V6);
-                self.accepted_losses.push(*start_offset..*end_offset);
+                self.accepted_losses.retain(|offsets| *offsets != (*start_offset..*end_offset));
+                self.accepted_losses.extend(is_accepted.then_some(*start_offset..*end_offset));
             }
             Command::RestorePhase(state) => self.apply_restore_phase(*state),
             Command::RestoreBase { part, is_last } => self.apply_base_part(index, part, *is_last),
@@ -273,6 +274,10 @@ impl AppliedState {
     /// Returns the last mark that a leader has logged after a forced recovery.
     pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
         self.recovery_mark.as_deref().copied()
+    }
+
+    pub fn get_accepted_losses(&self) -> &[Range<u64>] {
+        &self.accepted_losses
     }
 
     /// Returns whether a [`Command::AcceptLoss`] includes all of `offsets`.

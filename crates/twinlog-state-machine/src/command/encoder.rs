@@ -70,10 +70,11 @@ impl CommandEncoder {
     }
 
     /// Encodes a [`Command::AcceptLoss`]. Needs version 6.
-    pub fn encode_loss_acceptance(&mut self, offsets: &Range<u64>) -> Bytes {
+    pub fn encode_loss_acceptance(&mut self, offsets: &Range<u64>, is_accepted: bool) -> Bytes {
         start_command(&mut self.scratch, KIND_ACCEPT_LOSS);
         put_varint(&mut self.scratch, offsets.start);
         put_varint(&mut self.scratch, offsets.end);
+        self.scratch.push(is_accepted.into());
         self.finish_command()
     }
 

@@ -212,6 +212,8 @@ pub enum Command<'a> {
     AcceptLoss {
         start_offset: u64,
         end_offset: u64,
+        /// False withdraws an earlier acceptance.
+        is_accepted: bool,
     },
     /// Raises the logical time of the group.
     Seal {
@@ -280,9 +282,11 @@ impl<'a> Command<'a> {
             }),
             KIND_RECOVERY_MARK => crate::recovery_mark::read_recovery_mark(&mut decoder).map(Self::RecoveryMark),
             KIND_GENERATION_FENCE => Ok(Self::GenerationFence { min_generation_sum: decoder.read_varint()? }),
-            KIND_ACCEPT_LOSS => {
-                Ok(Self::AcceptLoss { start_offset: decoder.read_varint()?, end_offset: decoder.read_varint()? })
-            }
+            KIND_ACCEPT_LOSS => Ok(Self::AcceptLoss {
+                start_offset: decoder.read_varint()?,
+                end_offset: decoder.read_varint()?,
+                is_accepted: decoder.read_u8()? != 0,
+            }),
             KIND_RESTORE_PHASE => decode_restore_state(decoder.remaining).map(Self::RestorePhase),
             KIND_RESTORE_BASE => Ok(Self::RestoreBase { is_last: decoder.read_u8()? != 0, part: decoder.remaining }),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),

@@ -255,7 +255,7 @@ fn accepted_loss_ends_the_failure_of_a_scan_only_if_the_replica_knows_the_lost_k
         }
         pair.salvage_and_transfer();
         let offsets = pair.nodes[0].storage.list_lost_offsets(GROUP).remove(0);
-        let entry = pair.log.push_command(CommandEncoder::default().encode_loss_acceptance(&offsets));
+        let entry = pair.log.push_command(CommandEncoder::default().encode_loss_acceptance(&offsets, true));
         pair.commit_on_both(entry);
         let limits = ReadLimits { max_records: 1000, max_bytes: 1 << 20 };
         let result = pair.nodes[0].scan_keys(GROUP, ModelScan::new("", limits).get_query());

@@ -3,7 +3,9 @@
 use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup, find_needed_holder};
 use twinlog_consensus::{GroupState, LogPosition, Replica};
 use twinlog_proto::format::ClusterVersion;
-use twinlog_proto::v1::{HistoryRequest, ReadRequest, Record, SealRequest, call_reply::Result as CallResult};
+use twinlog_proto::v1::{
+    self as api, HistoryRequest, ReadRequest, Record, SealRequest, call_reply::Result as CallResult,
+};
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
@@ -302,6 +304,35 @@ fn query_lost_ranges(query: impl Fn(&mut Simulation, &[u64]) -> Result<usize, Vi
         simulation.finish()?;
     }
     assert!(success_count > 0, "no read of a lost range has waited for its repair");
+    Ok(())
+}
+
+#[test]
+fn acceptance_of_a_loss_ends_when_the_holder_restores_the_records() -> TestResult {
+    let mut acceptance_count = 0;
+    for seed in 0..8 {
+        let (mut simulation, peer_kill, _) = start_protected_group(seed)?;
+        simulation.allow_lost_records();
+        simulation.start_fault(Fault::FlipBit { node_id: NODE_A, file_name_part: ".data" });
+        let holder_kill = simulation.start_fault(Fault::Kill { node_id: HOLDER });
+        simulation.end_fault(peer_kill);
+        simulation.run_for(SECOND * 40)?;
+        // The bit can be in the key index, or in an entry that the peer has.
+        let Some(offsets) = simulation.list_lost_offsets(NODE_A, 0).pop() else { continue };
+        let accepted_loss = Some(api::OffsetRange { start_offset: offsets.start, end_offset: offsets.end });
+        let request =
+            api::ReconcileRequest { generation: 1, accepted_loss, has_read_debit_copies: true, ..Default::default() };
+        let result = simulation.execute_request(0, request.into())?;
+        assert!(matches!(result, Some(CallResult::Reconcile(_))), "seed {seed}: {result:?}");
+        simulation.run_for(SECOND * 20)?;
+        assert_eq!(simulation.list_accepted_losses(NODE_A, 0), [offsets]);
+        acceptance_count += 1;
+        simulation.end_fault(holder_kill);
+        simulation.run_for(SECOND * 60)?;
+        assert_eq!([NODE_A, NODE_B].map(|node_id| simulation.list_accepted_losses(node_id, 0)), [[], []]);
+        simulation.finish()?;
+    }
+    assert!(acceptance_count > 0);
     Ok(())
 }
 

@@ -55,10 +55,23 @@ impl Group {
             if let Err(message) = self.check_final_loss(context, &offsets) {
                 return Some(Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message)));
             }
-            let command = context.encoder.encode_loss_acceptance(&offsets);
+            let command = context.encoder.encode_loss_acceptance(&offsets, true);
             self.append_untimed_command(context, command)?;
         }
         Some(Ok(self.create_reconcile_reply(context)))
+    }
+
+    /// Withdraws one acceptance whose records are restored or replaced, so that it hides no later loss of those offsets.
+    pub(in crate::group) fn withdraw_obsolete_acceptance(&mut self, context: &mut ShardContext) {
+        let Some(leader) = &self.leader_state else { return };
+        let is_obsolete = |accepted: &&Range<u64>| {
+            let lost = [context.storage.list_lost_offsets(self.id), context.storage.list_lost_key_offsets(self.id)];
+            !lost.iter().flatten().any(|lost| lost.start < accepted.end && accepted.start < lost.end)
+        };
+        if let Some(offsets) = leader.state.get_accepted_losses().iter().find(is_obsolete) {
+            let command = context.encoder.encode_loss_acceptance(offsets, false);
+            self.append_untimed_command(context, command);
+        }
     }
 
     /// Fails unless `offsets` are exactly those of a final loss. A wider range would hide a later loss from scans.
