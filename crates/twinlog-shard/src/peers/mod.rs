@@ -99,6 +99,8 @@ pub(crate) struct PeerTable {
     pub slow_reads_until: Option<MonotonicTime>,
     /// The nodes, this one included, whose disks were full at the last reconciliation of their groups.
     pub full_node_ids: BTreeSet<NodeId>,
+    /// When this node reported that its own disk is full.
+    pub full_disk_reported_at: Option<MonotonicTime>,
     /// Since when this node has withheld the replication window of its peers.
     pub window_withheld_since: Option<MonotonicTime>,
 }

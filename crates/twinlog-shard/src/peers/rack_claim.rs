@@ -96,10 +96,10 @@ impl RackClaim {
         get_claim_timeout(config, self.round_trip).max(self.min_timeout)
     }
 
-    /// Returns whether the losers have fenced for the groups that are left. They wait for the expiry of the claim, unless this
-    /// node's disk is full.
-    pub fn has_other_rack_acted(&self, now: MonotonicTime, config: &ShardConfig, is_disk_full: bool) -> bool {
-        let timeout = if is_disk_full { get_claim_timeout(config, self.round_trip) } else { self.get_timeout(config) };
+    /// Returns whether the losers have fenced for the groups that are left. They wait for the expiry of the claim, unless they
+    /// know that this node's disk is full.
+    pub fn has_other_rack_acted(&self, now: MonotonicTime, config: &ShardConfig, is_known_full: bool) -> bool {
+        let timeout = if is_known_full { get_claim_timeout(config, self.round_trip) } else { self.get_timeout(config) };
         self.state != ClaimState::Won || now >= self.active_at + config.campaign_timeout + timeout * 2
     }
 

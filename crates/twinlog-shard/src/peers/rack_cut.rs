@@ -122,13 +122,7 @@ impl RackCutMonitor {
     }
 
     /// Enters the stage that is due, and returns whether it is another.
-    pub fn update_stage(
-        &mut self,
-        now: MonotonicTime,
-        config: &ShardConfig,
-        is_store_late: bool,
-        is_disk_full: bool,
-    ) -> bool {
+    pub fn update_stage(&mut self, now: MonotonicTime, config: &ShardConfig, is_store_late: bool) -> bool {
         let stage = match &self.cut {
             _ if self.unconfirmed_since.is_some() => TakeoverStage::Waiting,
             None => TakeoverStage::PerGroup,
@@ -140,7 +134,9 @@ impl RackCutMonitor {
                 ClaimState::Undecided | ClaimState::Unused => TakeoverStage::PerGroup,
                 ClaimState::Lost => TakeoverStage::Yielding,
                 _ if cut.are_idle_groups_delayed(now) => TakeoverStage::PerGroup,
-                _ if cut.claim.has_other_rack_acted(now, config, is_disk_full) => TakeoverStage::Completing,
+                _ if cut.claim.has_other_rack_acted(now, config, cut.properties.is_known_full) => {
+                    TakeoverStage::Completing
+                }
                 ClaimState::Won | ClaimState::Expired => TakeoverStage::TakingOver,
             },
         };

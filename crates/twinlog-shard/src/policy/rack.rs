@@ -37,6 +37,8 @@ pub(crate) enum ClientContact {
 pub(crate) struct CutProperties {
     pub is_preferred: bool,
     pub has_solo_leader: bool,
+    /// The peers know that this node's disk is full, so they do not wait for its claim to expire.
+    pub is_known_full: bool,
     pub is_flapping: bool,
     /// The only peer in the other rack refuses connections, which is nearly always the exit of its process.
     pub is_process_exit: bool,

@@ -228,8 +228,9 @@ impl Shard {
         states.retain(
             |(node_id, is_full)| if *is_full { full_node_ids.insert(*node_id) } else { full_node_ids.remove(node_id) },
         );
-        for (node_id, _) in states {
+        for (node_id, is_full) in states {
             if node_id == own_node_id {
+                self.context.peers.full_disk_reported_at = is_full.then_some(self.context.now.monotonic);
                 self.report_to_peers();
                 self.groups.for_each_group(|group| group.request_reconcile(&mut self.context));
             } else {

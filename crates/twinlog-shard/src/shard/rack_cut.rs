@@ -153,6 +153,9 @@ impl ShardContext {
             }),
             is_preferred: is_rack_preferred(config, racks, [has_solo_leader, has_remote_solo_leader]),
             has_solo_leader,
+            is_known_full: self.peers.full_disk_reported_at.is_some_and(|time| {
+                recent_peers.clone().all(|peer| peer.detector.has_heard_since(time + config.heartbeat_interval))
+            }),
             is_flapping,
             is_process_exit: has_refusal && recent_peers.count() == 1,
         };

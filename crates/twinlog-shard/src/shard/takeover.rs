@@ -110,8 +110,7 @@ impl Shard {
             context.peers.send_to_own_rack(notice);
         }
         let is_store_late = context.is_contact_check_overdue();
-        let is_disk_full = context.peers.full_node_ids.contains(&context.get_node_id());
-        if context.peers.rack_cut.update_stage(context.now.monotonic, &context.config, is_store_late, is_disk_full) {
+        if context.peers.rack_cut.update_stage(context.now.monotonic, &context.config, is_store_late) {
             self.groups.for_each_group(|group| {
                 if group.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer)) {
                     group.request_reconcile(context);

@@ -34,10 +34,13 @@ impl Shard {
             match caller {
                 RegisterCaller::Replica(handle, tag) => {
                     if let Some(group) = self.groups.get_by_handle(handle) {
+                        // A solo leader on a full disk verifies its fence again and again.
+                        let was_solo = group.is_solo();
                         group.step_replica(&mut self.context, |replica, step_context| {
                             replica.handle_register_reply(step_context, tag, reply)
                         });
                         if let Some(cut) = &mut self.context.peers.rack_cut.cut
+                            && !was_solo
                             && matches!(group.replica.get_status().blocked_reason, None | Some(BlockedReason::NoQuorum))
                         {
                             cut.claim.record_useful_reply(self.context.now.monotonic);

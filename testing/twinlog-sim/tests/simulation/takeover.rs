@@ -349,6 +349,30 @@ fn groups_of_a_winner_with_a_full_disk_do_not_wait_for_a_long_claim() -> TestRes
 }
 
 #[test]
+fn losers_keep_the_groups_of_a_winner_whose_disk_fills_during_the_cut() -> TestResult {
+    for min_claim_timeout in [Duration::ZERO, SECOND * 8] {
+        let mut simulation = start_cluster(SimulationConfig { min_claim_timeout, ..create_config(0, 4, 0.0) })?;
+        let groups = Vec::from_iter((0..32).filter(|group| simulation.find_pair(*group) == Some([1, 0])));
+        simulation.start_fault(Fault::WitnessDelay { delay: Duration::from_millis(80), reply_loss: 0.0 });
+        simulation.start_fault(RACK_CUT);
+        simulation.start_fault(Fault::FullDisk { node_id: 0, free_bytes: 0 });
+        // The append makes the node notice its disk.
+        let append =
+            AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("key-0", vec![0; 64 << 10])]) };
+        simulation.submit_call(0, 0, Request::Append(append));
+        simulation.run_for(SECOND * 25)?;
+        assert_eq!(simulation.get_takeover_claim().unwrap().rack, "rack-0");
+        let get_mode = |group: &u32| simulation.get_replica(1, *group).and_then(Replica::get_commit_mode);
+        let modes = Vec::from_iter(groups.iter().map(get_mode));
+        assert!(
+            !modes.is_empty() && modes.iter().all(|mode| *mode == Some(CommitMode::Solo)),
+            "{min_claim_timeout:?}: {modes:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn claim_of_a_rebooted_node_that_can_lead_no_group_expires() -> TestResult {
     let mut simulation =
         start_cluster(SimulationConfig { min_claim_timeout: SECOND * 8, ..create_config(0, 2, 100.0) })?;
