@@ -8,3 +8,5 @@
   nodes of 0.5.0, count as separate disks.
 - **Tests:** `colocation_leaves_a_quarter_of_a_shared_disk_free`, `only_directories_on_one_file_system_have_the_same_id`, and the
   reproduction `evacuation_fills_shared_disk`.
+- **Changed script:** The second copy of the WAL left only 11% to 20% free before the evacuation, not 27%, so nothing moved and the script could fail by its appends alone.
+  It now resizes the disks to 27% free. Release 0.5.0 still fails it, with 2%.

@@ -32,14 +32,14 @@ with BackupCluster(group_count=2) as source, create_restore_target(2, node_count
     send_transfer(source, b"deposit", payer=log_pb2.Payer(key=b"bank", minimum=-50), credits=[credit])
     source.run_backup_once(url)
     target.wait_until_paired()
-    if "--one-leader" in sys.argv:
+    if "--one-leader" in sys.argv and not IS_CONTROL:
         for group in range(2):
             target.run_command("cluster", "move-leader", group, "--to", group)
         target.wait_until_paired()
         target.inject_fault("cut", "--from", "node:1", "--to", "witness")
     elif not IS_CONTROL:
         target.inject_fault("kill", "--target", "witness")
-    if "--interrupt" in sys.argv:
+    if "--interrupt" in sys.argv and not IS_CONTROL:
         process = start_twinlog("backup", "restore", "--from", url, cluster=target, stdout=subprocess.PIPE, text=True)
         process.stdout.readline()
         time.sleep(2)

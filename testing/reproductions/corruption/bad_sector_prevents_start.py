@@ -6,7 +6,7 @@ Usage: bad_sector_prevents_start.py [--control]. The control overwrites the same
 A preloaded library fails each pread that covers one 512-byte sector of one inode with EIO, until that sector is written.
 
 Steps, with default settings, once for each of three sectors:
-the first of `manifest`, the first of `node`, and the last of the prepared WAL file, which holds no record.
+the first of `manifest`, the first of `node`, and the last of the prepared WAL file, which holds no record, with its copy.
 1. Stop node 1, and put a key on node 0 with one copy. Kill node 0.
 2. Make the sector unreadable. Start both nodes, and get the key.
 
@@ -22,7 +22,7 @@ import time
 from storage_support import StorageCluster
 from support import get_error_name, grpc, report_result
 
-SECTOR_BYTES = 512
+SECTOR_BYTES, PAGE_BYTES = 512, 4096
 LIBRARY_SOURCE = """
 #define _GNU_SOURCE
 #include <errno.h>
@@ -30,20 +30,25 @@ LIBRARY_SOURCE = """
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static int is_rewritten;
+static const off64_t positions[] = {POSITIONS};
+static unsigned rewritten_sectors;
 
-static int covers_sector(int descriptor, size_t length, off64_t position) {
+/* Returns one bit for each of the positions that the range covers. */
+static unsigned find_sectors(int descriptor, size_t length, off64_t position) {
     struct stat status;
-    return position <= POSITION && POSITION < position + length && fstat(descriptor, &status) == 0 && status.st_ino == INODE;
+    unsigned sectors = 0;
+    for (unsigned index = 0; index < sizeof positions / sizeof *positions; index++)
+        sectors |= (position <= positions[index] && positions[index] < position + length) << index;
+    return sectors && fstat(descriptor, &status) == 0 && status.st_ino == INODE ? sectors : 0;
 }
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t position) {
-    if (!is_rewritten && covers_sector(descriptor, length, position)) { errno = EIO; return -1; }
+    if (find_sectors(descriptor, length, position) & ~rewritten_sectors) { errno = EIO; return -1; }
     return syscall(SYS_pread64, descriptor, buffer, length, position);
 }
 
 ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t position) {
-    is_rewritten |= covers_sector(descriptor, length, position);
+    rewritten_sectors |= find_sectors(descriptor, length, position);
     return syscall(SYS_pwrite64, descriptor, buffer, length, position);
 }
 """
@@ -59,10 +64,12 @@ def run_case(file_pattern):
         cluster.start_node(1)
 
         path = max(cluster.get_data_directory(0).glob(file_pattern))
-        position = path.stat().st_size - SECTOR_BYTES if path.suffix == ".wal" else 0
+        last_position = path.stat().st_size - SECTOR_BYTES
+        positions = [last_position, last_position - PAGE_BYTES] if path.suffix == ".wal" else [0]
         if "--control" in sys.argv:
             with open(path, "r+b") as file:
-                os.pwrite(file.fileno(), os.urandom(SECTOR_BYTES), position)
+                for position in positions:
+                    os.pwrite(file.fileno(), os.urandom(SECTOR_BYTES), position)
         else:
             cluster.library_path = cluster.directory / "bad_sector.so"
             subprocess.run(
@@ -71,7 +78,7 @@ def run_case(file_pattern):
                     "-shared",
                     "-fPIC",
                     f"-DINODE={path.stat().st_ino}",
-                    f"-DPOSITION={position}",
+                    f"-DPOSITIONS={','.join(map(str, positions))}",
                     "-o",
                     cluster.library_path,
                     "-x",

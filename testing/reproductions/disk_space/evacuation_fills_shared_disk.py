@@ -5,7 +5,7 @@ The three nodes of rack-a have their data directories on one tmpfs of 1,500 MiB,
 with the shipped units. --control gives each node a third of that as its own disk. The script runs in its own mount
 namespace, so it needs root or user namespaces.
 
-1. Fill rack-a to about 75%, of which 55% are replicas, and kill rack-b. Every group takes payments.
+1. Fill rack-a, and kill rack-b. Resize the disks so that 27% is free, whatever the WAL takes. Every group takes payments.
 2. Run `cluster evacuate-rack rack-b`, and wait for 10 s.
 3. Append 2 MB to each group, which is 2% of the space.
 
@@ -24,6 +24,7 @@ from support import append_with_retries, grpc, log_pb2, report_result
 enter_mount_namespace()
 
 GROUP_COUNT, GROUP_MB, NODE_DISK_MIB = 18, 46, 500
+INITIAL_FREE_SHARE = 0.27
 NODE_FLAGS = ["--set", "storage.min_free_disk_mb=16", "--set", "storage.checkpoint_mb=4"]
 
 
@@ -51,6 +52,11 @@ class SharedDiskCluster(PaymentCluster):
         for path in self.disk_paths:
             subprocess.call(["umount", path])
         super().__exit__(*arguments)
+
+    def resize_disks(self):
+        for path in self.disk_paths:
+            size_bytes = int(shutil.disk_usage(path).used / (1 - INITIAL_FREE_SHARE))
+            subprocess.check_call(["mount", "-o", f"remount,size={size_bytes}", path])
 
     def get_free_percent(self):
         return min(100 * usage.free // usage.total for usage in map(shutil.disk_usage, self.disk_paths))
@@ -81,6 +87,8 @@ with SharedDiskCluster(node_count=6, node_flags=NODE_FLAGS) as cluster:
         cluster.erase_node(node_id)
     cluster.wait_for_group_counts(solo=GROUP_COUNT)
     time.sleep(10)  # The nodes delete their spare WAL files.
+    cluster.resize_disks()
+    time.sleep(2)  # The nodes report their space.
     assert all(cluster.send_payment(group) for group in range(GROUP_COUNT)), "a group refuses payments before step 2"
     initial_free_percent = cluster.get_free_percent()
     cluster.run_cluster_command("evacuate-rack", "rack-b", "--stall-timeout", "8s")

@@ -10,6 +10,7 @@ Steps (needs root, for a tmpfs):
 Expected: within 40 s of the trim, an append with min_copies = 2 succeeds. Duration: about 80 s.
 """
 
+import errno
 import os
 import sys
 import time
@@ -34,12 +35,22 @@ def open_holds():
         list(cluster.stubs[0].Batch(iter([request]), timeout=20))
 
 
+def fill_disk(node_id):
+    """Repeats an allocation that has failed because the node has taken space since it was measured."""
+    while True:
+        try:
+            return cluster.fill_disk(node_id, (MIN_FREE_MIB - 1) * MIB)
+        except OSError as error:
+            if error.errno != errno.ENOSPC or cluster.get_free_bytes(node_id) == 0:
+                raise
+
+
 def fill_disks():
     """Repeats the allocation, because a full node deletes its unused files."""
     for _ in range(10):
         for node_id in range(2):
             if cluster.get_free_bytes(node_id) > (MIN_FREE_MIB - 1) * MIB:
-                cluster.fill_disk(node_id, (MIN_FREE_MIB - 1) * MIB)
+                fill_disk(node_id)
         time.sleep(1)
 
 

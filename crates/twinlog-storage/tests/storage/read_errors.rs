@@ -91,8 +91,8 @@ fn node_starts_with_a_bad_sector_that_holds_nothing_unique() {
         let config = StorageConfig { min_wal_file_bytes: 8 << 10, ..StorageConfig::new_for_simulation() };
         let NodePair { disks: [disk, _], log, .. } = NodePair::new(40, config);
         let (name, contents) = disk.save_image().0.into_iter().rfind(|(name, _)| name.ends_with(suffix)).unwrap();
-        let position = if suffix == ".wal" { contents.len() as u64 - 1 } else { 0 };
-        disk.fail_reads(&name, position..position + 1);
+        let position = if suffix == ".wal" { contents.len() - 1 } else { 0 };
+        fail_reads_of_byte(&disk, &name, position);
         let mut node = TestNode::open(&disk);
         assert_eq!(node.list_disk_statuses(), [DiskStatus::Intact], "{name}");
         node.verify_group(GROUP, &log);

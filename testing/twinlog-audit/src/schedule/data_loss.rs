@@ -15,6 +15,9 @@ use crate::history::Event;
 use crate::history::Expectation::{NoAcknowledgement, Progress, SingleCopy};
 use crate::load::AcknowledgedWrite;
 
+/// From format version 6, a WAL file has each page twice in a row.
+const WAL_PAGE_BYTES: usize = 4096;
+
 fn truncate_to_half(path: &Path) -> std::io::Result<()> {
     let file = std::fs::File::options().write(true).open(path)?;
     file.set_len(file.metadata()?.len() / 2)
@@ -53,7 +56,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// Flips one written bit in each of a few WAL and data files.
+    /// Flips one written bit in each of a few WAL and data files. In a WAL, it mostly flips it in both copies of its page.
     pub(super) async fn corrupt_disk_after_failover(&mut self, node_id: u32, reboot: &str) -> anyhow::Result<()> {
         if !self.force_failover(node_id).await? {
             return Ok(());
@@ -66,7 +69,13 @@ impl Driver<'_> {
             let Some(last_position) = bytes.iter().rposition(|byte| *byte != 0) else { continue };
             let position = self.rng.random_range(0..=last_position);
             let flipped_byte = bytes[position] ^ (1 << self.rng.random_range(0..8));
-            std::fs::File::options().write(true).open(path)?.write_all_at(&[flipped_byte], position as u64)?;
+            let file = std::fs::File::options().write(true).open(path)?;
+            file.write_all_at(&[flipped_byte], position as u64)?;
+            let pages = bytes.chunks_exact(2 * WAL_PAGE_BYTES).nth(position / (2 * WAL_PAGE_BYTES));
+            let is_mirrored = pages.is_some_and(|pages| pages[..WAL_PAGE_BYTES] == pages[WAL_PAGE_BYTES..]);
+            if is_mirrored && path.extension().is_some_and(|extension| extension == "wal") && position % 4 != 0 {
+                file.write_all_at(&[flipped_byte], (position ^ WAL_PAGE_BYTES) as u64)?;
+            }
         }
         self.wait_for_repair(node_id).await
     }
