@@ -16,9 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
-import twinlog.v1.LogOuterClass.ReadRequest;
 import twinlog.v1.LogOuterClass.SubscribeRequest;
 
 /** The client's threads and memory. */
@@ -47,19 +45,6 @@ class ResourceTest extends ClusterFixture {
         var future = otherClient.append(createAppend("ivan-" + balance, createBalanceChange("ivan", 1, 0)));
         assertEquals(List.of(balance), future.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).getBalancesList());
       }
-    }
-  }
-
-  @Test
-  @Disabled("expected failure: without a further thread, the action blocks the only one that receives results")
-  void actionCanWaitForCallWhileExecutorCannotStartThread() throws Exception {
-    Executor executor = task -> {
-      throw THREAD_ERROR;
-    };
-    try (Client otherClient = Client.connect(endpoints, createOptions().setExecutor(executor))) {
-      var waitingRead = ReadRequest.newBuilder().setFromTime(1L << 60).setWaitMs(500).build();
-      var future = otherClient.read(waitingRead).thenApply(reply -> otherClient.read(waitingRead).join());
-      assertEquals(0, future.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).getRecordsCount());
     }
   }
 
