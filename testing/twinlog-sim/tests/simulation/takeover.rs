@@ -353,21 +353,22 @@ fn losers_keep_the_groups_of_a_winner_whose_disk_fills_during_the_cut() -> TestR
     for min_claim_timeout in [Duration::ZERO, SECOND * 8] {
         let mut simulation = start_cluster(SimulationConfig { min_claim_timeout, ..create_config(0, 4, 0.0) })?;
         let groups = Vec::from_iter((0..32).filter(|group| simulation.find_pair(*group) == Some([1, 0])));
+        // The node notices its disk before the claim is decided, and its peers do not learn of it.
+        let witness_cuts = [0, 1].map(|rack| Fault::Cut { from: Target::Rack(rack), to: Target::Witness });
+        let witness_cuts = witness_cuts.map(|fault| simulation.start_fault(fault));
         simulation.start_fault(Fault::WitnessDelay { delay: Duration::from_millis(80), reply_loss: 0.0 });
-        simulation.start_fault(RACK_CUT);
         simulation.start_fault(Fault::FullDisk { node_id: 0, free_bytes: 0 });
-        // The append makes the node notice its disk.
-        let append =
-            AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("key-0", vec![0; 64 << 10])]) };
-        simulation.submit_call(0, 0, Request::Append(append));
+        simulation.start_fault(RACK_CUT);
+        simulation.run_until("the disk is full", SECOND * 2, Simulation::has_full_disk)?;
+        simulation.end_fault(witness_cuts[0]);
+        simulation.run_until("rack 0 has the claim", SECOND * 5, |simulation| {
+            Ok(simulation.get_takeover_claim().is_some())
+        })?;
+        simulation.end_fault(witness_cuts[1]);
         simulation.run_for(SECOND * 25)?;
-        assert_eq!(simulation.get_takeover_claim().unwrap().rack, "rack-0");
         let get_mode = |group: &u32| simulation.get_replica(1, *group).and_then(Replica::get_commit_mode);
         let modes = Vec::from_iter(groups.iter().map(get_mode));
-        assert!(
-            !modes.is_empty() && modes.iter().all(|mode| *mode == Some(CommitMode::Solo)),
-            "{min_claim_timeout:?}: {modes:?}"
-        );
+        assert_eq!(modes, [Some(CommitMode::Solo); 4], "{min_claim_timeout:?}");
     }
     Ok(())
 }
