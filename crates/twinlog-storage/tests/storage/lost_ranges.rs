@@ -880,11 +880,14 @@ fn only_keys_of_which_no_replica_knows_the_tombstone_fail_until_they_are_written
     assert!(key_numbers.contains(&10) && key_numbers.iter().all(|number| (6..15).contains(number)), "{key_numbers:?}");
     pair.check_through_rewrites(|node| assert_key_is_lost(node, 10, 10));
     assert!(matches!(pair.try_scan(0), Err(StorageError::Lost { .. })));
+    assert!(pair.nodes.iter().all(|node| node.storage.has_lost_keys(GROUP)));
+    assert!(pair.nodes.iter().all(|node| node.storage.get_lost_entries(GROUP).is_none()), "a lost range is left");
     let entry = pair.log.push_records(&Vec::from_iter((6..15).map(|number| (format_key(number), Some(vec![1])))), None);
     pair.commit_on_both(entry);
     for node in &mut pair.nodes {
         node.run_checkpoint();
         node.verify_group(GROUP, &pair.log);
+        assert!(!node.storage.has_lost_keys(GROUP));
     }
 }
 

@@ -77,7 +77,7 @@ impl Group {
             min_snapshot_time: self.leader_state.as_ref().map_or(0, |leader| leader.state.get_min_snapshot_time()),
             unix_ms: context.clock.estimate_unix_ms(context.now),
             first_lost_index: mark.map_or(0, |mark| mark.first_lost_index),
-            has_lost_keys: context.storage.get_lost_entries(self.id).is_some(),
+            has_lost_keys: context.storage.has_lost_keys(self.id),
             has_corrupt_copy: self.has_corrupt_copy(context),
             ..Default::default()
         })

@@ -35,6 +35,15 @@ impl Storage {
         LostEntries::new(&log.stored.layout.losses, log.get_summary())
     }
 
+    /// Returns whether the replica has a lost range, or a key of which no replica knows whether a tombstone has deleted it.
+    pub fn has_lost_keys(&self, group_id: GroupId) -> bool {
+        self.context.get_log(group_id).is_some_and(|log| {
+            let losses = &log.stored.layout.losses;
+            !losses.get_ranges().is_empty()
+                || losses.iterate_lost_keys(log.get_state().get_trim_point()).next().is_some()
+        })
+    }
+
     /// Returns the latest report of [`Self::save_peer_health`], unless that peer is intact again.
     pub fn get_peer_health(&self, group_id: GroupId) -> Option<(NodeId, ReplicaHealth)> {
         let (node_id, offset) = self.context.get_log(group_id)?.stored.layout.peer_corruption?;
