@@ -11,8 +11,7 @@ Every known fault, failing seed and missed target, with its figure.
 2. **Checks that did not run on the final code.** `checks/final-check-0.5.md` has those that did, and the reviews of most changed tests below.
    - The 100,000 seeds, the storage seeds, the long model scenarios and the fuzzers.
    - `.ci/run --release` as a whole. At c7a5e463, 887 of 903 reproduction runs passed and 14 failed as expected. `many_groups` led to a fix, and the control of `unary_retries_collapse_node` got 68% instead of 80% on a busy machine.
-   - The recovery marks and seals of 8e96c5c1 and baa6074b are not in the model. Their tests were not seen to fail without the fixes, no test forces the race of baa6074b,
-     and the mutation `backup-continues-a-lost-history` was not run again.
+   - The recovery marks and seals of 8e96c5c1 and baa6074b are not in the model. Their tests were not seen to fail without the fixes, and no test forces the race of baa6074b.
    - Changed without a second reader: `lose_backed_up_entries` now requires the gap in the snapshots, and `transfer_model.rs` expects the row of a capture.
      After it failed, `many_groups` got a wait before its kill, which was reviewed but not run. New reproductions ran fewer than 20 times.
    - **Every published figure is from an earlier commit**, and the README has no chart. The change of threads in 7cdb81c5 was timed only in single runs of a prototype (`node/shared-thread.md`).
@@ -66,7 +65,6 @@ A proof is two executions that no process can tell apart.
 | `pair_reboots_onto_unrecorded_copies`, `reverted_wal_sectors_look_torn`, `memory_image_of_follower_wins_alone` | Loss | Proofs that hold only if a pair commits without the witness, says a second reader. |
 | `cas_service_accepts_two_restored_directories` | Loss | Proof, with a second reader, given that a power loss of the site heals by itself. |
 | The forgotten vote of `survivor_reverted_after_unrecorded_rejoin`* | Loss | The window is now 1 s, unless neither node reaches the store. |
-| `unique_wal_damage_archives_later_records` | Loss | No proof and no attempt. |
 | A write that counts twice on MinIO* | Loss | Proof. |
 | `restart_forgets_damage`* during a manifest write | Wrong answer | Proof. |
 | `bad_sector_in_small_run_fails_older_keys`*, `expiry_lost_before_upgrade_blocks_scans`* | Refusal | Proofs, the first for a part only. |

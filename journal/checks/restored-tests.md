@@ -18,4 +18,10 @@ Most had been changed after a failure. Each is restored, or the table says why i
 | `backup-continues-a-lost-history` survived | `log_that_has_outgrown_the_lost_entries_does_not_continue_their_series` | Fails with the mutation |
 | `restore_under_faults` no longer restores the time of an outage | Stays. No snapshot exists for that time, and the script requires that none is offered. | |
 | `saturated_group_sheds_*` allows a third of rejections | Stays. The window grows by a quarter in each round trip, which is how it finds the capacity. | |
-| 17 scripts ignored `--control` | Each leaves out its trigger | |
+| 17 scripts ignored `--control` | Each leaves out its trigger | 15 pass. The two that need release 0.1.0 did not run. |
+| The model excused forgotten fences | The excuse is removed | Found a loss after a second restore of a survivor, which is fixed |
+| Three model scenarios have smaller bounds | Stay. Two searches did not finish in 400 s, so only the walks have those faults. | |
+| `etcd_user_cannot_compact` expects only a report | Stays, beside the expected failure `etcd_grows_without_root` | |
+| `many_groups` waits 75 s for its elections, and `unary_retries_collapse_node` changed its client | Not restored | `many_groups` misses even 75 s at a load of 200 |
+| The process tests of a lost rack do not check `copies` | Not restored. Only the simulator checks that. | |
+| The late mounts, the faults of three tests of tails, and several counts of seeds and timeouts | Stay. Earlier reviews accepted nearly all of them. | |

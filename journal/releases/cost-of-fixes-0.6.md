@@ -1,7 +1,7 @@
 # What the fixes of 0.6.0 cost
 
 33dc8fce (0.5.0) and 560ed89f ran alternately, three times each, on an idle virtual machine with 32 AMD EPYC cores. No run had a violation or a failed call.
-The first run of 0.5.0 had 3.5% of CPU steal in its payments, and the others at most 0.1%. The fixes after 560ed89f are not measured.
+The first run of 0.5.0 had 3.5% of CPU steal in its payments, and the others at most 0.1%.
 Each cell has the three runs in their order. Latencies are p99 in ms.
 
 `twinlog bench --workload workloads/authorizations-rack-cut.toml`, 150,000 payments/s:
@@ -31,7 +31,7 @@ The candidates are the [holder in the other rack](../ledger/holder-in-the-other-
 ## With the claim, the admission rule and the copies of debits
 
 33dc8fce and eb81a258 ran in the same way. No run had a violation or a failed call. The first run of 0.5.0 had 4.9% of CPU steal in its payments, and the others at most 0.3%.
-The payments ran under [the script that samples the nodes](../node/where-the-time-goes.md). The fixes after eb81a258 are not measured.
+The payments ran under [the script that samples the nodes](../node/where-the-time-goes.md).
 
 | Payments | 0.5.0 | eb81a258 |
 |---|---|---|
@@ -53,3 +53,25 @@ The payments ran under [the script that samples the nodes](../node/where-the-tim
 
 In a cut, 0.5.0 left busy nodes without transfers their leaders. With [the claim](../protocol/takeover-claim.md), four nodes lead all groups, which explains the longer stall and probably
 the p99 on one copy. That now misses 10 ms. The further cost of transfers was not isolated.
+
+## With the second copy of the WAL
+
+33dc8fce and 80e3d96d ran the payments in the same way, without the sampling script. The first runs had 0.9 and 1.3% of CPU steal, and the others at most 0.1%.
+No run had a violation, or acknowledged a write on one copy outside its faults. The fixes after 80e3d96d are not measured.
+
+| Payments | 0.5.0 | 80e3d96d |
+|---|---|---|
+| Healthy, p50 | 3.2, 3.0, 3.1 | 3.9, **5.2**, 3.3 |
+| Healthy | 6.6, 6.1, 6.5 | 8.1, **35.4**, 7.1 |
+| One copy | 10.1, 7.3, 8.7 | **18.1, 24.0, 18.5** |
+| Catch-up | 26.0, 18.4, 24.0 | **1,000 (the timeout)**, 49.7, 21.1 |
+| Stall of the cut | 91, 91, 99 | **330, 246, 280** |
+| Paired after the cut, s | 2.0, 1.9, 1.8 | **8.6, 3.6, 2.7** |
+| Stall of the hung rack | 295, 312, 271 | 285, 258, 271 |
+| Failed calls, with those of unknown outcome | 0, 0, 0 | **86,010**, 0, 0 |
+| Bytes written per payment | 2,087, 2,102, 2,090 | **2,979, 2,901, 3,035** |
+| WAL, GB | 6.4, 6.6, 6.5 | 11.9, 11.6, 12.6 |
+| Node CPU per payment, µs | 68.5, 68.1, 67.4 | 65.9, 60.0, 64.5 |
+
+The slow runs have fewer and larger flushes and less CPU time, which fits a saturated disk. Eight nodes share one here, and its latency was not measured.
+The fix stays, because it prevents a loss. A flush has 4 to 5 pages at this rate, so one page of parity per flush would cost about a quarter as much. It needs frames that start on a page, and is not built.

@@ -8,7 +8,8 @@ Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - While a node waits for a second one after a restart of the store, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
--
+- The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke. The Python and Java snapshots lack `two_copy_offset`.
+  After a full disk, `tail --cursor >> FILE` may join a partial line to its next record.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
@@ -29,16 +30,14 @@ Most are from reading the code.
 | Test | To restore |
 |---|---|
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
-| `credits_*_on_a_nearly_full_disk` | Its disk no longer counts as nearly full. |
-| `settled_credits_whose_debits_are_trimmed_*` | It has lost the case of a rack cut. `check_credits_of_trimmed_group_in_cut` no longer shows a trim without an operator. |
+| `check_credits_of_trimmed_group_in_cut` | It no longer shows a trim without an operator. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
-| `wal_damage_covers_forced_recovery`, `wal_damage_undoes_truncation` | They should assert that the node has found the damage. |
 
-The changed step of `witness_outage_after_restore_stops_hold_expiry` and the last form of `storm_discards_successful_fences` have no second reader.
+[The tests that 0.5.0 had loosened](../checks/restored-tests.md) are listed separately.
 
 ## Checks that did not run
 
-- No tester has tried 985f7754, 9c2cc4bd or the trust in the siblings of the own CA. `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
+- `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
   `client_with_metadata_from_before_the_finalization_uses_cursor_versions` did not run on the code before their fixes.
 - The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
 - The claim, the copies of debits and the overdue holds are simulated, but not in the model. Of the long model scenarios without a tail, only `duels`, `refused-snapshot`,
@@ -47,7 +46,7 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` and the las
 - A reboot during a rebuild in a move, and a campaign beside the old disk of a follower in a withdrawn move, are still only in the walks. With the new store or the backup in the setup, neither search finished in 400 s on 3 threads.
 - Most Rust tests of restricted names and of memory reservations, and the unit tests of the claim and of the routes of credits, were never seen to fail. Their scripts were.
   `pauses_of_all_nodes_count_for_retention` passes without its fix.
-- A healthy cluster at its peak rate was not checked for false failovers after the claim. One of two overloaded runs of a debug build failed over.
+- At 150,000 payments/s, three runs had no false failover after the claim. The peak rate was not checked, and one of two overloaded runs of a debug build failed over.
 - The new and the moved mutations ran only with `--dry-run`. No stored cluster of format version 6 exists yet.
 - Never seen to fail without their fix: the unit tests of `reports/copies.rs` and `time_arguments.rs`, the scripted model test of tails, the etcd test of the node's clock,
   and Java's assertions on `withTimeout`.
@@ -57,6 +56,11 @@ The changed step of `witness_outage_after_restore_stops_hold_expiry` and the las
 - On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
+- At a load of 100 to 200, `forwarding_in_a_cut`, `cancelled_forwarded_reads` and those three failed once each on 80e3d96d, and passed their next run at a load of about 80.
+- Two replicas with corrupt pages at different positions of WAL files of version 5, and a torn write, once stayed unpaired. A node that restarts during a cut can skip the claim.
+- A survivor that rebooted without its peer extended holds by up to 32 s. A backfill sends 128 KiB per flush of its holder, and can take minutes under load.
+- If `credits-repair` is released and set again within 2 s, a trim may make a repair incomplete. The refund of a lost hold may count twice if a node later restores the hold.
+- Two of 233 round trips of an export differed from a later scan in one or two accounts, probably by the expiry of a hold. That is not shown.
 - A paused leader that was attested with `--stopped-node` once accepted a trim before it learned of the recovery. The repair was then incomplete.
 - A failure of a holder while a forced recovery waits for space may skip its tail. A move from an outdated copy may let a node accept its old disk after a loss of the store.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
