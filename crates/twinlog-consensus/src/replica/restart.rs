@@ -56,6 +56,8 @@ impl Replica {
                 DiskCheckResult::Displaced if ends_solo => Verification::Unverified,
                 DiskCheckResult::Displaced | DiskCheckResult::RolledBack => Verification::RolledBack,
             };
+            // A held reply to this leader has the former nonce, and a learner has no peer that it would tell.
+            replica.witness.deferred_sender = replica.following.leader.or(replica.witness.deferred_sender);
             replica.suspend(context);
             replica.nonce = replica.nonce.wrapping_add(DISTRUST_NONCE_STEP);
             replica.witness.forget_store();

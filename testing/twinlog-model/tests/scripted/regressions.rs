@@ -3,7 +3,7 @@
 use twinlog_consensus::{BlockedReason, PeerHealth, StopReason, TailUse::Repair};
 use twinlog_model::{Action, RestartKind};
 
-use crate::test_group::{A, B, HOLDER, Hold, TestGroup};
+use crate::test_group::{A, B, C, HOLDER, Hold, TestGroup};
 
 #[test]
 fn restart_after_a_forced_recovery_reports_no_second_copy() {
@@ -284,4 +284,19 @@ fn survivor_of_a_released_tail_asks_again_for_a_vote_that_it_could_not_use_witho
     }
     (0..2).for_each(|_| group.run(Action::ExpireDeadline(A)));
     group.assert_solo(A);
+}
+
+#[test]
+fn learner_whose_disk_is_invalidated_before_its_reply_arrives_synchronizes_again() {
+    let mut group = TestGroup::start_paired();
+    group.hold(Hold::MessagesFrom(C));
+    group.run(Action::SetLearner { leader: A, learner: Some(C) });
+    // The learner has read its register, and asks for the synchronization that it had refused.
+    (0..2).for_each(|_| group.run(group.list_held_actions(Hold::MessagesFrom(C))[0]));
+    group.run(Action::InvalidateDisk(C, twinlog_consensus::DiskCheckResult::RolledBack));
+    // Every later message overtakes the reply.
+    let held_actions = group.list_held_actions(Hold::MessagesFrom(C));
+    held_actions.into_iter().rev().for_each(|action| group.world.apply_action(action).unwrap());
+    group.release(Hold::MessagesFrom(C));
+    assert_eq!(group.get_status(C).verification, twinlog_consensus::Verification::Verified);
 }
