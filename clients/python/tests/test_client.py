@@ -281,15 +281,17 @@ class ClientTest(unittest.TestCase):
 
     def test_discarded_reply_is_repeated_from_inside_another_object_or_an_enclosing_task(self) -> None:
         async def wrap_reply(subscription: AsyncIterator[ReadReply]) -> object:
-            return "payments", {"page": await anext(subscription)}
+            return "payments", {"page": await anext(subscription)}, [str(number) for number in range(1000)]
 
         async def pass_reply_on(subscription: AsyncIterator[ReadReply]) -> object:
             return await asyncio.ensure_future(anext(subscription))
 
         async def check_subscription(receive_reply: Callable[[AsyncIterator[ReadReply]], Awaitable[object]]) -> None:
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                queued_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                subscription = client.subscribe(15, queued_offset)
+                queued_reply = await asyncio.ensure_future(anext(subscription))
                 start_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
-                subscription = client.subscribe(15, start_offset)
                 try:
                     await asyncio.wait_for(asyncio.gather(receive_reply(subscription), asyncio.sleep(60)), 1)
                     self.fail("the wait has not timed out")
@@ -297,6 +299,7 @@ class ClientTest(unittest.TestCase):
                     pass
                 await client.append([NewRecord.put("", "")], group=15)
                 self.assertEqual((await anext(subscription)).records[0].offset, start_offset)
+                self.assertEqual(queued_reply.records[0].offset, queued_offset)
 
         self.addCleanup(gc.enable)
         gc.disable()

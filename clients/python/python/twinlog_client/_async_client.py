@@ -49,7 +49,6 @@ from ._options import (
 Reply = TypeVar("Reply")
 _Page = ReadReply | ScanReply | HistoryReply
 
-_MAX_SEARCHED_OBJECT_COUNT = 256
 # The least time between two full collections for a program that stores unread replies.
 _FULL_COLLECTION_INTERVAL_S = 60
 
@@ -194,17 +193,25 @@ def _list_unclaimed_replies(task: "asyncio.Task[object]") -> list[_Page]:
     if task.cancelled() or getattr(task, "_exception", None) is not None:
         return []
     replies, values = [], [task.result()]
-    for _ in range(_MAX_SEARCHED_OBJECT_COUNT):
-        # The other references are those of `values` and of the argument.
-        if values and sys.getrefcount(values[0]) <= 3:
-            if not isinstance(values[0], _Page):
-                values += gc.get_referents(values[0])
-            elif values[0]._is_unread():
-                replies.append(values[0])
-        del values[:1]
-        if not values:
-            break
+    while values:
+        value = values.pop()
+        # The other references are those of `value` and of the argument.
+        if sys.getrefcount(value) > 3:
+            continue
+        if not isinstance(value, _Page):
+            values += gc.get_referents(value)
+        elif value._is_unread():
+            replies.append(value)
     return replies
+
+
+def _has_task_with_unclaimed_reply() -> bool:
+    """Searches the finished tasks. `asyncio.all_tasks` omits those, and Python 3.14 has no set of them."""
+    tasks = getattr(asyncio.tasks, "_all_tasks", None) or getattr(asyncio.tasks, "_scheduled_tasks", ())
+    try:
+        return any(task.done() and _list_unclaimed_replies(task) for task in list(tasks))
+    except RuntimeError:  # The event loop of another thread has changed the set.
+        return True
 
 
 class _AsyncReplyIterator(AsyncIterator[Reply]):
@@ -234,17 +241,16 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
                 reply._discard()
             return
         # The traceback of the exception keeps the task in a reference cycle, which is usually young. A program that
-        # stores its tasks pays for one full collection. If the task has passed the reply on, its owner is unknown: an
-        # enclosing task or the program.
-        is_owner_unknown = self._task_reference() is None
+        # stores its tasks pays for one full collection. If the task has passed the reply on, its owner is an
+        # enclosing task, or else unknown and probably the program.
+        is_owner_unknown = self._task_reference() is None and not _has_task_with_unclaimed_reply()
         is_full = time.monotonic() >= self._next_full_collection_time if is_owner_unknown else not self._stores_tasks
         for generation in (1, 2) if is_full else (1,):
             gc.collect(generation)
             if self._unread_marker() is None:
                 return
-        if not is_owner_unknown:
-            self._stores_tasks = True
-        elif is_full:
+        self._stores_tasks = not is_owner_unknown
+        if is_owner_unknown and is_full:
             self._next_full_collection_time = time.monotonic() + _FULL_COLLECTION_INTERVAL_S
 
     def _take_reply(self) -> Reply | None:

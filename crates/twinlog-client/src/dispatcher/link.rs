@@ -66,6 +66,8 @@ pub struct Link {
     pub receive_progress_ms: Option<u64>,
     /// Set if no reply has ended since then, and no call has been sent.
     pub is_receiving_reply: bool,
+    /// The last gap within a reply.
+    receive_gap_ms: u64,
     pub health: Health,
     pub congestion: Congestion,
 }
@@ -207,7 +209,9 @@ impl Dispatcher {
             let previous_ms = link.receive_progress_ms.replace(self.now_ms);
             let was_receiving_reply = std::mem::replace(&mut link.is_receiving_reply, true);
             if let (Some(gaps), Some(previous_ms), true) = (&mut self.receive_gaps, previous_ms, was_receiving_reply) {
-                gaps.record_gap(self.now_ms, self.now_ms - previous_ms);
+                // A single long gap is a pause of a process or an interruption of the link, and no sign of its speed.
+                let gap_ms = self.now_ms - previous_ms;
+                gaps.record_gap(self.now_ms, gap_ms.min(std::mem::replace(&mut link.receive_gap_ms, gap_ms)));
             }
             self.record_contact(node_id);
         }

@@ -173,7 +173,7 @@ fn gaps_within_a_reply_extend_the_timeouts_of_a_consumer_for_a_while() {
     let index = client.submit_with(None, ReadRequest::default().into(), 700);
     client.receive_one_call(NODE_A);
     client.silent_nodes.insert(NODE_A);
-    for gap_ms in [50, 50, 150, 400, 1000, 2500, 4000, 4000] {
+    for gap_ms in [50, 50, 50, 150, 150, 400, 400, 1000, 1000, 2500, 2500, 4000, 4000] {
         client.advance_time(gap_ms);
         client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
         let is_repeated = |call: &Call| matches!(&call.request, Some(Request::Read(read)) if read.from_offset == 0);
@@ -184,4 +184,17 @@ fn gaps_within_a_reply_extend_the_timeouts_of_a_consumer_for_a_while() {
     assert_eq!(client.get_error(index).code(), ErrorCode::DeadlineExceeded);
     client.advance_time(44_000);
     assert_eq!(client.dispatcher.get_silence_margin_ms(), 0);
+}
+
+#[test]
+fn single_pause_within_a_reply_extends_no_timeout() {
+    let mut client = TestClient::new();
+    client.uses_idle_timeout = true;
+    client.submit_with(Some(NODE_A), ReadRequest::default().into(), 60_000);
+    client.receive_one_call(NODE_A);
+    for gap_ms in [10, 10, 8000, 10] {
+        client.advance_time(gap_ms);
+        client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
+        assert!(client.dispatcher.get_silence_margin_ms() <= 40, "gap_ms {gap_ms}");
+    }
 }
