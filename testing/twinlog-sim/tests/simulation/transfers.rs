@@ -68,7 +68,7 @@ fn find_group_outside(simulation: &Simulation, group_count: u32, node_ids: [u32;
 }
 
 /// Transfers 1 between two groups, and returns the state of the credit after up to 300 ms.
-fn execute_transfer(
+pub fn execute_transfer(
     simulation: &mut Simulation,
     source: u32,
     destination: u32,

@@ -272,8 +272,8 @@ impl Group {
         {
             stream.phase = Phase::Live(last_index);
             self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
-            // The records that the repair cursor has held can fill the disk.
-            if self.replica.get_learner().is_none() && self.find_repair_offset().is_some() {
+            // The records that a repair cursor has held can fill the disk, also after its deletion.
+            if self.replica.get_learner().is_none() && context.get_log(self.id).get_state().has_ledger() {
                 context.storage.release_compaction_hold(self.id);
             }
             if self.replica.get_commit_mode() == Some(CommitMode::Solo) {

@@ -44,6 +44,11 @@ pub(super) enum StepState {
     Waiting,
 }
 
+fn can_borrow_space(context: &ShardContext, follower: ReplicaId) -> bool {
+    let peer = context.peers.nodes.get(&follower.node_id);
+    peer.is_some_and(|peer| !peer.detector.get_report().extension.is_free_space_nearly_used)
+}
+
 impl Group {
     /// Starts, continues or ends the step of `follower`, whose next entry has `next_index`.
     pub(super) fn advance_step(
@@ -82,9 +87,8 @@ impl Group {
         }
         let Some(step) = &mut transfer.step else { return StepState::Inactive };
         let sent_bytes = log.get_bytes_after(step.base_index).saturating_sub(backlog_bytes);
-        let peer = context.peers.nodes.get(&follower.node_id);
-        let has_space = log.get_state().get_cursors().find_repair_offset().is_none()
-            || peer.is_some_and(|peer| !peer.detector.get_report().extension.is_free_space_nearly_used);
+        let has_space =
+            log.get_state().get_cursors().find_repair_offset().is_none() || can_borrow_space(context, follower);
         if has_space && sent_bytes <= MAX_STEP_BYTES.min(step.first_backlog_bytes / 4) {
             return StepState::Sending;
         }
@@ -100,7 +104,7 @@ impl Group {
         next_index: LogIndex,
     ) {
         let replicated_index = self.replica.get_replicated_index();
-        if self.has_failed_transfer(follower)
+        if (self.has_failed_transfer(follower) || self.limits_repair_cursors_from_memory(context, follower))
             && self.replica.get_two_copy_index() < replicated_index
             && replicated_index.get_next() >= next_index
             && self.find_waiting_cursor(context).is_some()
@@ -118,6 +122,17 @@ impl Group {
             && matches!(self.replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo))
     }
 
+    /// Returns whether the repair cursors wait for a record that the full peer `follower` lacks, although no transfer has
+    /// failed. None is offered for a backlog in the memtable, so one round of entries is then a step.
+    fn limits_repair_cursors_from_memory(&self, context: &ShardContext, follower: ReplicaId) -> bool {
+        self.find_repair_offset().is_some()
+            && self.replica.get_peer() == Some(follower)
+            && self.replica.get_commit_mode() == Some(CommitMode::Solo)
+            && !self.streams.has_failed_transfer(follower)
+            && self.get_two_copy_offset(context) < context.get_log(self.id).get_state().get_next_offset()
+            && self.is_limiting_repair_cursors(context)
+    }
+
     /// Returns whether a step of the repair cursor goes to `follower` although that is full. Records that the cursors of its
     /// other groups hold can have taken all of its space.
     pub(super) fn sends_step_to_full_follower(
@@ -126,7 +141,12 @@ impl Group {
         follower: ReplicaId,
         next_index: LogIndex,
     ) -> bool {
-        let cursor = context.get_log(self.id).get_state().get_cursors().find_lowest_holding_cursor();
+        let log = context.get_log(self.id);
+        if self.limits_repair_cursors_from_memory(context, follower) && next_index > log.get_checkpoint_index() {
+            let sent_offset = log.get_end_offset_at(next_index.get_previous().min(log.get_applied_index()));
+            return sent_offset <= self.get_two_copy_offset(context) && can_borrow_space(context, follower);
+        }
+        let cursor = log.get_state().get_cursors().find_lowest_holding_cursor();
         cursor.is_some_and(|(name, _)| name == Cursor::REPAIR_NAME)
             && self.advance_step(context, follower, next_index) == StepState::Sending
     }

@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use twinlog_cluster::RepairScope;
-use twinlog_proto::v1::RetentionPolicy;
+use twinlog_proto::v1::{AppendRequest, NewRecord, RetentionPolicy};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
+use crate::transfers::execute_transfer;
 
 const GROUP_COUNT: u32 = 4;
 const CAPACITY_BYTES: u64 = 1 << 20;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Returns a cluster under a load of transfers, just after an `outage` of B. The groups of B have more than its space.
-fn end_long_outage(seed: u64, outage: Fault) -> Result<Simulation, Violation> {
+fn create_config(seed: u64) -> SimulationConfig {
     let mut config = SimulationConfig {
         transfer_share: 0.15,
         request_rate: 300.0,
@@ -26,7 +26,12 @@ fn end_long_outage(seed: u64, outage: Fault) -> Result<Simulation, Violation> {
         ..SimulationConfig::new(seed, 4, GROUP_COUNT)
     };
     (config.storage.min_free_disk_bytes, config.shard.replication_window_bytes) = (256 << 10, 8 << 10);
-    let mut simulation = start_cluster(config)?;
+    config
+}
+
+/// Returns a cluster under a load of transfers, just after an `outage` of B. The groups of B have more than its space.
+fn end_long_outage(seed: u64, outage: Fault) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(create_config(seed))?;
     let outage = simulation.start_fault(outage);
     simulation.run_until("two groups have a large backlog", CATCH_UP_TIMEOUT, |simulation| {
         simulation.run_for(SECOND)?;
@@ -88,4 +93,40 @@ fn repair_is_complete_after_the_loss_of_a_rack_between_two_steps() -> TestResult
     }
     assert!(counts.iter().all(|count| *count > 20), "{counts:?}");
     Ok(())
+}
+
+fn append_value(simulation: &mut Simulation, group: u32, byte_count: usize) -> TestResult {
+    let records = [NewRecord::put("", vec![0; byte_count])];
+    let request = AppendRequest { group: Some(group), generation: 1, ..AppendRequest::new(records) };
+    simulation.call_node(NODE_A, group, request.into()).map(drop)
+}
+
+#[test]
+fn quiet_groups_of_a_full_follower_do_not_stop_the_steps() -> TestResult {
+    let mut config = SimulationConfig { group_count: 8, request_rate: 0.0, ..create_config(0) };
+    // The records of the quiet groups stay in the memtable.
+    config.storage.checkpoint_bytes = 128 << 10;
+    (config.storage.min_free_disk_bytes, config.disk_capacities) = (4 << 20, Vec::new());
+    let mut simulation = start_cluster(config)?;
+    let groups = Vec::from_iter((0..8).filter(|group| simulation.find_pair(*group).unwrap().contains(&NODE_B)));
+    let (busy_groups, quiet_groups) = groups.split_at(2);
+    let kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    simulation.run_for(SECOND * 4)?;
+    for (source, destination) in groups.iter().zip(groups.iter().rev()) {
+        execute_transfer(&mut simulation, *source, *destination)?.unwrap();
+    }
+    simulation.run_for(SECOND * 4)?;
+    assert_eq!(simulation.list_groups_with_repair_cursor(), groups);
+    for _ in 0..400 {
+        busy_groups.iter().try_for_each(|group| append_value(&mut simulation, *group, 2000))?;
+    }
+    simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 3 << 20 });
+    simulation.end_fault(kill);
+    simulation.run_until("the busy groups have trimmed held records", CATCH_UP_TIMEOUT, |simulation| {
+        quiet_groups.iter().try_for_each(|group| append_value(simulation, *group, 1))?;
+        simulation.run_for(SECOND / 2)?;
+        Ok(busy_groups.iter().all(|group| simulation.get_start_offset(*group) > 40))
+    })?;
+    simulation.set_disk_capacity(NODE_B, None);
+    simulation.finish()
 }

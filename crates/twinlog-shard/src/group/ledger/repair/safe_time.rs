@@ -35,7 +35,7 @@ impl Group {
             return self.get_replication_state(context).has_two_copies(entry).then_some(u64::MAX);
         }
         let offset = self.find_exposed_offset(context)?;
-        if offset == state.get_next_offset() || !state.has_ledger() {
+        if offset >= context.get_log(self.id).get_state().get_next_offset() || !state.has_ledger() {
             return Some(u64::MAX);
         }
         match context.channels.exposed_records.get(&self.id).filter(|record| self.is_exposed_record(record, offset))? {
@@ -62,7 +62,8 @@ impl Group {
     /// Reads the logical time of the record at [`Self::find_exposed_offset`], if that has changed.
     pub fn update_exposed_record(&self, context: &mut ShardContext) {
         let has_ledger = self.leader_state.as_ref().is_some_and(|leader| leader.state.has_ledger());
-        let Some(offset) = self.find_exposed_offset(context).filter(|_| has_ledger) else {
+        let exists = |offset: &u64| has_ledger && *offset < context.get_log(self.id).get_state().get_next_offset();
+        let Some(offset) = self.find_exposed_offset(context).filter(exists) else {
             context.channels.exposed_records.remove(&self.id);
             return;
         };

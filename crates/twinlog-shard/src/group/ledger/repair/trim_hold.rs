@@ -92,6 +92,10 @@ impl Group {
                 self.start_cursor_search(context, held_offset, result.safe_time);
             }
         }
+        // No event tells a quiet group that its step is due.
+        if self.is_solo() && self.is_limiting_repair_cursors(context) {
+            self.mark_ready(context);
+        }
         if self.find_safe_time(context).is_some() {
             context.channels.sweep.start_sweep(context.now.monotonic, context.metadata.groups.len() as u32);
         }

@@ -1,0 +1,9 @@
+# A group with few writes stopped the catch-up in steps
+
+- **Found by:** A model tester of the [advancing repair cursor](../ledger/advancing-repair-cursor.md). No release had the bug.
+- **Symptom:** No `credits-repair` advanced, and all groups of the returned node stayed on one copy.
+- **Cause:** A group that was fenced for a full follower kept the safe time 0, which it had stored before its next record existed. And it took no step, because a backlog in the memtable is offered as no snapshot, so no transfer had failed.
+- **Fix:** It reads the time only of an existing record. If it is furthest behind, it sends one round of entries from the memtable, and fences again.
+- **Cost:** One fence for each such step.
+- **What stays:** A quiet group with transfers that has no repair cursor itself still takes no step.
+- **Test:** `quiet_groups_of_a_full_follower_do_not_stop_the_steps`.
