@@ -11,6 +11,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
+
 use self::replay::{Replay, ReplayResult};
 use crate::disk::key_cache::KeyCache;
 use crate::disk::key_run::KeyHasher;
@@ -23,11 +25,10 @@ use crate::memory::ReplicaTable;
 use crate::wal::format::FRAME_HEADER_BYTES;
 use crate::wal::reader::{WalReader, WalTail};
 use crate::wal::restart_marker::RestartMarker;
-use crate::wal::sectors::{FileEncoding, SectorValidity, decode_file};
+use crate::wal::sectors::{FileDecoder, FileEncoding, SectorValidity};
 use crate::wal::writer::WalFileInfo;
 use crate::{
-    DecodeError, FileSystem, OpenError, OpenMode, PAGE_BYTES, SharedFileSystem, StorageConfig, StoredVersion,
-    WriteSequence, wal,
+    DecodeError, OpenError, OpenMode, PAGE_BYTES, SharedFileSystem, StorageConfig, StoredVersion, WriteSequence, wal,
 };
 
 /// The contents of a data directory.
@@ -87,7 +88,7 @@ pub(crate) fn recover_directory(
         written_bytes: 0.into(),
         is_superseded: false.into(),
     });
-    let Disk { file_system, node_file, config, .. } = &*disk;
+    let Disk { node_file, config, .. } = &*disk;
     for detached in manifest.detached_entries.values_mut() {
         references::read_fragments(&PacedDisk::new(disk.clone()), Arc::make_mut(detached))?;
     }
@@ -98,8 +99,7 @@ pub(crate) fn recover_directory(
     let mut unreadable_pages = Vec::new();
     let (mut validities, mut has_single_copy_write) = (BTreeMap::new(), false);
     for file in wal_files.iter_mut().filter(|file| file.number >= wal_start.file_number) {
-        let contents = read_wal_file(&**file_system, *file, &mut unreadable_pages)?;
-        let (stream, validity) = decode_file(contents, file.number, identity.wal_magic);
+        let (stream, validity) = read_wal_file(&disk, *file, &mut unreadable_pages)?;
         (file.encoding, file.is_formatted) = (validity.get_encoding(), validity.are_all_valid());
         reader.read_file(file.number, &stream, file.encoding);
         let sector_count =
@@ -215,29 +215,35 @@ fn get_page_range(page_index: usize, encoding: FileEncoding) -> Range<usize> {
     page_index * encoding.get_page_capacity()..(page_index + 1) * encoding.get_page_capacity()
 }
 
-/// Returns the contents of `file`, with zeros for the pages that it adds to `unreadable_pages`.
+/// Returns the stream of `file`. The pages that it adds to `unreadable_pages` count as zeros.
 fn read_wal_file(
-    file_system: &dyn FileSystem,
+    disk: &Disk,
     file: WalFileInfo,
     unreadable_pages: &mut Vec<UnreadablePage>,
-) -> io::Result<Vec<u8>> {
-    let name = wal::format_file_name(file.number);
-    let handle = file_system.open_file(&name, OpenMode::Read)?;
-    let mut contents = vec![0; file.size as usize];
-    if handle.read_at(&mut contents, 0).is_err() {
-        for (position, page) in (0..).step_by(PAGE_BYTES).zip(contents.chunks_mut(PAGE_BYTES)) {
-            match handle.read_at(page, position as u64).map_err(|error| add_file_name("read", &name, error)) {
-                Err(error) if is_file_error(&error) => {
-                    page.fill(0);
-                    unreadable_pages.push(UnreadablePage { file_number: file.number, position, error });
+) -> io::Result<(Bytes, SectorValidity)> {
+    let (name, size) = (wal::format_file_name(file.number), file.size as usize);
+    let handle = disk.file_system.open_file(&name, OpenMode::Read)?;
+    let mut decoder = FileDecoder::new(file.number, size, disk.node_file.get_identity().wal_magic);
+    let mut buffer = vec![0; (disk.config.step_bytes as usize).next_multiple_of(FileDecoder::CHUNK_ALIGNMENT)];
+    let chunk_bytes = buffer.len();
+    for start in (0..size).step_by(chunk_bytes) {
+        let chunk = &mut buffer[..chunk_bytes.min(size - start)];
+        if handle.read_at(chunk, start as u64).is_err() {
+            for (position, page) in (start..).step_by(PAGE_BYTES).zip(chunk.chunks_mut(PAGE_BYTES)) {
+                match handle.read_at(page, position as u64).map_err(|error| add_file_name("read", &name, error)) {
+                    Err(error) if is_file_error(&error) => {
+                        page.fill(0);
+                        unreadable_pages.push(UnreadablePage { file_number: file.number, position, error });
+                    }
+                    result => result?,
                 }
-                result => result?,
             }
         }
+        decoder.append_chunk(chunk);
     }
     // Direct writes would otherwise have to evict these pages one by one.
     handle.evict_cache(0, file.size);
-    Ok(contents)
+    Ok(decoder.finish())
 }
 
 /// Returns whether a file from `first_number` on is missing or empty. The numbers are consecutive, and only the last

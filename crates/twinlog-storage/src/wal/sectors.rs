@@ -178,6 +178,7 @@ fn classify_sector(sector: &[u8], file_position: usize, file_number: u64, magic:
 }
 
 /// Whether each sector of a file has a matching trailer.
+#[derive(Default, PartialEq)]
 pub(crate) struct SectorValidity {
     encoding: FileEncoding,
     /// For each sector of the stream, whether any copy is valid.
@@ -208,21 +209,61 @@ impl SectorValidity {
     }
 }
 
-/// Returns the stream of a file. It includes the sectors without a valid copy, since records have checksums of their own.
-pub(crate) fn decode_file(mut contents: Vec<u8>, file_number: u64, magic: [u8; 8]) -> (Bytes, SectorValidity) {
-    let sectors = (0..).step_by(SECTOR_BYTES).zip(contents.chunks(SECTOR_BYTES));
-    let versions =
-        Vec::from_iter(sectors.map(|(position, sector)| classify_sector(sector, position, file_number, magic)));
-    let mut validity = SectorValidity {
-        encoding: versions.iter().flatten().map(|version| version.encoding).max().unwrap_or_default(),
-        sectors: versions.iter().map(Option::is_some).collect(),
-        are_all_copies_valid: !versions.is_empty() && !versions.contains(&None),
-        single_copy_sectors: Vec::new(),
-    };
-    if validity.encoding == FileEncoding::Mirrored {
-        validity.sectors.clear();
-        let mut length = 0;
-        for first_index in (0..versions.len()).filter(|index| (index / PAGE_SECTOR_COUNT).is_multiple_of(2)) {
+/// Decodes a file chunk by chunk, so that memory holds only one copy of a mirrored file, and nothing of an erased one.
+/// The recovered entries share the allocation of the stream, and keep all of it until a checkpoint.
+pub(crate) struct FileDecoder {
+    file_number: u64,
+    file_size: usize,
+    magic: [u8; 8],
+    versions: Vec<Option<SectorVersion>>,
+    /// The sectors in `validity.sectors` with one copy each, and then the later ones as the file has them.
+    /// It is empty while all chunks are erased.
+    contents: Vec<u8>,
+    validity: SectorValidity,
+}
+
+impl FileDecoder {
+    /// The length of each chunk but the last must be a multiple of this.
+    pub const CHUNK_ALIGNMENT: usize = 2 * PAGE_BYTES;
+
+    pub fn new(file_number: u64, file_size: usize, magic: [u8; 8]) -> Self {
+        let versions = Vec::with_capacity(file_size.div_ceil(SECTOR_BYTES));
+        Self { file_number, file_size, magic, versions, contents: Vec::new(), validity: SectorValidity::default() }
+    }
+
+    pub fn append_chunk(&mut self, chunk: &[u8]) {
+        let start = self.versions.len() * SECTOR_BYTES;
+        let mut is_erased = self.contents.is_empty();
+        for (position, sector) in (start..).step_by(SECTOR_BYTES).zip(chunk.chunks(SECTOR_BYTES)) {
+            let version = classify_sector(sector, position, self.file_number, self.magic);
+            let encoding = version.map(|version| version.encoding).unwrap_or_default();
+            is_erased = is_erased && encoding == FileEncoding::Sectors && sector.starts_with(&[0; PAYLOAD_BYTES]);
+            self.validity.encoding = self.validity.encoding.max(encoding);
+            self.versions.push(version);
+        }
+        if is_erased {
+            return;
+        }
+        let encoding = self.validity.encoding;
+        if self.contents.is_empty() {
+            let capacity = self.file_size / encoding.get_copy_count() as usize + chunk.len();
+            self.contents.reserve_exact(capacity.min(self.file_size));
+            // The erased sectors need no trailers, because the stream has none.
+            self.contents.resize(start, 0);
+        }
+        self.contents.extend_from_slice(chunk);
+        if encoding == FileEncoding::Mirrored {
+            self.merge_copies();
+        }
+    }
+
+    /// Keeps the newest valid copy of each sector that `contents` still has twice.
+    fn merge_copies(&mut self) {
+        let Self { versions, contents, validity, .. } = self;
+        let merged_count = validity.sectors.len();
+        let mut length = merged_count * SECTOR_BYTES;
+        let is_first_copy = |index: &usize| (index / PAGE_SECTOR_COUNT).is_multiple_of(2);
+        for first_index in (2 * merged_count..versions.len()).filter(is_first_copy) {
             // The second copy is missing at the end of a file with an odd number of pages.
             let second_index = first_index + PAGE_SECTOR_COUNT;
             let [first, second] = [first_index, second_index].map(|index| versions.get(index).copied().flatten());
@@ -230,13 +271,64 @@ pub(crate) fn decode_file(mut contents: Vec<u8>, file_number: u64, magic: [u8; 8
                 validity.single_copy_sectors.push(validity.sectors.len());
             }
             validity.sectors.push(first.or(second).is_some());
-            let start = SECTOR_BYTES * if second > first { second_index } else { first_index };
+            let start = SECTOR_BYTES * (if second > first { second_index } else { first_index } - merged_count);
             let range = start..contents.len().min(start + SECTOR_BYTES);
             contents.copy_within(range.clone(), length);
             length += range.len();
         }
         contents.truncate(length);
     }
-    validity.encoding.remove_trailers(&mut contents, 0);
-    (contents.into(), validity)
+
+    /// Returns the stream, which is empty for an erased file. It includes the sectors without a valid copy, since
+    /// records have checksums of their own.
+    pub fn finish(self) -> (Bytes, SectorValidity) {
+        let Self { versions, mut contents, mut validity, .. } = self;
+        if validity.encoding != FileEncoding::Mirrored {
+            validity.sectors = versions.iter().map(Option::is_some).collect();
+        }
+        validity.are_all_copies_valid = !versions.is_empty() && !versions.contains(&None);
+        validity.encoding.remove_trailers(&mut contents, 0);
+        (contents.into(), validity)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAGIC: [u8; 8] = *b"testonly";
+    const FILE_NUMBER: u64 = 3;
+
+    /// `kind` selects an erased, a single-copy, a mirrored or a corrupt page.
+    fn create_page(page_index: usize, kind: usize) -> Vec<u8> {
+        let mut page = vec![if kind == 0 { 0 } else { page_index as u8 + 1 }; PAGE_BYTES];
+        if kind < 2 {
+            seal_sectors(&mut page, (page_index * PAGE_BYTES) as u64, MAGIC);
+        } else if kind == 2 {
+            let positions = ((page_index / 2 * PAGE_BYTES) as u64..).step_by(SECTOR_BYTES);
+            for (position, sector) in positions.zip(page.chunks_mut(SECTOR_BYTES)) {
+                let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
+                let version = (FILE_NUMBER as u32) << USED_BYTES_BITS | SECTOR_BYTES as u32;
+                trailer.copy_from_slice(&compute_mirrored_trailer(payload, position, MAGIC, version));
+            }
+        }
+        page
+    }
+
+    #[test]
+    fn decoded_file_does_not_depend_on_the_chunk_size() {
+        const PAGE_COUNT: usize = 6;
+        for kinds in 0..1 << (2 * PAGE_COUNT) {
+            let pages = (0..PAGE_COUNT).map(|page_index| create_page(page_index, kinds >> (2 * page_index) & 3));
+            let contents = Vec::from_iter(pages).concat();
+            for size in [contents.len(), contents.len() - PAGE_BYTES, contents.len() - 100] {
+                let [actual, expected] = [FileDecoder::CHUNK_ALIGNMENT, size].map(|chunk_bytes| {
+                    let mut decoder = FileDecoder::new(FILE_NUMBER, size, MAGIC);
+                    contents[..size].chunks(chunk_bytes).for_each(|chunk| decoder.append_chunk(chunk));
+                    decoder.finish()
+                });
+                assert!(actual == expected, "kinds {kinds:#b}, size {size}");
+            }
+        }
+    }
 }

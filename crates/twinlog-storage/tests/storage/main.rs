@@ -19,6 +19,7 @@ mod node_state;
 mod random_faults;
 mod read_errors;
 mod reads;
+mod recovery_memory;
 mod scans;
 mod space;
 mod space_for_downloads;
