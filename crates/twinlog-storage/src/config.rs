@@ -9,8 +9,8 @@ pub struct StorageConfig {
     pub memory_budget_bytes: u64,
     /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
     pub checkpoint_bytes: u64,
-    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`.
-    /// Both count one copy of a mirrored file.
+    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`, or an eighth of the
+    /// budget if that is less. Both count one copy of a mirrored file.
     pub min_wal_file_bytes: u64,
     pub max_wal_file_bytes: u64,
     /// The size up to which a group's segments are merged.
@@ -120,6 +120,11 @@ impl StorageConfig {
     /// Returns the settings for reading the directory of a stopped node, which may have had small WAL files.
     pub(crate) fn new_for_offline_use() -> Self {
         Self { min_wal_file_bytes: 0, skips_unreadable_wal_pages: true, ..Self::default() }
+    }
+
+    /// Returns the size of the largest new WAL file. It follows the budget, because recovery holds whole files in memory.
+    pub(crate) fn get_max_wal_file_bytes(&self) -> u64 {
+        self.max_wal_file_bytes.min(self.memory_budget_bytes / 8).max(self.min_wal_file_bytes)
     }
 
     /// Returns the size from which a segment has a file of its own.

@@ -461,7 +461,7 @@ impl Wal {
 /// Returns the sizes of the smallest and the largest new file, with all copies.
 fn get_file_size_limits(context: &Context) -> (u64, u64) {
     let (encoding, config) = (FileEncoding::select_for_version(context.get_format_version()), &context.disk.config);
-    (encoding.compute_file_size(config.min_wal_file_bytes), encoding.compute_file_size(config.max_wal_file_bytes))
+    (encoding.compute_file_size(config.min_wal_file_bytes), encoding.compute_file_size(config.get_max_wal_file_bytes()))
 }
 
 fn delete_wal_file(context: &mut Context, file: WalFileInfo) {

@@ -2,10 +2,11 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::time::Duration;
 
 use twinlog_storage::{SimulatedFileSystem, StorageConfig};
 
-use crate::node::{GROUP, TestNode};
+use crate::node::{GROUP, TestNode, format_key};
 
 thread_local! {
     /// Negative if the thread has freed more than it has allocated.
@@ -59,4 +60,22 @@ fn recovery_holds_one_copy_of_a_mirrored_wal_file_and_nothing_of_an_erased_one()
     assert!(expected_range.contains(&peak_bytes), "peak_bytes is {peak_bytes}, expected {expected_range:?}");
     node.storage.commit(GROUP, log.get_last_index()).unwrap();
     node.verify_group(GROUP, &log);
+}
+
+#[test]
+fn new_wal_file_takes_at_most_an_eighth_of_the_memory_budget_for_each_copy() {
+    const BUDGET_BYTES: usize = 8 << 20;
+    let config = StorageConfig { memory_budget_bytes: BUDGET_BYTES as u64, ..StorageConfig::default() };
+    let disk = SimulatedFileSystem::default();
+    let mut node = TestNode::open_with_config(&disk, config, 0);
+    let mut log = node.create_group(GROUP);
+    // Entries that are not committed start no checkpoint, so no file is recycled.
+    for number in 0..16 {
+        let entry = log.push_records(&[(format_key(number), Some(vec![1; 512 << 10]))], None);
+        node.storage.append_entries(GROUP, &[entry]).unwrap();
+        node.run_for(Duration::from_millis(500));
+    }
+    let image = disk.save_image();
+    let wal_files = image.0.iter().filter(|(name, _)| name.ends_with(".wal"));
+    assert_eq!(wal_files.map(|(_, contents)| contents.len()).max(), Some(2 * BUDGET_BYTES / 8));
 }
