@@ -67,7 +67,8 @@ impl CursorSearch {
 /// The first record of a solo leader that its peer may lack.
 pub(crate) struct ExposedRecord {
     pub term: Term,
-    pub offset: u64,
+    /// The last entry with two copies.
+    pub previous_index: LogIndex,
     pub logical_time: Lookup<u64>,
 }
 

@@ -156,6 +156,8 @@ impl Shard {
             }
         } else if let Some(group_id) = self.context.catch_up.backfills.finish_read(read_id) {
             self.handle_backfill_read(group_id, result);
+        } else if let Some(group_id) = self.context.channels.take_lookup(read_id) {
+            self.groups.get(group_id).inspect(|group| group.handle_exposed_entries(&mut self.context, read_id, result));
         } else {
             self.handle_entries_read(read_id, result);
         }

@@ -103,7 +103,19 @@ fn append_value(simulation: &mut Simulation, group: u32, byte_count: usize) -> T
 
 #[test]
 fn quiet_groups_of_a_full_follower_do_not_stop_the_steps() -> TestResult {
-    let mut config = SimulationConfig { group_count: 8, request_rate: 0.0, ..create_config(0) };
+    check_steps_on_full_follower(create_config(0), 3 << 20)
+}
+
+#[test]
+fn steps_advance_the_cursors_inside_a_segment() -> TestResult {
+    let mut config = create_config(0);
+    (config.storage.segment_bytes, config.storage.segment_merge_count) = (4 << 20, 2);
+    check_steps_on_full_follower(config, 3 << 20)
+}
+
+/// Requires that two busy groups trim held records while B has only `free_bytes`, and two other groups are quiet.
+fn check_steps_on_full_follower(config: SimulationConfig, free_bytes: u64) -> TestResult {
+    let mut config = SimulationConfig { group_count: 8, request_rate: 0.0, ..config };
     // The records of the quiet groups stay in the memtable.
     config.storage.checkpoint_bytes = 128 << 10;
     (config.storage.min_free_disk_bytes, config.disk_capacities) = (4 << 20, Vec::new());
@@ -120,7 +132,7 @@ fn quiet_groups_of_a_full_follower_do_not_stop_the_steps() -> TestResult {
     for _ in 0..400 {
         busy_groups.iter().try_for_each(|group| append_value(&mut simulation, *group, 2000))?;
     }
-    simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes: 3 << 20 });
+    simulation.start_fault(Fault::FullDisk { node_id: NODE_B, free_bytes });
     simulation.end_fault(kill);
     simulation.run_until("the busy groups have trimmed held records", CATCH_UP_TIMEOUT, |simulation| {
         quiet_groups.iter().try_for_each(|group| append_value(simulation, *group, 1))?;

@@ -2,8 +2,8 @@
 
 use std::task::Poll;
 
-use twinlog_consensus::{ReadRound, ReadStatus, ReplicaId};
-use twinlog_state_machine::RecordPage;
+use twinlog_consensus::{Entry, LogIndex, ReadRound, ReadStatus, ReplicaId};
+use twinlog_state_machine::{Command, RecordPage, get_command_bytes};
 use twinlog_storage::{Lookup, ReadId, ReadLimits, StorageError};
 
 use crate::calls::EntryLocation;
@@ -13,6 +13,20 @@ use crate::group::Group;
 
 fn find_first_logical_time(page: &RecordPage) -> Option<u64> {
     Some(page.iterate_records().next()?.attributes.logical_time)
+}
+
+const ENTRY_READ_BYTES: usize = 256 << 10;
+
+/// Returns the logical time of the first record after `previous_index`, or 0 if `entries` do not show it. The group then
+/// limits all cursors, and so takes the next step.
+fn find_safe_bound(entries: &[Entry], previous_index: LogIndex) -> u64 {
+    let consecutive = entries.iter().zip(previous_index.0 + 1..).take_while(|(entry, index)| entry.index.0 == *index);
+    let mut times = consecutive.filter_map(|(entry, _)| match Command::parse(get_command_bytes(entry)?) {
+        Ok(Command::Append { header, .. }) => Some(header.get_logical_time()),
+        Ok(_) => None,
+        Err(_) => Some(0),
+    });
+    times.next().unwrap_or(0)
 }
 
 impl Group {
@@ -38,7 +52,7 @@ impl Group {
         if offset >= context.get_log(self.id).get_state().get_next_offset() || !state.has_ledger() {
             return Some(u64::MAX);
         }
-        match context.channels.exposed_records.get(&self.id).filter(|record| self.is_exposed_record(record, offset))? {
+        match context.channels.exposed_records.get(&self.id).filter(|record| self.is_exposed_record(record, context))? {
             ExposedRecord { logical_time: Lookup::Ready(logical_time), .. } => Some(*logical_time),
             _ => None,
         }
@@ -55,24 +69,58 @@ impl Group {
         (self.is_solo() && followers.any(lacks_space)).then(|| self.get_two_copy_offset(context))
     }
 
-    fn is_exposed_record(&self, record: &ExposedRecord, offset: u64) -> bool {
-        (record.term, record.offset) == (self.replica.get_epoch().term, offset)
+    fn is_exposed_record(&self, record: &ExposedRecord, context: &ShardContext) -> bool {
+        let previous_index = self.get_replication_state(context).two_copy_index;
+        (record.term, record.previous_index) == (self.replica.get_epoch().term, previous_index)
     }
 
-    /// Reads the logical time of the record at [`Self::find_exposed_offset`], if that has changed.
+    /// Reads the logical time of the first record on one copy, if that has changed. An offset would name only its segment.
     pub fn update_exposed_record(&self, context: &mut ShardContext) {
         let has_ledger = self.leader_state.as_ref().is_some_and(|leader| leader.state.has_ledger());
         let exists = |offset: &u64| has_ledger && *offset < context.get_log(self.id).get_state().get_next_offset();
-        let Some(offset) = self.find_exposed_offset(context).filter(exists) else {
+        if self.find_exposed_offset(context).filter(exists).is_none() {
             context.channels.exposed_records.remove(&self.id);
-            return;
-        };
-        if !context.channels.exposed_records.get(&self.id).is_some_and(|record| self.is_exposed_record(record, offset))
+        } else if !context
+            .channels
+            .exposed_records
+            .get(&self.id)
+            .is_some_and(|record| self.is_exposed_record(record, context))
         {
-            // A trimmed record can have any time.
-            let logical_time = self.read_logical_time(context, offset).unwrap_or(Lookup::Ready(0));
-            let record = ExposedRecord { term: self.replica.get_epoch().term, offset, logical_time };
+            let previous_index = self.get_replication_state(context).two_copy_index;
+            // An earlier record of the same segment may be the first that a replica cannot read.
+            let is_intact = self.get_replication_state(context).first_corrupt_offset.is_none()
+                && context.get_log(self.id).get_first_sendable_index() <= previous_index.get_next();
+            let first_index = previous_index.get_next();
+            let logical_time =
+                match is_intact.then(|| context.storage.read_stored_entries(self.id, first_index, ENTRY_READ_BYTES)) {
+                    Some(Ok(Lookup::Ready(entries))) => Lookup::Ready(find_safe_bound(&entries, previous_index)),
+                    Some(Ok(Lookup::Pending(read_id))) => {
+                        context.channels.add_lookup(read_id, self.id);
+                        Lookup::Pending(read_id)
+                    }
+                    Some(Err(_)) => return,
+                    // A compacted record can have any time.
+                    None => Lookup::Ready(0),
+                };
+            let record = ExposedRecord { term: self.replica.get_epoch().term, previous_index, logical_time };
             context.channels.exposed_records.insert(self.id, record);
+        }
+    }
+
+    pub fn handle_exposed_entries(
+        &self,
+        context: &mut ShardContext,
+        read_id: ReadId,
+        result: Result<Vec<Entry>, StorageError>,
+    ) {
+        let is_awaited =
+            |record: &&mut ExposedRecord| matches!(record.logical_time, Lookup::Pending(id) if id == read_id);
+        match (context.channels.exposed_records.get_mut(&self.id).filter(is_awaited), result) {
+            (Some(record), Ok(entries)) => {
+                record.logical_time = Lookup::Ready(find_safe_bound(&entries, record.previous_index))
+            }
+            (Some(_), Err(_)) => drop(context.channels.exposed_records.remove(&self.id)),
+            (None, _) => {}
         }
     }
 
@@ -93,14 +141,7 @@ impl Group {
         read_id: ReadId,
         result: Result<RecordPage, StorageError>,
     ) {
-        let logical_time = result.ok().as_ref().and_then(find_first_logical_time);
-        let is_awaited =
-            |record: &&mut ExposedRecord| matches!(record.logical_time, Lookup::Pending(id) if id == read_id);
-        match (context.channels.exposed_records.get_mut(&self.id).filter(is_awaited), logical_time) {
-            (Some(record), Some(logical_time)) => record.logical_time = Lookup::Ready(logical_time),
-            (Some(_), None) => drop(context.channels.exposed_records.remove(&self.id)),
-            (None, _) => self.resume_cursor_search(context, read_id, logical_time),
-        }
+        self.resume_cursor_search(context, read_id, result.ok().as_ref().and_then(find_first_logical_time));
     }
 
     /// Starts the proof of leadership for the probe of a sweep, unless the group cannot pass it now.
