@@ -260,12 +260,15 @@ impl Catalog {
     /// Returns those of [`Self::get_restorable_times`] whose snapshots the cluster had at that real time, and
     /// the latest, which is the default of a restore.
     pub fn get_selectable_times(&self) -> Vec<RangeInclusive<u64>> {
-        let skipped_times =
-            self.partitions.iter().flat_map(|state| state.log.manifest.extension.iterate_skipped_times());
         let ranges = self.get_restorable_times();
         let latest_time = ranges.last().map_or(0, |range| *range.end());
-        let skipped_times = skipped_times.map(|times| times.start..times.end.min(latest_time));
+        let skipped_times = self.iterate_skipped_times().map(|times| times.start..times.end.min(latest_time));
         skipped_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
+    }
+
+    /// Iterates over the real times at which the cluster may have differed from the snapshot with that logical time.
+    pub(crate) fn iterate_skipped_times(&self) -> impl Iterator<Item = Range<u64>> {
+        self.partitions.iter().flat_map(|state| state.log.manifest.extension.iterate_skipped_times())
     }
 
     /// Returns the groups in which a snapshot that is not pruned lacks keys, because damage had destroyed them.

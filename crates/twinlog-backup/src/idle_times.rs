@@ -4,15 +4,27 @@
 
 use std::ops::RangeInclusive;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use twinlog_state_machine::Command;
 
-use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Catalog};
-use crate::manifest::{ChainKind, Series};
+use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Catalog, format_logical_time, format_time_ranges};
+use crate::item::Payload;
+use crate::manifest::{ChainKind, Manifest, Series};
+use crate::plan::search_files;
 
 impl Backup {
-    /// Returns the times from the latest snapshot of `catalog` on at which the cluster is known to have had that state.
-    pub(crate) async fn read_idle_times(&self, catalog: &Catalog) -> Result<Option<RangeInclusive<u64>>> {
+    /// Returns the time up to which the cluster is known to have had the state of the latest snapshot of `catalog`.
+    pub(crate) async fn read_idle_end_time(&self, catalog: &Catalog) -> Result<Option<u64>> {
+        let Some(times) = self.read_idle_times(catalog).await? else { return Ok(None) };
+        let skipped_times = catalog.iterate_skipped_times().filter(|skipped| skipped.end > times.start() + 1);
+        let end_time = skipped_times.map(|skipped| skipped.start.saturating_sub(1)).fold(*times.end(), u64::min);
+        Ok(Some(end_time).filter(|time| time > times.start()))
+    }
+
+    /// Returns the times from the latest snapshot of `catalog` on that no change has as its logical time. They include skipped
+    /// times, at which a change can have got an earlier logical time.
+    async fn read_idle_times(&self, catalog: &Catalog) -> Result<Option<RangeInclusive<u64>>> {
         let latest_time = catalog.get_restorable_times().last().map(|range| *range.end());
         let has_all_changes = |time: &u64| *time >= catalog.get_required_time() && catalog.problems.is_empty();
         let Some(latest_time) = latest_time.filter(has_all_changes) else { return Ok(None) };
@@ -32,6 +44,64 @@ impl Backup {
         }
         let idle_times = self.read_idle_times(catalog).await?;
         Ok(idle_times.filter(|times| times.contains(&time)).map_or(time, |times| *times.start()))
+    }
+
+    /// Returns the time of the snapshot that a restore to `time` uses. Fails if `time` is an idle time that is skipped.
+    pub async fn resolve_requested_time(&self, catalog: &Catalog, time: u64) -> Result<u64> {
+        let snapshot_time = self.resolve_idle_time(catalog, time).await?;
+        ensure!(
+            snapshot_time == time || !catalog.iterate_skipped_times().any(|skipped| skipped.contains(&time)),
+            "the backup has no snapshot at {}: the logical time differed from the real time. It can restore {}",
+            format_logical_time(time),
+            format_time_ranges(&catalog.get_selectable_times())
+        );
+        Ok(snapshot_time)
+    }
+
+    /// Returns whether the later `requested_time` selects the state of the snapshot at `snapshot_time`. A backup that has grown
+    /// has snapshots for the times that were idle before.
+    pub async fn is_same_snapshot(&self, snapshot_time: u64, requested_time: u64) -> Result<bool> {
+        let catalog = self.load_readable_catalog().await?;
+        let end_time = self.resolve_requested_time(&catalog, requested_time).await?;
+        let times = snapshot_time + 1..=end_time;
+        let groups = catalog.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
+        let has_new_series =
+            groups.flat_map(|group| &group.series).any(|series| times.contains(&series.min_snapshot_time));
+        if has_new_series || !catalog.get_selectable_times().iter().any(|range| range.contains(&end_time)) {
+            return Ok(false);
+        }
+        for partition in 0..self.count_partitions() {
+            if !times.is_empty() && self.has_stored_change(&catalog, partition, &times).await? {
+                return Ok(false);
+            }
+        }
+        Ok(end_time >= snapshot_time)
+    }
+
+    /// Returns whether the log files of `partition` have a command in `times` that changes what clients can read.
+    async fn has_stored_change(&self, catalog: &Catalog, partition: u32, times: &RangeInclusive<u64>) -> Result<bool> {
+        let chain = self.get_chain(ChainKind::Log, partition);
+        let first_number = catalog.pruned.get_chain(&chain).first_needed_file;
+        let last_number = catalog.partitions[partition as usize].log.get_file_number();
+        let has_later_change = |manifest: &Manifest| {
+            let mut all_series = manifest.groups.iter().flat_map(|group| &group.series);
+            all_series.any(|series| series.changed_logical_time >= *times.start())
+        };
+        for number in search_files(&chain, first_number..=last_number, has_later_change).await?..=last_number {
+            let (file, items) = chain.read_items(number).await?;
+            for item in items.values().flatten().filter(|item| times.contains(&item.logical_time)) {
+                if let Payload::Command(bytes) = &item.payload
+                    && !matches!(Command::parse(bytes)?, Command::Seal { .. } | Command::TimeMark(_))
+                {
+                    return Ok(true);
+                }
+            }
+            let mut last_series = file.manifest.groups.iter().map(|group| group.series.last());
+            if last_series.all(|series| series.is_some_and(|series| series.logical_time > *times.end())) {
+                break;
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -76,7 +76,7 @@ impl Backup {
         self.select_files(&catalog, None).await?;
         let (restorable_times, groups_with_lost_keys) =
             (catalog.get_selectable_times(), catalog.list_groups_with_lost_keys());
-        let idle_until_ms = self.read_idle_times(&catalog).await?.map(|times| *times.end());
+        let idle_until_ms = self.read_idle_end_time(&catalog).await?;
         Ok(VerificationSummary { restorable_times, idle_until_ms, groups_with_lost_keys, ..summary })
     }
 

@@ -4,8 +4,9 @@
 //! the log up to the end of the copy. A dropped tombstone is not, so that changes `compaction_id`, and the copy restarts.
 
 use anyhow::{Result, ensure};
+use twinlog_core::StoredVersion;
 use twinlog_proto::v1::{Error, ErrorCode, ReadEntriesReply};
-use twinlog_state_machine::Command;
+use twinlog_state_machine::{AppliedState, Command};
 
 use super::cluster::{GroupClient, get_generation};
 use super::file_budget::FileBudget;
@@ -126,6 +127,9 @@ impl BasePart {
             state.extend_from_slice(&page.state);
         }
         check_base_state(&state)?;
+        // Release 0.5.0 expires the keys of trimmed entries without a seal, so the base can be far later than `logical_time`.
+        let is_undated = start_offset > 0 && AppliedState::decode(&state)?.get_format_version() < StoredVersion::V6;
+        let logical_time = if is_undated { logical_time.max(first_page.unix_ms) } else { logical_time };
         self.base = Base { state_index: checkpoint_index, commit_index, logical_time, start_offset, ..self.base };
         Ok(Item { index: checkpoint_index, logical_time: 0, payload: Payload::State(state.into()) })
     }
@@ -171,6 +175,19 @@ mod tests {
             (Series { compacted_index: 5, ..Series::default() }, Base { last_index: 9, ..Base::default() });
         let base = start_replacement(&client, &series, previous, 1).now_or_never().unwrap().unwrap();
         assert_eq!(base.map(|base| base.target_index), Some(9));
+    }
+
+    #[test]
+    fn trimmed_base_below_version_6_has_the_time_of_its_copy() {
+        let client = GroupClient { cluster: Arc::new(OldLeader), group: 0, page_bytes: 1 };
+        for (start_offset, expected_time) in [(0, 100), (1, 900)] {
+            let mut part =
+                BasePart { base: Base::default(), items: Vec::new(), allows_lost_keys: false, has_lost_keys: false };
+            let state = AppliedState::default().encode().into();
+            let page = ReadEntriesReply { state, start_offset, logical_time: 100, unix_ms: 900, ..Default::default() };
+            part.read_state(&client, page).now_or_never().unwrap().unwrap();
+            assert_eq!(part.base.logical_time, expected_time, "start_offset is {start_offset}");
+        }
     }
 
     #[test]

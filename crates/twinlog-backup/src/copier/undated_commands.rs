@@ -1,9 +1,11 @@
 //! Finds the trims and cursor commits that release 0.5.0 has logged without a seal, in a group without a cursor.
 //!
 //! Such a command has the logical time of the previous entry, so the snapshots up to the next entry may not have had it.
+//! That entry can be the seal of an earlier snapshot. A later release logs two equal seals in a group without a cursor.
 
 use std::ops::Range;
 
+use twinlog_core::StoredVersion;
 use twinlog_state_machine::Command;
 
 use crate::catalog::CURSOR_PREFIX;
@@ -12,7 +14,12 @@ use crate::manifest::Series;
 /// Follows the commands of one series.
 #[derive(Clone, Copy)]
 pub(super) struct UndatedCommands {
-    follows_seal: bool,
+    /// Set if the last command was a seal.
+    seal_time: Option<u64>,
+    follows_equal_seals: bool,
+    /// Set if the commands show that the group has a cursor. Every release then seals a trim or a cursor commit.
+    has_cursor: bool,
+    has_version_6: bool,
     /// Set from the deletion of a backup's cursor to its next commit. Otherwise the group has one from the start of the series.
     pub is_cursor_deleted: bool,
     /// The possible real times of an undated command that no later time has followed yet.
@@ -21,8 +28,15 @@ pub(super) struct UndatedCommands {
 
 impl UndatedCommands {
     pub fn new(series: &Series, is_cursor_deleted: bool) -> Self {
-        let follows_seal = series.changed_logical_time < series.logical_time;
-        Self { follows_seal, is_cursor_deleted, pending_times: None }
+        let seal_time = Some(series.logical_time).filter(|time| series.changed_logical_time < *time);
+        Self {
+            seal_time,
+            follows_equal_seals: false,
+            has_cursor: false,
+            has_version_6: false,
+            is_cursor_deleted,
+            pending_times: None,
+        }
     }
 
     /// Returns the uncertain times that `command` ends. It is the last one of `series`, and was read at `unix_ms`.
@@ -34,7 +48,17 @@ impl UndatedCommands {
             }
             command => matches!(command, Command::SetCursor { .. } | Command::Trim { .. }),
         };
-        if !std::mem::replace(&mut self.follows_seal, matches!(command, Command::Seal { .. })) && needs_seal {
+        let is_dated =
+            self.follows_equal_seals || (self.seal_time.is_some() && (self.has_cursor || self.has_version_6));
+        let seal_time = if let Command::Seal { logical_time } = command { Some(*logical_time) } else { None };
+        self.follows_equal_seals = seal_time.is_some() && seal_time == self.seal_time;
+        self.seal_time = seal_time;
+        if let Command::SetCursor { cursor, .. } = command {
+            self.has_cursor = cursor.is_some();
+        }
+        self.has_version_6 |= matches!(command, Command::TimeMark(_))
+            || command.get_header().is_some_and(|header| header.format_version >= StoredVersion::V6);
+        if needs_seal && !is_dated {
             let end_time = if self.is_cursor_deleted { unix_ms } else { series.first_unix_ms };
             let earlier_end_time = self.pending_times.map_or(0, |(_, time)| time);
             self.pending_times = Some((series.logical_time, end_time.max(earlier_end_time)));
@@ -92,6 +116,20 @@ mod tests {
             [encode_append(400), CommandEncoder::default().encode_trim(0)],
         ];
         assert_eq!(list_uncertain_times(&commands), [100..200, 400..500]);
+    }
+
+    #[test]
+    fn single_seal_dates_no_command_of_a_group_without_a_cursor() {
+        let encode_seal = |logical_time| CommandEncoder::default().encode_seal(logical_time);
+        let encode_trim = || CommandEncoder::default().encode_trim(0);
+        let commands = [
+            [encode_seal(100), encode_trim()],
+            [encode_append(150), encode_seal(200)],
+            [encode_seal(200), encode_trim()],
+            [encode_seal(300), encode_cursor("billing")],
+            [encode_seal(400), encode_trim()],
+        ];
+        assert_eq!(list_uncertain_times(&commands), [100..150, 300..400]);
     }
 
     #[test]

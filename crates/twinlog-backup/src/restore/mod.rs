@@ -87,8 +87,11 @@ impl Backup {
         let begun_source = replies.iter().find_map(get_source);
         if let Some(source) = begun_source {
             let mut until = options.until;
-            if let Some(time) = until.filter(|time| *time > source.logical_time) {
-                until = Some(self.resolve_idle_time(&self.load_readable_catalog().await?, time).await?);
+            if let Some(time) = until.filter(|time| *time > source.logical_time)
+                && source.backup_hash == backup_hash
+                && self.is_same_snapshot(source.logical_time, time).await?
+            {
+                until = Some(source.logical_time);
             }
             check_continuation(target, source, &replies, backup_hash, until)?;
             return Ok((source, self.plan_for_target(target, source.logical_time, &replies).await?));

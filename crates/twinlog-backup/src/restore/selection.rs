@@ -19,7 +19,7 @@ impl Backup {
             bail!("the latest snapshot is unknown:\n{problems}\nWith --until, the other files can restore {times}");
         }
         let until = match options.until {
-            Some(time) => Some(self.resolve_idle_time(&catalog, time).await?),
+            Some(time) => Some(self.resolve_requested_time(&catalog, time).await?),
             None => None,
         };
         let plan = self.plan_files(target, &catalog, until).await?;

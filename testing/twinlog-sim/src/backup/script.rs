@@ -35,6 +35,18 @@ impl Simulation {
         runtime.block_on(backup.load_catalog()).map_err(convert_error)
     }
 
+    /// Returns the time of the snapshot that a restore to `requested_time` uses.
+    pub fn resolve_restore_time(&self, requested_time: u64) -> Result<u64, Violation> {
+        let (SimulatedBackup { runtime, backup, .. }, catalog) = (self.get_backup(), self.load_backup_catalog()?);
+        runtime.block_on(backup.resolve_requested_time(&catalog, requested_time)).map_err(convert_error)
+    }
+
+    /// Returns whether a restore to `requested_time` continues an unfinished one to `snapshot_time`.
+    pub fn is_same_snapshot(&self, snapshot_time: u64, requested_time: u64) -> Result<bool, Violation> {
+        let SimulatedBackup { runtime, backup, .. } = self.get_backup();
+        runtime.block_on(backup.is_same_snapshot(snapshot_time, requested_time)).map_err(convert_error)
+    }
+
     /// Returns the state of each group after a restore of `logical_time`, or of the latest snapshot. That must equal
     /// the committed log.
     pub fn restore_states(&mut self, logical_time: Option<u64>) -> Result<Vec<AppliedState>, Violation> {

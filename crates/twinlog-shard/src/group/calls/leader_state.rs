@@ -24,6 +24,10 @@ impl Group {
     /// so be part of earlier snapshots of a backup, which may start later. A seal therefore precedes it, also if a time
     /// mark has the same time, since backups do not count those.
     pub fn append_untimed_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
+        // Without a cursor, release 0.5.0 logs no seal, so a backup could not tell a single one from that of an earlier snapshot.
+        if self.leader_state.as_ref()?.state.get_cursors().iterate_cursors().next().is_none() {
+            self.append_seal(context)?;
+        }
         self.append_seal(context)?;
         self.append_command(context, command)
     }

@@ -383,6 +383,44 @@ fn idle_times_before_a_lead_can_be_selected() -> TestResult {
 }
 
 #[test]
+fn idle_time_during_a_backward_clock_jump_cannot_be_selected() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    (0..3).try_for_each(|_| simulation.run_backup_once())?;
+    for node_id in [NODE_A, NODE_B] {
+        simulation.start_fault(Fault::WrongClock { node_id, error_ms: -60_000 });
+    }
+    simulation.run_for(SECOND * 5)?;
+    let jump_time = take_quiet_time(&mut simulation)?;
+    append_record(&mut simulation)?;
+    (0..3).try_for_each(|_| simulation.run_backup_once())?;
+    simulation.end_all_faults();
+    simulation.run_for(SECOND * 20)?;
+    let later_time = take_quiet_time(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert!(simulation.resolve_restore_time(later_time)? < jump_time, "the latest snapshot follows jump_time");
+    let message = simulation.resolve_restore_time(jump_time).expect_err("the snapshot has a later record").message;
+    assert!(message.contains("has no snapshot at"), "{message}");
+    Ok(())
+}
+
+#[test]
+fn idle_time_selects_the_same_snapshot_after_the_backup_has_grown() -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    (0..3).try_for_each(|_| simulation.run_backup_once())?;
+    let idle_time = take_quiet_time(&mut simulation)?;
+    simulation.run_backup_once()?;
+    let snapshot_time = simulation.resolve_restore_time(idle_time)?;
+    assert!(snapshot_time < idle_time && simulation.is_same_snapshot(snapshot_time, idle_time)?);
+    append_record(&mut simulation)?;
+    let later_time = take_quiet_time(&mut simulation)?;
+    simulation.run_backup_once()?;
+    assert!(simulation.is_same_snapshot(snapshot_time, idle_time)?);
+    assert!(!simulation.is_same_snapshot(snapshot_time, later_time)?);
+    assert!(!simulation.is_same_snapshot(snapshot_time, later_time + HOUR_MS)?);
+    Ok(())
+}
+
+#[test]
 fn snapshot_requires_the_longest_retention_since_its_time() -> TestResult {
     let mut simulation = start_idle_cluster()?;
     let mut times = Vec::new();
