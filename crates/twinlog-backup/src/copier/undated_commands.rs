@@ -1,7 +1,8 @@
 //! Finds the trims and cursor commits that release 0.5.0 has logged without a seal, in a group without a cursor.
 //!
 //! Such a command has the logical time of the previous entry, so the snapshots up to the next entry may not have had it.
-//! That entry can be the seal of an earlier snapshot. A later release logs two equal seals in a group without a cursor.
+//! That entry can be the seal of an earlier snapshot. A later release logs two equal seals while the log shows neither
+//! a cursor nor format version 6.
 
 use std::ops::Range;
 

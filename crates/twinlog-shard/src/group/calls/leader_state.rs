@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
-use twinlog_core::ClusterVersion;
+use twinlog_core::{ClusterVersion, StoredVersion};
 
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -25,7 +25,9 @@ impl Group {
     /// mark has the same time, since backups do not count those.
     pub fn append_untimed_command(&mut self, context: &mut ShardContext, command: Bytes) -> Option<LogIndex> {
         // Without a cursor, release 0.5.0 logs no seal, so a backup could not tell a single one from that of an earlier snapshot.
-        if self.leader_state.as_ref()?.state.get_cursors().iterate_cursors().next().is_none() {
+        if context.get_log(self.id).get_state().get_format_version() < StoredVersion::V6
+            && self.leader_state.as_ref()?.state.get_cursors().iterate_cursors().next().is_none()
+        {
             self.append_seal(context)?;
         }
         self.append_seal(context)?;
