@@ -183,7 +183,7 @@ mod tests {
         for (start_offset, expected_time) in [(0, 100), (1, 900)] {
             let mut part =
                 BasePart { base: Base::default(), items: Vec::new(), allows_lost_keys: false, has_lost_keys: false };
-            let state = AppliedState::default().encode().into();
+            let state = AppliedState::default().encode();
             let page = ReadEntriesReply { state, start_offset, logical_time: 100, unix_ms: 900, ..Default::default() };
             part.read_state(&client, page).now_or_never().unwrap().unwrap();
             assert_eq!(part.base.logical_time, expected_time, "start_offset is {start_offset}");
