@@ -19,7 +19,7 @@ Most are from reading the code.
 - A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.
   One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
-- Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim. A base can have a later expiry of keys by 0.5.0.
+- Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim.
 - A timed hold that is made from a rejected credit drops its headers.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
