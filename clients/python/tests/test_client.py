@@ -401,6 +401,15 @@ class ClientTest(unittest.TestCase):
             command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS, group])]
             self.assertEqual(subprocess.check_output(command, text=True, timeout=120), "2000 2000\n")
 
+    def test_calls_wait_in_greenlets_only_if_locks_are_patched(self) -> None:
+        for is_patched in True, False:
+            program = (
+                f"import gevent.monkey; gevent.monkey.patch_all(thread={is_patched})\n"
+                "from twinlog_client._greenlets import is_monkey_patched; print(is_monkey_patched())"
+            )
+            output = subprocess.check_output([sys.executable, "-c", program], text=True, timeout=120)
+            self.assertEqual(output, f"{is_patched}\n")
+
     def test_native_threads_of_gevent_leak_no_socket(self) -> None:
         command = [sys.executable, "-c", THREAD_POOL_PROGRAM, json.dumps([ENDPOINTS, OPTIONS])]
         self.assertLess(int(subprocess.check_output(command, timeout=120)), 10)

@@ -87,8 +87,8 @@ _thread_calls: weakref.WeakValueDictionary[tuple[int, int], _ThreadCalls] = weak
 
 
 def is_monkey_patched() -> bool:
-    """Returns whether a wait in native code would block every greenlet of this thread."""
-    return socket.socket.__module__.startswith(("gevent.", "eventlet."))
+    """Returns whether greenlets can wait for a socket and a lock without blocking their thread."""
+    return all(value.__module__.startswith(("gevent.", "eventlet.")) for value in (socket.socket, threading.Lock))
 
 
 def wait_in_greenlet(start_call: Callable[[CompletionQueue, "ResultSlot[Result]"], None]) -> Result:

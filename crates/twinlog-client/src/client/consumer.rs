@@ -54,6 +54,7 @@ pub struct Consumer {
     /// With the time at which each result has arrived.
     calls: JoinSet<(CallId, CallResult, Instant)>,
     error: Option<Error>,
+    has_returned_error: bool,
     cursor: CursorCommitter,
     next_warning_time: Instant,
 }
@@ -76,6 +77,7 @@ impl Consumer {
             start_time: Instant::now(),
             calls: JoinSet::new(),
             error: None,
+            has_returned_error: false,
             cursor,
             next_warning_time: Instant::now(),
         };
@@ -87,6 +89,7 @@ impl Consumer {
     /// records. If this future is dropped, the next call continues without a gap.
     pub async fn receive_pages(&mut self) -> Result<Vec<ReadReply>, Error> {
         while self.state.get_pages_mut().is_empty() {
+            self.has_returned_error = self.error.is_some();
             self.error.clone().map_or(Ok(()), Err)?;
             self.start_calls();
             let result = self.calls.join_next().await.expect("every group has a call or a feed");
@@ -117,7 +120,9 @@ impl Consumer {
     /// Makes a consumer that has ended with an error continue after the pages that it has returned. A group without a
     /// page yet starts at its current cursor.
     pub fn clear_error(&mut self) {
-        if self.error.take().is_some() {
+        // An error follows the pages that were queued before it.
+        if std::mem::take(&mut self.has_returned_error) {
+            self.error = None;
             self.state.restart_calls();
         }
     }

@@ -49,8 +49,8 @@ pub(crate) struct History {
     logged_outcomes: BTreeMap<(ProducerId, u64), Option<Fingerprint>>,
     confirmed_sequences: BTreeMap<ProducerId, u64>,
     expired_producers: BTreeSet<ProducerId>,
-    /// The timestamp of the last request of each producer that the group remembers.
-    producer_timestamps_ms: BTreeMap<ProducerId, u64>,
+    /// For each producer that the group remembers, the end offset before its first request and the timestamp of its last.
+    producer_activities: BTreeMap<ProducerId, (u64, u64)>,
     /// The latest of those timestamps among the forgotten producers.
     forgotten_timestamp_ms: Option<u64>,
     holding_cursors: BTreeMap<String, twinlog_state_machine::Cursor>,
@@ -158,13 +158,16 @@ impl History {
         self.expired_producers.contains(&producer_id)
     }
 
-    /// Returns whether the group cannot tell `request` from one of a producer that it has forgotten.
-    pub fn may_be_forgotten(&self, request: &AppendRequest) -> bool {
+    /// Returns whether the group could not tell `request` from one of a forgotten producer, at `end_offset` or later.
+    pub fn may_be_forgotten(&self, request: &AppendRequest, end_offset: u64) -> bool {
         let Some(forgotten_timestamp_ms) = self.forgotten_timestamp_ms else { return false };
         let has_unconfirmed_predecessor = request.sequence > request.confirmed_sequence + 1;
         request.first_attempt_ms > 0
             && (request.first_attempt_ms <= forgotten_timestamp_ms + MAX_ATTEMPT_LEAD_MS || has_unconfirmed_predecessor)
-            && !self.producer_timestamps_ms.contains_key(&ProducerId::from_name(&request.producer_id))
+            && self
+                .producer_activities
+                .get(&ProducerId::from_name(&request.producer_id))
+                .is_none_or(|(first_offset, _)| *first_offset >= end_offset)
     }
 
     /// Returns the records that `request` produces in `state`, without their timestamp.
@@ -281,7 +284,7 @@ impl History {
             Command::RestorePhase(_) | Command::RestoreBase { .. } => {}
             // Their outcomes stay here, so none of their sequences may be logged again.
             Command::ForgetProducers(producer_ids) => {
-                let timestamps_ms = producer_ids.filter_map(|id| self.producer_timestamps_ms.remove(&id));
+                let timestamps_ms = producer_ids.filter_map(|id| Some(self.producer_activities.remove(&id)?.1));
                 self.forgotten_timestamp_ms = timestamps_ms.chain(self.forgotten_timestamp_ms).max();
             }
             Command::Trim { before_offset } => {
@@ -314,7 +317,7 @@ impl History {
             "entry {index} logs sequence {sequence} of {producer_id:?}, which is logged, confirmed or expired"
         );
         self.logged_outcomes.insert((producer_id, sequence), header.result.and_then(|result| result.fingerprint));
-        self.producer_timestamps_ms.insert(producer_id, header.timestamp_ms);
+        self.producer_activities.entry(producer_id).or_insert((state.end_offset, 0)).1 = header.timestamp_ms;
         let highest_confirmed = self.confirmed_sequences.entry(producer_id).or_default();
         *highest_confirmed = confirmed_sequence.max(*highest_confirmed);
         Ok(())

@@ -336,7 +336,7 @@ fn check_error(
         }
         (ErrorCode::ProducerExpired, Request::Append(request)) => {
             let producer_id = ProducerId::from_name(&request.producer_id);
-            let may_be_forgotten = history.may_be_forgotten(request) && !error.is_not_applied();
+            let may_be_forgotten = history.may_be_forgotten(request, attempt.end_offset) && !error.is_not_applied();
             (history.is_expired(producer_id) || may_be_forgotten)
                 && !(error.is_not_applied() && history.has_outcome(producer_id, request.sequence))
         }

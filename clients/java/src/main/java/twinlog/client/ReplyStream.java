@@ -20,6 +20,8 @@ public abstract class ReplyStream<T> implements AutoCloseable {
   private CompletableFuture<T> read = CompletableFuture.completedFuture(null);
   private CompletableFuture<T> delivery = read;
   private boolean isClosed;
+  /** Private, because a program may wait for a reply while it holds the monitor of the stream. */
+  private final Object lock = new Object();
 
   ReplyStream(Connection connection, NextRecords.Builder command, Function<Completion, T> getReply) {
     this.connection = connection;
@@ -31,28 +33,30 @@ public abstract class ReplyStream<T> implements AutoCloseable {
    * Returns the next reply. The previous future must be done. If {@code cancel}, {@code orTimeout} or
    * {@code completeOnTimeout} has ended it, this one gets its reply.
    */
-  public synchronized CompletableFuture<T> receiveRecords() {
-    if (isClosed || !delivery.isDone()) {
-      throw new IllegalStateException(isClosed ? "the subscription is closed" : "the previous future is not done");
+  public CompletableFuture<T> receiveRecords() {
+    synchronized (lock) {
+      if (isClosed || !delivery.isDone()) {
+        throw new IllegalStateException(isClosed ? "the subscription is closed" : "the previous future is not done");
+      }
+      boolean isDelivered = read.isDone() && !read.isCompletedExceptionally()
+          && !delivery.isCompletedExceptionally() && delivery.join() == read.join();
+      if (isDelivered || read.isCompletedExceptionally()) {
+        command.setReplyCount(command.getReplyCount() + (isDelivered ? 1 : 0));
+        read = connection.submitCommand(Command.newBuilder().setNextRecords(command), getReply);
+        // A dependent action for each delivery would stay in memory until the read completes.
+        read.whenComplete((reply, error) -> deliverReply());
+      }
+      delivery = new CompletableFuture<>();
+      deliverReply();
+      return delivery;
     }
-    boolean isDelivered = read.isDone() && !read.isCompletedExceptionally()
-        && !delivery.isCompletedExceptionally() && delivery.join() == read.join();
-    if (isDelivered || read.isCompletedExceptionally()) {
-      command.setReplyCount(command.getReplyCount() + (isDelivered ? 1 : 0));
-      read = connection.submitCommand(Command.newBuilder().setNextRecords(command), getReply);
-      // A dependent action for each delivery would stay in memory until the read completes.
-      read.whenComplete((reply, error) -> deliverReply());
-    }
-    delivery = new CompletableFuture<>();
-    deliverReply();
-    return delivery;
   }
 
   /** Passes the result of {@code read}, if it has one, to {@code delivery}. */
   private void deliverReply() {
     CompletableFuture<T> source;
     CompletableFuture<T> target;
-    synchronized (this) {
+    synchronized (lock) {
       source = read;
       target = delivery;
     }
@@ -82,8 +86,11 @@ public abstract class ReplyStream<T> implements AutoCloseable {
 
   /** Ends the subscription, and fails a future that still waits. */
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    connection.submitCommand(Command.newBuilder().setCloseSubscription(command.getSubscriptionId()), result -> result);
+  public void close() {
+    synchronized (lock) {
+      isClosed = true;
+      var closeCommand = Command.newBuilder().setCloseSubscription(command.getSubscriptionId());
+      connection.submitCommand(closeCommand, result -> result);
+    }
   }
 }

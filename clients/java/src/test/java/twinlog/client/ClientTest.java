@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -131,6 +132,17 @@ class ClientTest extends ClusterFixture {
       assertEquals(offset, subscription.pollRecords(TIMEOUT).orElseThrow().getRecords(0).getOffset());
     } finally {
       connection.get().close();
+    }
+  }
+
+  @Test
+  void replyArrivesWhileProgramHoldsMonitorOfSubscription() throws Exception {
+    try (Subscription subscription = subscribeAtEnd("ivan")) {
+      synchronized (subscription) {
+        var reply = subscription.receiveRecords();
+        client.append(createDeposit("ivan", 0));
+        assertEquals(client.findGroup("ivan"), reply.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).getHeader().getGroup());
+      }
     }
   }
 
