@@ -53,6 +53,10 @@ Most are from reading the code.
 
 ## Seeds and leads
 
+- Of 15,000 new seeds at beed5f8e, five still fail, and none is diagnosed. Four do not pair in time: `--transfers --seed 3100426` on a full disk whose WAL is not freed, `--histories --seed 3100729`,
+  `--backup --seed 3102394` and `--consumers --seed 3100571`. `--backup --seed 3100533` and `--histories --seed 730345` hold a credit as in doubt, which the checker does not expect.
+- By reading: a displaced original disk can be elected after a very late fence while its peer is unreachable. A `History` may omit restored changes if a repair ends during its search for `to_time`.
+  `cluster recover` retires replicas without checking that the kept node reaches the remaining holders.
 - On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
