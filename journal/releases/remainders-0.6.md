@@ -30,6 +30,8 @@ Most are from reading the code.
 | Test | To restore |
 |---|---|
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
+| `gaps_within_a_reply_*` | Each gap comes twice, since one pause no longer extends a consumer's timeouts. |
+| `waits_for_an_unavailable_group_*` | It no longer covers the client's retries. The cause of its one failure is known only from reading. |
 | `check_credits_of_trimmed_group_in_cut` | It no longer shows a trim without an operator. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 

@@ -237,7 +237,9 @@ fn retention_frees_full_disks_beside_a_running_backup() {
             let is_done = |simulation: &mut Simulation| {
                 Ok(simulation.get_cluster_status()?.is_fully_paired() && !simulation.has_full_disk()?)
             };
+            let deadline = simulation.get_time() + SECOND * 300;
             while !is_done(simulation)? {
+                assert!(simulation.get_time() < deadline, "the catch-up takes over 300 s");
                 let record_count = count_replica_records(simulation)?;
                 simulation.run_until(
                     "a replica gets records, or the disks have space",
