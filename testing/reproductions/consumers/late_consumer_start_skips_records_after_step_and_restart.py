@@ -1,3 +1,4 @@
+# Expected failure: the restart of the leader loses the samples that show the step of the clocks.
 """A consumer with `last_records` skips records if the clocks step forward and the nodes restart before its first status.
 
 Steps, on 2 nodes with default settings:
