@@ -98,6 +98,13 @@ impl TimeMarks {
         self.age_error_ms
     }
 
+    /// Returns, for each step forward that no later step has undone, the time of the mark that follows it and by how much
+    /// the timestamps before and after that mark are behind. All are in ms, and the oldest step is first.
+    pub fn list_forward_steps(&self) -> impl Iterator<Item = (u64, [u64; 2])> {
+        let steps = self.marks.windows(2).filter(|pair| pair[0].timestamp_lag_ms > pair[1].timestamp_lag_ms);
+        steps.map(|pair| (pair[1].time_ms, [pair[0].timestamp_lag_ms, pair[1].timestamp_lag_ms]))
+    }
+
     /// Returns the group time at the newest mark. For a mark before version 6, that is a lower bound.
     pub(crate) fn get_last_time_ms(&self) -> u64 {
         self.clock_reading.map_or(self.compute_time_ms(0), |reading| reading.time_ms)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::AgeBound;
+use twinlog_proto::v1::{AgeBound, EndSample};
 use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
 
 use super::Group;
@@ -79,6 +79,21 @@ impl Group {
         };
         let bounds = Vec::from_iter(ages_ms.take_while(|age_ms| *age_ms <= MAX_BOUND_AGE_MS).map(create_bound));
         bounds.chunk_by(|left, right| left.timestamp_ms == right.timestamp_ms).map(|run| run[run.len() - 1]).collect()
+    }
+
+    /// Returns the samples of the log's end, oldest first. The marks supply the steps of the clocks that precede this
+    /// replica's own samples, which a restart loses.
+    pub(crate) fn list_end_samples(&self, context: &ShardContext, unix_ms: u64) -> Vec<EndSample> {
+        let (state, monotonic_ms) = (context.get_log(self.id).get_state(), context.now.monotonic.0 / 1_000_000);
+        let own_samples = self.end_samples.describe_samples(monotonic_ms, unix_ms, state.get_last_timestamp_ms());
+        let min_age_ms = own_samples.first().map_or(0, |sample| sample.age_ms + 1);
+        let step_samples = state.get_time_marks().list_forward_steps().flat_map(|(time_ms, lags_ms)| {
+            // A step that seems too recent makes a consumer start early. One that seems too old would skip records.
+            let age_ms =
+                unix_ms.saturating_sub(time_ms).saturating_sub(context.clock.get_age_error_ms()).max(min_age_ms);
+            lags_ms.map(|lag_ms| EndSample { age_ms, unix_ms: unix_ms.saturating_sub(age_ms + lag_ms), end_offset: 0 })
+        });
+        step_samples.filter(|sample| sample.age_ms <= MAX_BOUND_AGE_MS).chain(own_samples).collect()
     }
 
     fn has_future_timestamps(&self, context: &ShardContext) -> bool {

@@ -64,6 +64,26 @@ fn cursor_list_has_the_earlier_ends_of_the_log_after_a_step_of_the_clocks() {
 }
 
 #[test]
+fn cursor_list_shows_a_step_of_the_clocks_after_a_restart_of_the_leader() {
+    let mut pair = ShardPair::start(1);
+    for (clock_error_ms, idempotency_key) in [(0, "before"), (60_000, "after")] {
+        pair.clock_error_ms = clock_error_ms;
+        pair.run_for(Duration::from_secs(3));
+        pair.start_call(LEADER, create_payment(idempotency_key, 1));
+        pair.run_for(Duration::from_secs(3));
+    }
+    (pair.is_link_cut, pair.nodes[FOLLOWER].reaches_witness) = (true, false);
+    pair.run_for(Duration::from_secs(5));
+    pair.reboot_first_node();
+    pair.run_for(Duration::from_secs(10));
+    let call_id = pair.start_call(LEADER, api::ListCursorsRequest::default());
+    pair.run_for(FAILOVER_TIME);
+    let Some(Reply::ListCursors(status)) = pair.find_reply(call_id) else { panic!("the status has failed") };
+    let compute_lag_s = |sample: &api::EndSample| (status.unix_ms + 500 - sample.unix_ms - sample.age_ms) / 1000;
+    assert_eq!(Vec::from_iter(status.end_samples.iter().map(compute_lag_s)), [60, 0]);
+}
+
+#[test]
 fn successor_dates_the_records_whose_timestamps_are_in_the_future() {
     check_age_bound_of_successor(Duration::from_secs(15));
 }
