@@ -120,8 +120,8 @@ impl Checkpointer {
         let append_rate = (wal.get_logged_bytes() - sample_bytes) * 1000 / elapsed.as_millis() as u64;
         let excess_bytes = context.replicas.get_entry_memory_bytes().saturating_sub(2 * checkpoint_bytes);
         let mut demand = append_rate * 3 / 2 + 2 * excess_bytes;
-        if context.space.is_full() {
-            // No append waits for a flush, and all wait for compaction.
+        if context.space.is_full() || wal.exceeds_usable_space(context) {
+            // Appends then depend on free space more than on the latency of flushes.
             demand = demand.max(context.disk.config.transfer_bytes_per_second / 2);
         }
         context.jobs.set_demand(context.timers.get_time(), demand);
@@ -154,7 +154,7 @@ impl Checkpointer {
             Phase::Capturing { group_ids, captures } if is_ready => {
                 self.capture_groups(context, wal, group_ids, captures)
             }
-            Phase::Releasing(results) => self.release_groups(context, manifest_writer, results),
+            Phase::Releasing(results) => self.release_groups(context, wal, manifest_writer, results),
             phase => phase,
         };
     }
@@ -259,6 +259,7 @@ impl Checkpointer {
     fn release_groups(
         &mut self,
         context: &mut Context,
+        wal: &Wal,
         manifest_writer: &mut ManifestWriter,
         mut results: Vec<(Capture, WrittenCapture)>,
     ) -> Phase {
@@ -289,6 +290,9 @@ impl Checkpointer {
         context.counters.checkpoints += 1;
         context.space.request_check();
         manifest_writer.set_wal_start(context, self.wal_start);
+        if !context.space.is_full() && wal.exceeds_usable_space(context) {
+            context.requests.request_immediate_manifest();
+        }
         Phase::Idle
     }
 }
