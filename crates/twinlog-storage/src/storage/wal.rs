@@ -256,7 +256,7 @@ impl Wal {
             && self.prepared_file.is_none()
             && !self.is_preparing
         {
-            self.start_file_preparation(context, lacks_space);
+            self.start_file_preparation(context, lacks_space || self.exceeds_usable_space(context));
         }
         if context.requests.take_wal_cleanup() || context.space.is_full() {
             self.shrink_wal(context, is_checkpoint_running);
