@@ -256,18 +256,17 @@ impl Wal {
             && self.prepared_file.is_none()
             && !self.is_preparing
         {
-            self.start_file_preparation(context, lacks_space || self.exceeds_usable_space(context));
+            self.start_file_preparation(context, lacks_space);
         }
         if context.requests.take_wal_cleanup() || context.space.is_full() {
-            self.shrink_wal(context, is_checkpoint_running);
-        } else if self.exceeds_usable_space(context) {
-            self.delete_unused_wal_files(context);
+            self.delete_unused_wal_files(context, is_checkpoint_running);
         }
     }
 
-    /// Returns whether the files take more space than the disk has left, so that they could soon make it refuse appends.
+    /// Returns whether the files that wait for a checkpoint take more space than the disk has left.
     pub fn exceeds_usable_space(&self, context: &Context) -> bool {
-        context.space.get_usable_bytes() < self.get_file_bytes() as i64
+        let waiting_files = self.full_files.iter().filter(|file| file.number >= self.first_needed_file_number);
+        waiting_files.map(|file| file.size).sum::<u64>() > context.space.get_usable_bytes().max(0).unsigned_abs()
     }
 
     fn start_flush(&mut self, context: &mut Context, mut writer: WalWriter) {
@@ -388,10 +387,13 @@ impl Wal {
         }
     }
 
-    /// Deletes the files that recovery no longer needs, except for a small one to reuse.
-    fn delete_unused_wal_files(&mut self, context: &mut Context) {
-        let max_spare_size = 2 * get_file_size_limits(context).0;
-        let is_unused = |file: &WalFileInfo| file.number < self.first_needed_file_number;
+    /// Deletes the files that recovery no longer needs, except for a small one to reuse, and lets a checkpoint free the
+    /// others.
+    fn delete_unused_wal_files(&mut self, context: &mut Context, is_checkpoint_running: bool) {
+        let first_needed_number = self.first_needed_file_number;
+        let (min_size, max_size) = get_file_size_limits(context);
+        let max_spare_size = 2 * min_size;
+        let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
         loop {
             let has_spare = self.full_files.get(1).is_some_and(is_unused);
             match self.full_files.pop_front_if(|file| is_unused(file) && (has_spare || file.size > max_spare_size)) {
@@ -399,15 +401,6 @@ impl Wal {
                 None => break,
             }
         }
-    }
-
-    /// Deletes the unused files and a large prepared one, and lets a checkpoint free the others.
-    fn shrink_wal(&mut self, context: &mut Context, is_checkpoint_running: bool) {
-        self.delete_unused_wal_files(context);
-        let first_needed_number = self.first_needed_file_number;
-        let (min_size, max_size) = get_file_size_limits(context);
-        let max_spare_size = 2 * min_size;
-        let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
         let is_last_file = self.inherited_files.is_empty();
         if let Some(file) = self.prepared_file.take_if(|file| is_last_file && file.info.size > max_spare_size) {
             // A small file of the same name is prepared after the deletion.
