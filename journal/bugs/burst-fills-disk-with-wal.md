@@ -8,6 +8,6 @@
 - **Failed attempts:** Deleting unused WAL files earlier left 7 of 36 runs failing. Counting all WAL files, which a checkpoint cannot free, passed that test, but left a WAL
   4 KiB above the limit of `trim_makes_room_on_a_full_disk`. With small new files as well, seed 5 of `follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_offers`
   did not pair within 7 s. That is not diagnosed, so the wait may also be possible with today's code.
-  Without the floor of `min_free_disk_bytes`, the first of those two tests passed once on a busy machine and then failed 200 of 200 runs. Why it varies is unknown.
+  Without the floor of `min_free_disk_bytes`, the first of those two tests passed once on a busy machine and then failed 200 of 200 runs. Its result [depends on the boot ID](storage-tests-share-boot-ids.md), so it says little about these variants.
 - **Cost:** In that state, checkpoints compete with flushes. This is not measured. A burst that outruns the checkpoints can still be refused.
 - **Test:** That test, unchanged. It fails only in some runs without the fix.

@@ -57,6 +57,7 @@ Most are from reading the code.
 
 - Of 15,000 new seeds at beed5f8e, five still fail, and none is diagnosed. Four do not pair in time: `--transfers --seed 3100426` on a full disk whose WAL is not freed, `--histories --seed 3100729`,
   `--backup --seed 3102394` and `--consumers --seed 3100571`. `--backup --seed 3100533` and `--histories --seed 730345` hold a credit as in doubt, which the checker does not expect.
+- [Two storage tests](../bugs/storage-tests-share-boot-ids.md) of full disks fail with some boot IDs, which they no longer get.
 - `--backup --seed 1065` does not pair either: its follower has a full disk.
 - A 0.6.0 copier lost one round at `finalize-upgrade`, with a message that asks for release 0.6. A missing `backup.json` does not fall back to its copy. A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
 - By reading: a displaced original disk can be elected after a very late fence while its peer is unreachable. A `History` may omit restored changes if a repair ends during its search for `to_time`.

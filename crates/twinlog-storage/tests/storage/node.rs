@@ -1,13 +1,6 @@
 //! Drives one `Storage` on virtual time.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::{BootId, Entry, GroupId, LogIndex, MonotonicTime, NodeId};
@@ -75,9 +68,10 @@ impl TestNode {
         node_id: u32,
         version: ClusterVersion,
     ) -> Self {
-        static NEXT_BOOT_ID: AtomicU64 = AtomicU64::new(1);
-        Self::try_open_at_version(Arc::new(disk.clone()), config, node_id, NEXT_BOOT_ID.fetch_add(1, Relaxed), version)
-            .unwrap()
+        // The boot ID seeds the jitter of checkpoints, so it must not depend on the tests in other threads.
+        thread_local!(static LAST_BOOT_ID: Cell<u64> = const { Cell::new(0) });
+        LAST_BOOT_ID.set(LAST_BOOT_ID.get() + 1);
+        Self::try_open_at_version(Arc::new(disk.clone()), config, node_id, LAST_BOOT_ID.get(), version).unwrap()
     }
 
     pub fn open(disk: &SimulatedFileSystem) -> Self {
