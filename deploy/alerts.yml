@@ -200,7 +200,7 @@ groups:
           summary: "A rejected credit on {{ $labels.instance }} awaits its refund. See `twinlog credits rejected`."
 
       - alert: TwinlogChannelsUnchecked
-        expr: twinlog_unchecked_groups > 0 and on () sum(twinlog_ledger_groups) > 0
+        expr: twinlog_unchecked_groups > 0 and on (job, cluster) sum by (job, cluster) (twinlog_ledger_groups) > 0
         labels: {severity: critical}
         annotations:
           summary: "After a forced recovery, the trial balance can be wrong. Run `twinlog credits repair`."

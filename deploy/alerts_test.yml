@@ -101,6 +101,7 @@ tests:
     input_series:
       - {series: 'twinlog_unchecked_groups{instance="a"}', values: 1x4}
       - {series: 'twinlog_ledger_groups{instance="b"}', values: 0 0 0 1 1}
+      - {series: 'twinlog_ledger_groups{instance="c",cluster="other"}', values: 1x4}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TwinlogChannelsUnchecked"})
         eval_time: 15s

@@ -44,6 +44,7 @@ pub use reports::slowness::{SlowStage, Slowness};
 pub use status::cursors::{CursorLag, CursorLags};
 pub use status::holders::find_needed_holder;
 pub use status::restarts::{plan_restart_waves, select_nodes};
+pub use status::transfers::TransferSummary;
 pub use status::{
     AvailableGroup, ClusterStatus, GroupCounts, LostRecords, NodeSummary, SingleCopyGroup, UnavailableGroup,
     summarize_reports,

@@ -79,13 +79,14 @@ pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &Cluster
         if list.removed || has_access_list(metadata, name) {
             continue;
         }
-        let name = quote_argument(name.as_bytes());
+        // Without `--`, a name that starts with a hyphen is parsed as an option.
+        let name = format!("{}{}", if name.starts_with('-') { "-- " } else { "" }, quote_argument(name.as_bytes()));
         commands.extend(list.grants.is_empty().then(|| format!("twinlog cluster access withdraw-all {name}")));
         commands.extend(list.grants.iter().map(|grant| {
             let (operation, prefix) = (grant.operation().get_short_name(), quote_argument(&grant.prefix));
-            format!("twinlog cluster access grant {name} {operation} --prefix={prefix}")
+            format!("twinlog cluster access grant --prefix={prefix} {name} {operation}")
         }));
-        commands.extend(list.denies_all_ids().then(|| format!("twinlog cluster access withdraw {name} id --prefix=")));
+        commands.extend(list.denies_all_ids().then(|| format!("twinlog cluster access withdraw --prefix= {name} id")));
     }
     ensure!(
         commands.is_empty(),
@@ -158,10 +159,11 @@ mod tests {
     fn missing_access_list_is_rejected_with_its_commands() {
         use twinlog_proto::v1::{AccessList, AccessOperation, Grant};
         let list = AccessList { grants: vec![Grant::new(AccessOperation::Credit, "it's/")], ..Default::default() };
-        let access_lists = [("*".into(), AccessList::default()), ("points".into(), list)].into();
+        let access_lists = [("*".into(), AccessList::default()), ("-points".into(), list)].into();
         let backed_up = ClusterMetadata { access_lists, ..Default::default() };
         let message = check_access_lists(&ClusterMetadata::default(), &backed_up).unwrap_err().to_string();
-        let expected_commands = "withdraw-all $'*'\ntwinlog cluster access grant $'points' credit --prefix=$'it\\'s/'";
+        let expected_commands =
+            "withdraw-all $'*'\ntwinlog cluster access grant --prefix=$'it\\'s/' -- $'-points' credit";
         assert!(message.ends_with(expected_commands), "{message}");
         check_access_lists(&backed_up, &backed_up).unwrap();
         let mut reset = backed_up.clone();

@@ -443,7 +443,7 @@ async fn wait_for_moves(
     editor: &ClusterEditor,
     goal: &MoveGoal,
     options: &MoveOptions,
-    move_count: usize,
+    mut move_count: usize,
 ) -> anyhow::Result<()> {
     let defaults = MoveLimits::default();
     let limits = MoveLimits {
@@ -488,8 +488,7 @@ async fn wait_for_moves(
         );
         if Instant::now() >= next_progress_time {
             next_progress_time = Instant::now() + PROGRESS_INTERVAL;
-            let done_count = move_count.saturating_sub(running_count + waiting_count);
-            eprintln!("moved {done_count} of {move_count} replicas: {running_count} copying, {waiting_count} waiting");
+            eprintln!("{}", format_move_progress(&mut move_count, running_count, waiting_count));
         }
         previous = (running_count, plan);
         tokio::time::sleep(poll_interval).await;
@@ -497,11 +496,25 @@ async fn wait_for_moves(
     }
 }
 
+/// Raises `move_count` by the moves that the first plan lacked, such as those that restore rack redundancy.
+fn format_move_progress(move_count: &mut usize, running_count: usize, waiting_count: usize) -> String {
+    *move_count = (running_count + waiting_count).max(*move_count);
+    let done_count = *move_count - running_count - waiting_count;
+    format!("moved {done_count} of {move_count} replicas: {running_count} copying, {waiting_count} waiting")
+}
+
 #[cfg(test)]
 mod tests {
     use twinlog_proto::v1::NodeDescriptor;
 
     use super::*;
+
+    #[test]
+    fn progress_counts_the_moves_that_the_first_plan_lacked() {
+        let mut move_count = 0;
+        assert_eq!(format_move_progress(&mut move_count, 16, 4), "moved 0 of 20 replicas: 16 copying, 4 waiting");
+        assert_eq!(format_move_progress(&mut move_count, 5, 0), "moved 15 of 20 replicas: 5 copying, 0 waiting");
+    }
 
     /// Returns the IDs of the nodes that `replace-rack old` with `--max-moves 3` removes, and applies its first edit.
     fn start_rack_replacement(metadata: &mut ClusterMetadata) -> Vec<u32> {

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use twinlog_cluster::{AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, select_nodes};
+use twinlog_cluster::{
+    AdminClient, ClusterError, ClusterStatus, GroupCounts, NodeSummary, TransferSummary, select_nodes,
+};
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::commands::data::cursor::print_cursor_table;
@@ -111,11 +113,8 @@ async fn fetch_status(
     Ok((status, obstacles.collect()))
 }
 
-/// Prints nothing for a cluster without pending credits and holds.
-fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
-    if *transfers == Default::default() {
-        return Ok(());
-    }
+/// Only leaders report credits and holds, so the counts omit the unavailable groups.
+fn format_credit_counts(transfers: &TransferSummary, unavailable_group_count: usize) -> String {
     let format_count = |count: u64, state: &str, age_ms: u64| match count {
         0 => format!("0 {state}"),
         _ => format!(
@@ -123,12 +122,24 @@ fn print_transfers(ClusterStatus { transfers, .. }: &ClusterStatus, row_limit: u
             humantime::format_duration(Duration::from_secs(age_ms / 1000))
         ),
     };
-    print_line(format_args!(
-        "credits: {}, {}; {} open holds",
+    let remark = match unavailable_group_count {
+        0 => String::new(),
+        _ => format!("; without the {unavailable_group_count} unavailable groups"),
+    };
+    format!(
+        "credits: {}, {}; {} open holds{remark}",
         format_count(transfers.pending_credit_count, "pending", transfers.oldest_pending_credit_age_ms),
         format_count(transfers.rejected_credit_count, "rejected", transfers.oldest_rejected_credit_age_ms),
         transfers.open_hold_count
-    ))?;
+    )
+}
+
+/// Prints nothing for a cluster without pending credits and holds.
+fn print_transfers(ClusterStatus { transfers, groups, .. }: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
+    if *transfers == Default::default() {
+        return Ok(());
+    }
+    print_line(format_credit_counts(transfers, groups.unavailable))?;
     if transfers.unrestored_group_count > 0 {
         print_line(format_args!(
             "UNFINISHED RESTORE: {} groups reject clients or await the repair of credits\n  action: run `twinlog backup restore`",
@@ -330,5 +341,18 @@ pub fn format_group_list(groups: &[u32]) -> String {
         _ if groups.is_empty() => "none".to_owned(),
         0 => listed,
         omitted_count => format!("{listed} and {omitted_count} more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_of_credits_name_the_groups_that_they_omit() {
+        let transfers = TransferSummary { open_hold_count: 3, ..Default::default() };
+        let counts = "credits: 0 pending, 0 rejected; 3 open holds";
+        assert_eq!(format_credit_counts(&transfers, 0), counts);
+        assert_eq!(format_credit_counts(&transfers, 4), format!("{counts}; without the 4 unavailable groups"));
     }
 }
