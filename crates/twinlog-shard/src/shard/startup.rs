@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use twinlog_consensus::{
-    GroupId, HardState, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecoveredState, Replica, ReplicaId, StorageId,
-    Verification,
+    GroupId, HardState, LogIndex, LogSummary, NodeId, Pair, ProcessId, RecordState, RecoveredState, Replica, ReplicaId,
+    StorageId, Verification,
 };
 use twinlog_proto::v1 as api;
 use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
@@ -48,6 +48,11 @@ pub struct ShardSetup {
 }
 
 impl Shard {
+    /// Returns the state of R17 that `storage` has recovered, unless it is unreadable.
+    pub fn find_record_state(storage: &Storage) -> Option<RecordState> {
+        RollbackDriver::decode_state(storage.get_node_state()).ok()
+    }
+
     /// Restores the node's replicas, and creates the initial ones that it lacks.
     pub fn new(mut setup: ShardSetup, now: Now) -> Self {
         let mut random = SmallRng::seed_from_u64(setup.random_seed);

@@ -23,6 +23,7 @@ use crate::{ClusterVersion, DecodeError, OpenError, OpenOptions, SharedFileSyste
 
 pub(crate) const FILE_NAME: &str = "node";
 pub(crate) const DELTA_FILE_NAME: &str = "metadata-delta";
+pub(crate) const WAL_POSITIONS_FILE_NAME: &str = "wal-positions";
 /// A process skips this many write numbers, which its predecessor may have used for writes that failed.
 const SKIPPED_WRITE_COUNT: u64 = 1 << 32;
 pub(super) const FOREIGN_COPY: DecodeError = DecodeError("its storage ID is that of another data directory");
@@ -259,6 +260,22 @@ impl NodeFile {
     /// Replaces the file with the changes since `save_metadata`, atomically and durably. Blocks on I/O.
     pub fn save_metadata_delta(&self, delta: &[u8]) -> io::Result<()> {
         self.write_payload(DELTA_FILE_NAME, self.persist_format_version()?, delta)
+    }
+
+    /// Returns the bytes of the latest `save_wal_positions`, if any. Blocks on I/O.
+    pub fn read_wal_positions(&self) -> Result<Option<Bytes>, OpenError> {
+        read_atomic_file(&*self.0.file_system, WAL_POSITIONS_FILE_NAME, |_, payload| {
+            Ok(Bytes::copy_from_slice(payload))
+        })
+    }
+
+    /// Replaces the file with the WAL positions of other nodes, atomically and durably. Blocks on I/O. It leaves the
+    /// reserve file to the writes that free a full disk.
+    pub fn save_wal_positions(&self, positions: &[u8]) -> io::Result<()> {
+        let (version, write_number) = (self.persist_format_version()?, self.allocate_write_number());
+        let (file_system, meter) = (&*self.0.file_system, StepMeter::default());
+        run_unpaced(write_atomic_file(file_system, WAL_POSITIONS_FILE_NAME, version, write_number, positions, &meter))
+            .map(drop)
     }
 
     /// Returns the format version of the directory, which may not be durable yet. Does not block.

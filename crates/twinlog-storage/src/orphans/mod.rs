@@ -20,13 +20,14 @@ use crate::{OpenError, OpenOptions, SharedFileSystem, wal};
 const KEPT_SUFFIX: &str = ".kept.orphan";
 /// The file in which a node notes that it was started with `--old-disk`.
 pub const OLD_DISK_FILE_NAME: &str = "old-disk-applied";
-const FIXED_NAMES: [&str; 7] = [
+const FIXED_NAMES: [&str; 8] = [
     OLD_DISK_FILE_NAME,
     manifest::FILE_NAME,
     manifest::base::FILE_NAMES[0],
     manifest::base::FILE_NAMES[1],
     node_file::FILE_NAME,
     node_file::DELTA_FILE_NAME,
+    node_file::WAL_POSITIONS_FILE_NAME,
     reserve_file::FILE_NAME,
 ];
 

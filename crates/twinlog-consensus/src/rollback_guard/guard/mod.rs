@@ -236,6 +236,11 @@ impl RollbackGuard {
         self.state.confirmed_stamp.counter
     }
 
+    /// Returns the last confirmed stamp, if this process has written it and has seen no other copy since.
+    pub fn find_claimed_stamp(&self) -> Option<RecordStamp> {
+        (self.standing == Standing::Claimed).then_some(self.state.confirmed_stamp)
+    }
+
     /// Returns the highest counter that this disk has proposed, or has seen in the store.
     pub fn get_highest_counter(&self) -> u64 {
         let proposed_counter = self.state.proposed_stamps.last().map_or(0, |stamp| stamp.counter);
