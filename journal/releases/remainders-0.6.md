@@ -89,4 +89,4 @@ Most are from reading the code.
   in a witness outage; the bounds of each key run. The status does not name [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md).
 - The model has neither that wait nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
 - Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.
-- By reading: a name with `write` can put text into `ACCOUNT/suspense`, which fails the whole correction of a channel that needs that key. `cluster retention` ignores an operator's access list.
+- By reading: a name with `write` can put text into `ACCOUNT/suspense`, which fails the whole correction of a channel that needs that key.

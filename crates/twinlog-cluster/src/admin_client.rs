@@ -56,6 +56,11 @@ impl AdminClient {
         Self { network, channels: Mutex::default(), local_node: None }
     }
 
+    /// Returns whether the client has a certificate. Without TLS a caller has no name, so no access list applies.
+    pub(crate) fn uses_tls(&self) -> bool {
+        self.network.get_certificate_expiry_s() > 0
+    }
+
     /// Gets the reports of `node_id`, which runs in this process, from `read_status`. Behind a NAT, a node may not reach
     /// its own address.
     pub fn with_local_node(self, node_id: u32, read_status: StatusReader) -> Self {

@@ -74,6 +74,12 @@ pub enum ClusterError {
     )]
     UpgradeBlocked { format_version: u32, reasons: Vec<String> },
     #[error(
+        "nothing was changed: format version 6 would deny every idempotency key and hold ID of the restricted names \
+         {names:?}; run `twinlog cluster access grant NAME id --prefix PREFIX` for each prefix of a name's IDs. The prefix \
+         '' allows any ID, also one that another name is about to use"
+    )]
+    UpgradeNeedsIdGrants { names: Vec<String> },
+    #[error(
         "the cluster has format version {format_version}, but not every node has confirmed it: {}; these nodes adopt \
          it by themselves when they run the new release",
         reasons.join("; ")

@@ -65,9 +65,11 @@ impl AccessList {
         self.iterate_prefixes(operation).any(|prefix| key.starts_with(prefix))
     }
 
-    /// Returns whether the name may use no idempotency key and open no hold.
-    pub fn denies_all_ids(&self) -> bool {
-        self.restricts_ids && self.iterate_prefixes(AccessOperation::Id).next().is_none()
+    /// Returns whether the name may change keys, but from format version 6 use no idempotency key and open no hold.
+    pub fn lacks_id_grant(&self) -> bool {
+        let is_granted = |operation| self.iterate_prefixes(operation).next().is_some();
+        (is_granted(AccessOperation::TransferIn) || is_granted(AccessOperation::TransferOut))
+            && !is_granted(AccessOperation::Id)
     }
 
     /// Iterates over the grants, each with a version at or after the edit that has last granted it.
@@ -85,10 +87,7 @@ impl AccessList {
             .map(|(grant, version)| (grant.clone(), version))
             .unzip();
         grant_versions.truncate(later.grant_versions.len());
-        // A grant from before the earlier list shows that no reset has ended its restriction since.
-        let is_same_list = later.iterate_versioned_grants().any(|(_, version)| version <= earlier.version);
-        let restricts_ids = later.restricts_ids || (earlier.restricts_ids && is_same_list);
-        Self { grants, grant_versions, restricts_ids, ..*later }
+        Self { grants, grant_versions, ..*later }
     }
 }
 

@@ -68,6 +68,7 @@ with MixedTlsCluster(binary=OLD_BINARY) as cluster:
     if IS_CONTROL:
         cluster.terminate_process("operator-backup")
         cluster.start_backup(TWINLOG)
+    cluster.run_command(*grant[:4], "id", "--prefix", "order-", *cluster.store_flags).check_returncode()
     finalization = ["cluster", "finalize-upgrade", *cluster.store_flags]
     assert wait_until(lambda: cluster.run_command(*finalization).returncode == 0, 30), "finalize-upgrade fails for 30 s"
 

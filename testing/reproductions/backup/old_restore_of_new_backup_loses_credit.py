@@ -28,7 +28,7 @@ def get_record(stub, group, key):
 with GuardedCluster(group_count=2) as source:
     url = source.directory / "backup"
     source.issue_certificate("auditor", "operator")
-    source.issue_certificate("shop", grants=[("transfer-in,transfer-out" + ",read" * IS_CONTROL, "")])
+    source.issue_certificate("shop", grants=[("id,transfer-in,transfer-out" + ",read" * IS_CONTROL, "")])
     auditor, shop = (source.create_log_stub(name, 0) for name in ("auditor", "shop"))
     append_with_retries([auditor], create_transfer(b"deposit", 0, b"bank", [(0, b"alice", 1000)]))
     for number in range(100):

@@ -25,7 +25,7 @@ assert request.ByteSize() == MESSAGE_BYTES
 
 with GuardedCluster(4, 4) as cluster:
     cluster.issue_certificate("payments")
-    cluster.issue_certificate("shop", grants=[("transfer-in,transfer-out", "shop/")])
+    cluster.issue_certificate("shop", grants=[("transfer-in,transfer-out", "shop/"), ("id", "")])
     cluster.wait_until_paired()
     placement = cluster.create_log_stub("payments", 0).GetMetadata(log_pb2.GetMetadataRequest(), timeout=10).groups[0]
     entry_id = min({0, 1, 2, 3} - {placement.primary_node_id, placement.secondary_node_id})

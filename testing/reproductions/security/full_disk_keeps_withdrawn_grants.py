@@ -14,7 +14,7 @@ from access_support import GuardedCluster, call_method, get_result_name, is_erro
 from support import create_payment, report_result, wait_until
 
 with GuardedCluster(4, 4) as cluster:
-    cluster.issue_certificate("shop", grants=[("read,write", "shop/")])
+    cluster.issue_certificate("shop", grants=[("read,write", "shop/"), ("id", "")])
     cluster.wait_until_paired()
     if "--control" not in sys.argv:
         cluster.inject_fault("disk_full", "--target", "node:2")

@@ -192,6 +192,7 @@ def check_time_ranges(start_offsets):
 with AccessCluster(GROUP_COUNT) as cluster:
     owner = cluster.create_stubs("payments", "operator")
     shop = cluster.create_stubs("shop", "client", "read,write,cursor", "shop/")
+    cluster.run_command("cluster", "access", "grant", "shop", "id", "--prefix", "")
     cluster.wait_until_paired()
     with ThreadPoolExecutor(16) as executor:
         functions = [write_account] * 10 + [record_history] * 4 + [check_restricted_calls] * 2

@@ -32,7 +32,7 @@ def has_matching_hold(stub, prefix):
 
 with GuardedCluster() as cluster:
     cluster.issue_certificate("payments")
-    cluster.issue_certificate("points", grants=[("read,write", "loyalty/")])
+    cluster.issue_certificate("points", grants=[("read,write", "loyalty/"), ("id", "")])
     payments, points = (cluster.create_log_stub(name, 0) for name in ("payments", "points"))
     append_with_retries([payments], create_payment(0, key=b"card/alice", delta=100))
     hold = {"payer": {"key": b"card/alice"}, "new_hold": {"id": order, "amount": 30, "timeout_ms": 3_600_000}}

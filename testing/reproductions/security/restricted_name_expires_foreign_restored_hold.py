@@ -27,6 +27,7 @@ target.up_arguments.append("--for-restore")
 with TlsCluster() as source, target:
     target.issue_certificate("points", "client")
     target.run_command("cluster", "access", "grant", "points", "transfer-out", "--prefix", "loyalty/")
+    target.run_command("cluster", "access", "grant", "points", "id", "--prefix", "")
     deposit_money(source, "deposit-1", "card/alice")
     hold_flags = ["--from", "card/alice", "--amount", 60, "--expires-in", "6s", "--idempotency-key", "authorize-1"]
     source.run_command("hold", "create", "order-1", *hold_flags)

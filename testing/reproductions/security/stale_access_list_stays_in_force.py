@@ -26,6 +26,7 @@ def is_credit_applied(node_id):
 with TlsCluster(node_count=4) as cluster:
     cluster.issue_certificate("points", "client")
     cluster.run_command("cluster", "access", "grant", "points", "credit", "--prefix", "loyalty/")
+    cluster.run_command("cluster", "access", "grant", "points", "id", "--prefix", "")
     assert is_credit_applied(2), "node 2 does not apply the granted credit"
     if not IS_CONTROL:
         cluster.inject_fault("cut", "--from", "node:2", "--to", "witness")

@@ -29,7 +29,7 @@ def read_balance(stub, key):
 
 with GuardedCluster(2, 4) as cluster:
     cluster.issue_certificate("bank")
-    cluster.issue_certificate("shop", grants=[("transfer-out", "shop/"), ("transfer-in", "customer/")])
+    cluster.issue_certificate("shop", grants=[("transfer-out", "shop/"), ("transfer-in", "customer/"), ("id", "")])
     cluster.wait_until_paired()
     bank, shop = (cluster.create_log_stub(name, 0) for name in ("bank", "shop"))
     bank.Append(create_transfer(b"deposit", b"external", b"shop/till", 100, -(2**63)), timeout=10)

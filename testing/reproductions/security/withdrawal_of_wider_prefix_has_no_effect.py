@@ -16,6 +16,7 @@ from support import IS_CONTROL, create_payment, get_error_name, grpc, log_pb2_gr
 with TlsCluster() as cluster:
     cluster.issue_certificate("points", "client")
     cluster.run_command("cluster", "access", "grant", "points", "read,debit", "--prefix", "loyalty/")
+    cluster.run_command("cluster", "access", "grant", "points", "id", "--prefix", "")
     withdraw_arguments = ["cluster", "access", "withdraw", "points", "debit", "--prefix"]
     print("narrower prefix:", summarize_output(run_twinlog(*withdraw_arguments, "loyalty/a", cluster=cluster)))
     result = run_twinlog(*withdraw_arguments, "loyalty/" if IS_CONTROL else "", cluster=cluster)

@@ -86,7 +86,6 @@ pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &Cluster
             let (operation, prefix) = (grant.operation().get_short_name(), quote_argument(&grant.prefix));
             format!("twinlog cluster access grant --prefix={prefix} {name} {operation}")
         }));
-        commands.extend(list.denies_all_ids().then(|| format!("twinlog cluster access withdraw --prefix= {name} id")));
     }
     ensure!(
         commands.is_empty(),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::limits::{MAX_ACCESS_LIST_BYTES, MAX_GRANTS_PER_NAME, MAX_KEY_BYTES, MAX_WRITER_BYTES};
-use twinlog_proto::v1::{AccessList, AccessOperation, ClusterMetadata, Grant};
+use twinlog_proto::v1::{AccessList, ClusterMetadata, Grant};
 
 use crate::ClusterError;
 
@@ -42,14 +42,7 @@ impl AccessChange {
         require((1..=MAX_WRITER_BYTES).contains(&name.len()), format!("a name has 1 to {MAX_WRITER_BYTES} bytes"))?;
         let (previous_list, version) = (metadata.find_access_list(name), metadata.version + 1);
         let has_version_6 = metadata.allows_format_version(ClusterVersion::V6);
-        let changes_ids = matches!(self, Self::Grant(grants) | Self::Withdraw(grants)
-            if grants.iter().any(|grant| grant.operation() == AccessOperation::Id));
-        require(
-            has_version_6 || !changes_ids,
-            "the operation id needs format version 6; run `twinlog cluster finalize-upgrade`".into(),
-        )?;
         let removed = matches!(self, Self::Remove);
-        let restricts_ids = changes_ids || (!removed && previous_list.is_some_and(|list| list.restricts_ids));
         let previous_grants = previous_list.into_iter().flat_map(AccessList::iterate_versioned_grants);
         let mut grants = Vec::from_iter(previous_grants.map(|(grant, version)| (grant.clone(), version)));
         match self {
@@ -88,7 +81,7 @@ impl AccessChange {
             grant_versions.clear();
         }
         let removal_unix_ms = if removed && has_version_6 { unix_ms } else { 0 };
-        let list = AccessList { grants, grant_versions, version, removed, restricts_ids, removal_unix_ms };
+        let list = AccessList { grants, grant_versions, version, removed, removal_unix_ms };
         metadata.access_lists.insert(name.to_owned(), list);
         if has_version_6 {
             prune_removed_lists(metadata);
@@ -241,35 +234,6 @@ mod tests {
             assert_eq!(withdraw("a/").unwrap().access_lists["team"].grants, [&grants[..1], &grants[2..]].concat());
             assert!(withdraw("").unwrap_err().contains("write on \"c/\""));
         }
-    }
-
-    #[test]
-    fn ids_stay_restricted_until_the_list_is_removed() {
-        let grants = vec![Grant::new(AccessOperation::Id, "a/")];
-        let outdated = ClusterMetadata { format_version: 5, ..create_metadata(1, 1) };
-        assert!(edit_access(&outdated, "team", AccessChange::Grant(grants.clone())).unwrap_err().contains("version 6"));
-        let mut metadata = create_current_metadata();
-        for (change, expected) in [
-            (AccessChange::Grant(vec![Grant::new(Write, "")]), false),
-            (AccessChange::Grant(grants.clone()), true),
-            (AccessChange::Withdraw(grants), true),
-            (AccessChange::WithdrawAll, true),
-            (AccessChange::Remove, false),
-            (AccessChange::WithdrawAll, false),
-        ] {
-            metadata = edit_access(&metadata, "team", change.clone()).unwrap();
-            assert_eq!(metadata.access_lists["team"].restricts_ids, expected, "{change:?}");
-        }
-    }
-
-    #[test]
-    fn lost_restriction_of_ids_outlasts_an_unrelated_grant_but_no_reset() {
-        let granted = add_grants(&create_current_metadata(), &[Grant::new(Write, "a/")]);
-        let lost = add_grants(&granted, &[Grant::new(AccessOperation::Id, "a-")]);
-        let stored = add_grants(&build_rebuilt_metadata(&granted, 7), &[Grant::new(Read, "a/")]);
-        assert!(merge_cache(&stored, &lost).access_lists["team"].restricts_ids);
-        let reset = add_grants(&edit_access(&lost, "team", AccessChange::Remove).unwrap(), &[Grant::new(Write, "a/")]);
-        assert!(!merge_cache(&reset, &lost).access_lists["team"].restricts_ids);
     }
 
     #[test]

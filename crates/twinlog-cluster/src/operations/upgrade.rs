@@ -20,11 +20,22 @@ impl ClusterEditor {
     pub async fn preview_finalization(&self) -> Result<Finalization, ClusterError> {
         let (mut stored, mut reports) = self.load_cluster().await?;
         reports.extend(self.collect_empty_node_reports(&stored.metadata, &reports).await);
+        self.check_id_grants(&stored.metadata)?;
         let finalization = raise_format_version(&mut stored.metadata, &reports)?;
         if finalization.previous_version < finalization.format_version {
             self.witness.check_before_finalization().await?;
         }
         Ok(finalization)
+    }
+
+    /// Fails if format version 6 would deny the IDs of a name that may use any so far.
+    fn check_id_grants(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
+        let lists = metadata.access_lists.iter().filter(|(_, list)| list.lacks_id_grant());
+        let names = Vec::from_iter(lists.map(|(name, _)| name.clone()));
+        if names.is_empty() || metadata.allows_format_version(ClusterVersion::V6) || !self.admin.uses_tls() {
+            return Ok(());
+        }
+        Err(ClusterError::UpgradeNeedsIdGrants { names })
     }
 
     /// Returns the releases of the members that run on an empty directory. They cannot join a migrated cluster
@@ -46,6 +57,7 @@ impl ClusterEditor {
         let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
             let mut reports = reports.clone();
             reports.extend(empty_node_reports.clone());
+            self.check_id_grants(metadata)?;
             raise_format_version(metadata, &reports)
         };
         let (metadata, finalization) = self.edit_metadata(edit).await?;

@@ -58,7 +58,15 @@ pub(crate) fn authorize_call(
     result.map_err(|error| Error::not_applied(ErrorCode::PermissionDenied, error.to_string()))?;
     match Restriction::find(connection, metadata) {
         None => Ok(ReplyFilter::default()),
-        Some(restriction) => restriction.check_request(request),
+        Some(restriction) => {
+            // Release 0.5 has no grant of `id`, and `finalize-upgrade` requires one of each name that writes.
+            if let Request::Append(append) = request
+                && metadata.allows_format_version(ClusterVersion::V6)
+            {
+                restriction.check_ids(append)?;
+            }
+            restriction.check_request(request)
+        }
     }
 }
 
@@ -134,7 +142,6 @@ impl Restriction<'_> {
 
     fn check_append(self, append: &mut AppendRequest) -> Result<ReplyFilter, Error> {
         let mut filter = ReplyFilter { hides_other_requests: !self.may_read(b""), ..ReplyFilter::default() };
-        self.check_ids(append)?;
         let (mut minimum_count, mut has_hidden_minimum) = (0, false);
         for (index, record) in append.records.iter().enumerate() {
             // A balance that expires is deleted later.
@@ -193,8 +200,7 @@ impl Restriction<'_> {
             hold_id.map(|id| (&id[..], "transfer.new_hold.id")),
             producer_id.map(|id| (id, "a producer_id that is no UUID")),
         ];
-        let mut ids = ids.into_iter().flatten().filter(|_| self.list.restricts_ids);
-        ids.try_for_each(|(id, field)| self.require_grant(Id, id, field))
+        ids.into_iter().flatten().try_for_each(|(id, field)| self.require_grant(Id, id, field))
     }
 
     fn check_transfer(self, transfer: &mut Transfer) -> Result<(), Error> {

@@ -259,16 +259,19 @@ fn name_with_a_grant_of_ids_uses_no_other_idempotency_key_or_hold_id() {
         create_hold("order-1", "own-2"),
         create_hold("own-1", "order-2"),
     ];
-    for (restricts_ids, expected) in [(true, [true, true, false, false]), (false, [true; 4])] {
-        metadata.access_lists.get_mut("team").unwrap().restricts_ids = restricts_ids;
+    for (format_version, expected) in [(5, [true; 4]), (6, [true, true, false, false])] {
+        metadata.format_version = format_version;
         assert_eq!(requests.each_ref().map(|request| is_allowed(&connection, &metadata, request)), expected);
     }
+    metadata.access_lists = create_metadata("team", &[(Write, "a/")]).access_lists;
+    let expected = [true, false, false, false];
+    assert_eq!(requests.each_ref().map(|request| is_allowed(&connection, &metadata, request)), expected);
 }
 
 #[test]
 fn name_with_a_grant_of_ids_uses_no_other_predictable_producer_id() {
     let mut metadata = create_metadata("team", &[(Write, "a/"), (AccessOperation::Id, "own-")]);
-    metadata.access_lists.get_mut("team").unwrap().restricts_ids = true;
+    metadata.format_version = 6;
     for (producer_id, expected) in
         [("own-job", true), ("nightly-job", false), ("0b8f4c1e-52d7-4a39-9c60-7e1d2f3a4b5c", true)]
     {

@@ -11,7 +11,7 @@ use twinlog_net::{ConnectionInfo, Role};
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode};
 
 pub(crate) struct NewestAccessLists {
-    /// Has only the lists and their version.
+    /// Has only the lists, their version, and the format version, on which their meaning depends.
     metadata: Mutex<Arc<ClusterMetadata>>,
     /// The version of `metadata`, which spares most calls the lock.
     version: AtomicU64,
@@ -34,6 +34,7 @@ impl NewestAccessLists {
         let [older, newer] = if metadata.version < newest.version { [metadata, &newest] } else { [&newest, metadata] };
         let mut merged = ClusterMetadata {
             version: newer.version,
+            format_version: newer.format_version.max(older.format_version),
             access_lists: newer.access_lists.clone(),
             pruned_access_version: newer.pruned_access_version,
             ..ClusterMetadata::default()
@@ -69,5 +70,20 @@ impl NewestAccessLists {
         let message = "the node has reached neither the witness store nor another node since its start, so its access \
                        lists may be outdated";
         Err(Error::not_applied(ErrorCode::Unavailable, message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn newer_lists_have_the_highest_format_version() {
+        let create_metadata =
+            |version, format_version| ClusterMetadata { version, format_version, ..Default::default() };
+        let cached = create_metadata(1, 6);
+        let lists = NewestAccessLists::new(Some(&cached));
+        lists.record_metadata(&create_metadata(2, 5));
+        assert_eq!(lists.find_newer(&cached).unwrap().format_version, 6);
     }
 }

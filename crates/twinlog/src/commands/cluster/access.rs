@@ -77,7 +77,14 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     let editor = store.create_checked_editor().await?;
     let has_tls = store.cluster.create_network()?.get_certificate_expiry_s() > 0;
     anyhow::ensure!(has_tls, "nothing was changed: without TLS a caller has no name, so no access list would apply");
-    print_lists(&editor.change_access(&name, &change).await?, Some(&name), output)
+    let metadata = editor.change_access(&name, &change).await?;
+    if metadata.find_access_list(&name).is_some_and(AccessList::lacks_id_grant) {
+        eprintln!(
+            "warning: from format version 6, {name:?} can use no idempotency key and open no hold until `twinlog cluster \
+             access grant NAME id --prefix PREFIX` gives it a prefix of its own"
+        );
+    }
+    print_lists(&metadata, Some(&name), output)
 }
 
 /// Prints the list of `selected_name`, or all.
@@ -90,7 +97,7 @@ fn print_lists(metadata: &ClusterMetadata, selected_name: Option<&str>, output: 
         };
         let convert_list = |(name, list): (&String, &AccessList)| {
             let grants = Value::from_iter(list.grants.iter().map(convert_grant));
-            json!({ "name": name, "grants": grants, "restricts_ids": list.restricts_ids })
+            json!({ "name": name, "grants": grants })
         };
         return print_json(&json!({ "access_lists": Value::from_iter(lists.into_iter().map(convert_list)) }));
     }
@@ -101,8 +108,6 @@ fn print_lists(metadata: &ClusterMetadata, selected_name: Option<&str>, output: 
         let name = escape_text(name.as_bytes());
         if list.grants.is_empty() {
             print_line(format_args!("{name}\t(nothing)"))?;
-        } else if list.denies_all_ids() {
-            print_line(format_args!("{name}\t(no id)"))?;
         }
         for grants in list.grants.chunk_by(|grant, next_grant| grant.prefix == next_grant.prefix) {
             let operations = Vec::from_iter(grants.iter().map(|grant| grant.operation().get_short_name()));

@@ -113,6 +113,8 @@ async fn credit_grant_allows_only_credits_and_reveals_no_balance() {
         (cluster.create_team("payments", Role::Client).await, cluster.create_team("points", Role::Client).await);
     assert_eq!(team.append_twice(create_add("first", "account/alice", 7)).await.unwrap().balances, [7]);
     assert_eq!(cluster.change_access("grant points credit --prefix loyalty/"), "points\tcredit\t'loyalty/'\n");
+    assert_denied(team.append_twice(create_add("bonus", "loyalty/alice", 1)).await);
+    cluster.change_access("grant points id --prefix=");
 
     assert_eq!(owner.append_twice(create_add("bonus", "loyalty/alice", 100)).await.unwrap().balances, [100]);
     for request in [create_add("bonus", "loyalty/alice", 100), create_add("own", "loyalty/alice", 5)] {
@@ -155,6 +157,8 @@ async fn credit_grant_allows_only_credits_and_reveals_no_balance() {
     assert_eq!(get_key(&owner.client, "account/alice").await.unwrap().1, "7");
 
     cluster.change_access("withdraw points credit --prefix loyalty/");
+    assert_denied(team.append_twice(create_add("late", "loyalty/alice", 1)).await);
+    cluster.change_access("withdraw points id --prefix=");
     assert_eq!(cluster.change_access("list"), "points\t(nothing)\n");
     assert_denied(team.append_twice(create_add("late", "loyalty/alice", 1)).await);
     cluster.change_access("reset points");
@@ -168,12 +172,38 @@ async fn credit_grant_allows_only_credits_and_reveals_no_balance() {
     assert_denied(team.client.append(create_put("key", 0)).await);
 }
 
+#[tokio::test]
+async fn finalization_requires_a_grant_of_ids_for_each_name_that_writes() {
+    use twinlog_cluster::{AccessChange, AdminClient, ClusterEditor, ClusterError};
+    use twinlog_proto::v1::{AccessOperation, ClusterMetadata, Grant};
+    use twinlog_witness::{MemoryStore, Witness};
+
+    let directory = tempfile::tempdir().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    let network = Network::new(&authority.issue_certificate("alice", Role::Operator, &[], 1).unwrap()).unwrap();
+    let witness = Witness::new(std::sync::Arc::new(MemoryStore::default()));
+    witness.create_metadata(ClusterMetadata { format_version: 5, ..Default::default() }).await.unwrap();
+    let editor = ClusterEditor::new(AdminClient::new(network), witness);
+    let grant_operation = async |name, operation| {
+        editor.change_access(name, &AccessChange::Grant(vec![Grant::new(operation, "a/")])).await.unwrap()
+    };
+    grant_operation("reports", AccessOperation::Read).await;
+    grant_operation("points", AccessOperation::Credit).await;
+    for result in [editor.preview_finalization().await, editor.finalize_upgrade().await] {
+        let Err(ClusterError::UpgradeNeedsIdGrants { names }) = result else { panic!("{result:?}") };
+        assert_eq!(names, ["points"]);
+    }
+    assert_eq!(grant_operation("points", AccessOperation::Id).await.format_version, 5);
+    assert_eq!(editor.finalize_upgrade().await.unwrap().format_version, 6);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn reader_of_a_prefix_sees_and_captures_nothing_of_other_keys() {
     let cluster = SecureCluster::start().await;
     let (owner, team) =
         (cluster.create_team("payments", Role::Client).await, cluster.create_team("shop", Role::Operator).await);
     cluster.change_access("grant shop read,transfer-in,transfer-out,cursor --prefix shop/");
+    cluster.change_access("grant shop id --prefix capture");
     for (id, key, other_key) in [("h1", "shop/1", "secret/2"), ("h2", "secret/1", "shop/2")] {
         let (payer, hold) = (Funding::Payer(Payer::new_external(key)), NewHold::new(id, 10, Duration::from_secs(3600)));
         owner
