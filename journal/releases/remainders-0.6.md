@@ -8,7 +8,7 @@ Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - While a node waits for a second one after a restart of the store, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
-- The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke. The Python and Java snapshots lack `two_copy_offset`.
+- The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke.
   After a full disk, `tail --cursor >> FILE` may join a partial line to its next record.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.

@@ -97,6 +97,44 @@ for instruction_count in itertools.count(1, 7):
         break
 print(instruction_count)
 """
+# Raises at each instruction of a wait and of its timer in turn. The second pass waits behind another greenlet.
+STRAY_TIMER_PROGRAM = """
+import json, sys, threading, time
+from twinlog_client import Client, _greenlets
+
+class Interrupt(BaseException):
+    pass
+
+def count_instruction(frame, event, argument):
+    global remaining_count
+    if not frame.f_code.co_filename.endswith(("_greenlets.py", "gevent/timeout.py")):
+        return None
+    frame.f_trace_opcodes = True
+    remaining_count -= threading.get_ident() == main_id
+    if remaining_count == 0:
+        raise Interrupt
+    return count_instruction
+
+def interrupt_each_instruction():
+    global remaining_count
+    for remaining_count in range(1, 700):
+        try:
+            sys.settrace(count_instruction)
+            next(pages)
+        except Interrupt:
+            time.sleep(2 * _greenlets._MAX_WAIT_S)
+        else:
+            raise AssertionError("the idle group has delivered a page")
+
+endpoints, options = json.loads(sys.argv[1])
+client, main_id = Client.connect(endpoints, **options), threading.get_ident()
+pages, other_pages = (client.consume(groups=[12], last_records=0) for _ in range(2))
+next(pages)
+_greenlets._MAX_WAIT_S = 0.001
+interrupt_each_instruction()
+threading.Thread(target=list, args=[other_pages], daemon=True).start()
+interrupt_each_instruction()
+"""
 TIMEOUT_PROGRAM = """
 import gevent.monkey; gevent.monkey.patch_all()
 import gc, json, sys
@@ -419,6 +457,13 @@ class ClientTest(unittest.TestCase):
             program = f"import {patch.rpartition('.')[0]}; {patch}()\n{INTERRUPT_PROGRAM}"
             command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS])]
             self.assertGreater(int(subprocess.check_output(command, timeout=300)), 100)
+
+    def test_exception_at_any_instruction_of_a_greenlet_leaves_no_timer(self) -> None:
+        for patch in "gevent.monkey.patch_all", "eventlet.monkey_patch":
+            program = f"import {patch.rpartition('.')[0]}; {patch}()\n{STRAY_TIMER_PROGRAM}"
+            command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS])]
+            result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+            self.assertEqual(result.returncode, 0, result.stderr)
 
     def test_timeouts_of_gevent_leak_no_object(self) -> None:
         command = [sys.executable, "-c", TIMEOUT_PROGRAM, json.dumps([ENDPOINTS, OPTIONS])]

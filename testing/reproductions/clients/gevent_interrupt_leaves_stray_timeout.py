@@ -1,4 +1,3 @@
-# Expected failure: a race. gevent does not cancel the timer of a wait that a signal handler interrupts at its start or end.
 """An interrupt of a Python call under gevent can leave a timer, which raises in the same greenlet 0.5 s later.
 
 Steps, on 2 nodes with default settings and no fault:

@@ -6,6 +6,7 @@ because a signal handler can raise between any two instructions.
 
 import os
 import socket
+import sys
 import threading
 import time
 import weakref
@@ -21,6 +22,24 @@ _MAX_WAIT_S = 0.5
 _LEASE_DURATION_S = 3 * _MAX_WAIT_S
 
 
+def _wait_with_timeout(wait: Callable[[], object]) -> None:
+    """Calls `wait`, and ends it after `_MAX_WAIT_S`.
+
+    The timers of the patched `socket` and `threading` keep running after an exception at their start or end, and then
+    raise in the program's code.
+    """
+    # The constructor of eventlet starts the timer, unless its argument is None.
+    timeout = sys.modules[socket.socket.__module__.partition(".")[0]].Timeout(None)
+    try:
+        timeout.__init__(_MAX_WAIT_S)
+        with timeout:
+            wait()
+    except BaseException as error:
+        timeout.cancel()
+        if error is not timeout:
+            raise
+
+
 class _Waiter:
     """Wakes one greenlet."""
 
@@ -32,8 +51,8 @@ class _Waiter:
         if self._lock.locked():
             self._lock.release()
 
-    def wait_for_wakeup(self, timeout_s: float) -> None:
-        self._lock.acquire(timeout=timeout_s)
+    def wait_for_wakeup(self) -> None:
+        _wait_with_timeout(self._lock.acquire)
 
 
 class _ThreadCalls:
@@ -55,7 +74,7 @@ class _ThreadCalls:
                     self._read_results(waiter, slot)
                 else:
                     self._other_waiters.add(waiter)
-                    waiter.wait_for_wakeup(_MAX_WAIT_S)
+                    waiter.wait_for_wakeup()
             return slot.take_result()
         finally:
             self._other_waiters.discard(waiter)
@@ -68,18 +87,13 @@ class _ThreadCalls:
         """Delivers results until `slot` has one, or another greenlet has taken the expired lease."""
         self._reader = waiter
         with socket.fromfd(self.queue.fileno(), socket.AF_UNIX, socket.SOCK_STREAM) as queue_socket:
-            queue_socket.settimeout(_MAX_WAIT_S)
+            queue_socket.settimeout(None)
             while self._reader is waiter and os.getpid() == self._process_id:
                 self._lease_end_time = time.monotonic() + _LEASE_DURATION_S
                 self.queue.complete_futures()
                 if slot.has_result():
                     return
-                try:
-                    queue_socket.recv(1, socket.MSG_PEEK)
-                except TimeoutError as error:
-                    # A signal handler or a timer of the program can raise this class too.
-                    if error.args != ("timed out",):
-                        raise
+                _wait_with_timeout(lambda: queue_socket.recv(1, socket.MSG_PEEK))
 
 
 # By process ID and native thread ID. Only waiting greenlets keep an entry, because nothing reports the end of a thread.
