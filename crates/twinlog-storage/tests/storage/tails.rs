@@ -90,7 +90,7 @@ pub fn read_tail(node: &mut TestNode, key: TailKey) -> Result<RangeInclusive<u64
     Ok(indexes)
 }
 
-fn count_file_bytes(disk: &SimulatedFileSystem, suffix: &str) -> u64 {
+pub fn count_file_bytes(disk: &SimulatedFileSystem, suffix: &str) -> u64 {
     disk.list_files().unwrap().iter().filter(|(name, _)| name.ends_with(suffix)).map(|(_, size)| size).sum()
 }
 
@@ -137,15 +137,26 @@ fn check_budget(version: ClusterVersion, capacity_bytes: u64) {
 
 #[test]
 fn tails_give_up_their_space_on_a_full_disk() {
-    let disk = SimulatedFileSystem::default();
-    let mut node = TestNode::open(&disk);
-    append_to_tail(&mut node, KEY, 11..=3000);
-    disk.set_capacity(Some(disk.get_used_bytes()));
-    node.run_for(Duration::from_secs(1));
-    assert!(node.storage.get_pressure().is_disk_full);
-    (0..10).for_each(|_| run_with_trims(&mut node, Duration::from_secs(1)));
-    assert!(!node.storage.get_pressure().is_disk_full);
-    assert_eq!(read_tail(&mut TestNode::open(&disk), KEY), Ok(3000..=3000));
+    // The boot ID seeds the jitter of checkpoints, and so decides how many WAL files are unused.
+    for boot_id in 1..=40 {
+        let disk = SimulatedFileSystem::default();
+        let config = StorageConfig::new_for_simulation();
+        let open_node = |boot_id| TestNode::try_open(Arc::new(disk.clone()), config.clone(), 0, boot_id).unwrap();
+        let mut node = open_node(boot_id);
+        append_to_tail(&mut node, KEY, 11..=3000);
+        // The deletion of those files can end a full disk, so the other program then takes their space too.
+        for _ in 0..2 {
+            disk.set_capacity(Some(disk.get_used_bytes()));
+            node.run_for(Duration::from_secs(1));
+            if node.storage.get_pressure().is_disk_full {
+                break;
+            }
+        }
+        assert!(node.storage.get_pressure().is_disk_full, "boot_id {boot_id}");
+        (0..10).for_each(|_| run_with_trims(&mut node, Duration::from_secs(1)));
+        assert!(!node.storage.get_pressure().is_disk_full, "boot_id {boot_id}");
+        assert_eq!(read_tail(&mut open_node(boot_id + 1), KEY), Ok(3000..=3000));
+    }
 }
 
 #[test]

@@ -1,14 +1,18 @@
 //! Trims, retention, and the bounds on disk space and memory.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinlog_consensus::GroupId;
 use twinlog_state_machine::{CommandEncoder, RecordRef};
-use twinlog_storage::{FileSystem, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError};
+use twinlog_storage::{
+    ClusterVersion, FileSystem, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError,
+};
 
 use crate::model::{create_header, create_idempotent_result};
 use crate::node::{ALL_VALUES, GROUP, OTHER_GROUP, TestNode, format_key};
 use crate::node_pair::NodePair;
+use crate::tails::count_file_bytes;
 
 fn sum_file_sizes(disk: &SimulatedFileSystem, extension: &str) -> u64 {
     disk.list_files().unwrap().iter().filter(|(name, _)| name.ends_with(extension)).map(|(_, size)| size).sum()
@@ -35,13 +39,18 @@ fn trim_frees_disk_space_and_keeps_latest_records() {
 
 #[test]
 fn trim_makes_room_on_a_full_disk() {
+    // The boot ID seeds the jitter of checkpoints, and so decides how many WAL files remain for reuse.
+    for boot_id in 1..=40 {
+        check_trim_on_full_disk(boot_id, ClusterVersion::V5, 1);
+        check_trim_on_full_disk(boot_id, ClusterVersion::NEWEST, 2);
+    }
+}
+
+fn check_trim_on_full_disk(boot_id: u64, version: ClusterVersion, wal_copy_count: u64) {
     let disk = SimulatedFileSystem::default();
     disk.set_capacity(Some(400 << 10));
-    let mut node = TestNode::open_with_config(
-        &disk,
-        StorageConfig { min_free_disk_bytes: 80 << 10, ..StorageConfig::new_for_simulation() },
-        0,
-    );
+    let config = StorageConfig { min_free_disk_bytes: 80 << 10, ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::try_open_at_version(Arc::new(disk.clone()), config, 0, boot_id, version).unwrap();
     let mut log = node.create_group(GROUP);
     while !node.storage.get_pressure().is_disk_full {
         node.put_keys(GROUP, &mut log, 0..10);
@@ -50,8 +59,12 @@ fn trim_makes_room_on_a_full_disk() {
     node.trim_group(GROUP, &mut log, end_offset);
     node.run_for(Duration::from_secs(5));
     let files = disk.list_files().unwrap();
-    let used_bytes: u64 = files.iter().filter(|(name, _)| name != "reserve").map(|(_, size)| size).sum();
-    assert!(!node.storage.get_pressure().is_disk_full && used_bytes < 68 << 10, "{files:?}");
+    let wal_bytes = count_file_bytes(&disk, ".wal");
+    let other_bytes = disk.get_used_bytes() - wal_bytes - count_file_bytes(&disk, "reserve");
+    let description = format!("boot_id {boot_id}, {version:?}: {files:?}");
+    assert!(!node.storage.get_pressure().is_disk_full, "{description}");
+    assert!(other_bytes < 40 << 10 && other_bytes + wal_bytes / wal_copy_count < 68 << 10, "{description}");
+    assert!(node.get_metric("segment_bytes") < 2 << 10, "more than the 10 latest records remain: {description}");
     node.verify_group(GROUP, &log);
 }
 
