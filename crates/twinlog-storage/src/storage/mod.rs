@@ -274,7 +274,9 @@ impl Storage {
             }
             Err(error) => {
                 if is_disk_full_error(&error) {
-                    let freed_bytes = compactor.count_freeable_bytes(context, manifest_writer);
+                    let wal_bytes = manifest_writer.count_freeable_wal_bytes(&self.wal);
+                    let freed_bytes =
+                        compactor.count_freeable_bytes(context, manifest_writer).saturating_add(wal_bytes);
                     context.space.release_reserve(context.space.get_metadata_bytes(), freed_bytes);
                 }
                 context.report_write_error("a write of the manifest", &error);

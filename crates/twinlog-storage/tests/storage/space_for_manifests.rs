@@ -187,3 +187,36 @@ fn reserve_file_that_cannot_be_written_blocks_no_checkpoint() {
     node.run_checkpoint();
     assert!(std::fs::metadata(directory.path().join("data/manifest")).unwrap().len() > 2 << 20);
 }
+
+#[test]
+fn manifest_that_frees_the_wal_gets_space_of_the_reserve_file() {
+    let disk = SimulatedFileSystem::default();
+    let mut node = open_node(&disk);
+    node.storage.create_replica(GroupId(100), Bytes::from(vec![1; 4 * PAGE_BYTES])).unwrap();
+    let mut log = node.create_group(GROUP);
+    node.run_checkpoint();
+    for number in 0..300 {
+        node.commit_entry(GROUP, log.push_records(&[(format_key(number), Some(vec![1; 1000]))], None));
+    }
+    node.run_for(Duration::from_secs(5));
+    node.storage.request_checkpoint();
+    // Another program fills the disk between the checkpoint and its manifest, and takes what the node frees meanwhile.
+    let mut manifest_jobs = Vec::new();
+    for _ in 0..10_000 {
+        node.now = node.now + Duration::from_millis(1);
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        manifest_jobs.extend(node.jobs.extract_if(.., |job| job.get_name() == "publish manifest"));
+        std::mem::take(&mut node.jobs).into_iter().for_each(|job| node.storage.complete_job(job.run()));
+        if !manifest_jobs.is_empty() {
+            // An empty checkpoint fits, and so releases nothing.
+            set_free_bytes(&disk, 2 * PAGE_BYTES as u64);
+        }
+    }
+    assert_eq!((manifest_jobs.len(), node.get_metric("memtable_bytes")), (1, 0));
+    assert!(node.storage.get_pressure().is_disk_full);
+
+    node.jobs.append(&mut manifest_jobs);
+    node.run_for(Duration::from_secs(10));
+    assert!(!node.storage.get_pressure().is_disk_full, "{:?}", disk.list_files());
+    node.verify_group(GROUP, &log);
+}

@@ -83,6 +83,11 @@ impl ManifestWriter {
             - wal.count_bytes_before(self.wal_start.file_number)
     }
 
+    /// Returns the size of the WAL files that the latest manifest frees once it is durable.
+    pub fn count_freeable_wal_bytes(&self, wal: &Wal) -> u64 {
+        wal.count_bytes_before(self.wal_start.file_number) - wal.count_bytes_before(self.durable_wal_start.file_number)
+    }
+
     /// Returns the unused bytes in data files at the last manifest, if that has failed or the disk was full.
     pub fn get_reclaimable_bytes(&self) -> u64 {
         self.reclaimable_bytes
