@@ -85,6 +85,8 @@ pub(super) struct Checkpointer {
     jitter: u64,
     /// True if the last checkpoint has put more than [`MAX_UNAPPLIED_BYTES`] of one replica into the manifest.
     has_large_unapplied_entries: bool,
+    /// True if a write of the current checkpoint has failed for lack of space.
+    has_lacked_space: bool,
     written_bytes: Arc<AtomicU64>,
     /// Set while files of this checkpoint may exist that no layout refers to.
     first_file_id: Option<u64>,
@@ -165,7 +167,7 @@ impl Checkpointer {
         context.timers.cancel_timer(Timer::CheckpointDelay);
         context.requests.set_checkpoint_requested(false);
         self.jitter = xxhash_rust::xxh3::xxh3_64(&self.jitter.to_le_bytes());
-        self.is_due = false;
+        (self.is_due, self.has_lacked_space) = (false, false);
         context.timers.request_poll();
         let mut group_ids = context.replicas.start_checkpoint();
         // A group whose replica was replaced can be listed twice, but must be frozen only once.
@@ -204,14 +206,18 @@ impl Checkpointer {
             + estimate_manifest_growth(context, &captures, |checkpoint| checkpoint.state.len() as u64);
         // Until the next checkpoint, each manifest is written beside a predecessor that has grown as much.
         let peak_bytes = data_bytes + 2 * growth_bytes.max(0).unsigned_abs() + 2 * PAGE_BYTES as u64;
-        // Without a trim, any records only move from the WAL to segments, which is not worth the reserve.
         if omitted_bytes > 0 {
             context.space.record_trim();
         }
         let wal_bytes = wal.count_bytes_before(self.wal_start.file_number);
         let trimmed_bytes =
             if context.space.follows_trim() || data_bytes == 0 { wal_bytes.max(omitted_bytes) } else { 0 };
-        let freed_bytes = trimmed_bytes + growth_bytes.min(0).unsigned_abs();
+        // Without a trim, records only move from the WAL to segments. That is worth the reserve only if the disk is then no
+        // longer full. Free space that has outlasted a failed attempt shows that no other program takes what is released.
+        let ends_full_state = self.has_lacked_space
+            && peak_bytes <= context.space.get_available_bytes()
+            && context.space.is_full_by_at_most(wal.count_deletable_bytes(context, self.wal_start.file_number));
+        let freed_bytes = if ends_full_state { u64::MAX } else { trimmed_bytes + growth_bytes.min(0).unsigned_abs() };
         let unapplied_bytes =
             count_entry_bytes(context.replicas.get_logs().flat_map(|log| &log.stored.checkpoint.unapplied_entries));
         if lacks_space_for_detached_entries(context)
@@ -247,6 +253,7 @@ impl Checkpointer {
             }
             CheckpointCompletion::Written { captures, reservation, freed_bytes, result: Err(error) } => {
                 if is_disk_full_error(&error) {
+                    self.has_lacked_space = true;
                     context.space.release_reserve(reservation.get_bytes(), freed_bytes);
                 }
                 context.report_write_error("a checkpoint", &error);

@@ -155,6 +155,14 @@ impl Wal {
         self.iterate_files().filter(|file| file.number < file_number).map(|file| file.size).sum()
     }
 
+    /// Like [`Self::count_bytes_before`], without the files that stay for reuse, or for archived or detached entries.
+    pub fn count_deletable_bytes(&self, context: &Context, file_number: u64) -> u64 {
+        if context.replicas.has_wal_ranges() {
+            return 0;
+        }
+        self.count_bytes_before(file_number).saturating_sub(get_max_spare_size(context))
+    }
+
     /// Iterates over the files that exist, as far as is known.
     pub fn iterate_files(&self) -> impl Iterator<Item = WalFileInfo> {
         let prepared = self.prepared_file.iter().map(|file| &file.info);
@@ -393,8 +401,7 @@ impl Wal {
     /// others.
     fn delete_unused_wal_files(&mut self, context: &mut Context, is_checkpoint_running: bool) {
         let first_needed_number = self.first_needed_file_number;
-        let (min_size, max_size) = get_file_size_limits(context);
-        let max_spare_size = 2 * min_size;
+        let (max_size, max_spare_size) = (get_file_size_limits(context).1, get_max_spare_size(context));
         let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
         loop {
             let has_spare = self.full_files.get(1).is_some_and(is_unused);
@@ -470,6 +477,11 @@ impl Wal {
 fn get_file_size_limits(context: &Context) -> (u64, u64) {
     let (encoding, config) = (FileEncoding::select_for_version(context.get_format_version()), &context.disk.config);
     (encoding.compute_file_size(config.min_wal_file_bytes), encoding.compute_file_size(config.get_max_wal_file_bytes()))
+}
+
+/// Returns the size of the largest unused file that a full disk keeps.
+fn get_max_spare_size(context: &Context) -> u64 {
+    2 * get_file_size_limits(context).0
 }
 
 fn delete_wal_file(context: &mut Context, file: WalFileInfo) {

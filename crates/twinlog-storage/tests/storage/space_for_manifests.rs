@@ -220,3 +220,29 @@ fn manifest_that_frees_the_wal_gets_space_of_the_reserve_file() {
     assert!(!node.storage.get_pressure().is_disk_full, "{:?}", disk.list_files());
     node.verify_group(GROUP, &log);
 }
+
+#[test]
+fn checkpoint_without_a_trim_gets_space_of_the_reserve_file_only_if_it_ends_the_full_state() {
+    for (free_bytes, is_expected_full) in [(0, true), (40 << 10, true), (112 << 10, false), (160 << 10, false)] {
+        let disk = SimulatedFileSystem::default();
+        let config = StorageConfig { checkpoint_bytes: 2 << 20, ..StorageConfig::new_for_simulation() };
+        let mut node = TestNode::open_with_config(&disk, config, 0);
+        node.storage.create_replica(GroupId(100), Bytes::from(vec![1; 8 * PAGE_BYTES])).unwrap();
+        let mut log = node.create_group(GROUP);
+        node.run_checkpoint();
+        // These records take 200 kB in the two copies of the WAL, and half of that in segments.
+        for number in 0..100 {
+            node.commit_entry(GROUP, log.push_records(&[(format_key(number), Some(vec![1; 1000]))], None));
+        }
+        node.run_for(Duration::from_secs(5));
+        let reserve_bytes = get_file_bytes(&disk, "reserve");
+        set_free_bytes(&disk, free_bytes);
+        node.run_for(Duration::from_millis(600));
+        assert!(node.storage.get_pressure().is_disk_full, "free_bytes {free_bytes}");
+
+        node.run_for(Duration::from_secs(20));
+        assert_eq!(node.storage.get_pressure().is_disk_full, is_expected_full, "free_bytes {free_bytes}");
+        assert!(get_file_bytes(&disk, "reserve") >= reserve_bytes, "free_bytes {free_bytes}: {:?}", disk.list_files());
+        node.verify_group(GROUP, &log);
+    }
+}

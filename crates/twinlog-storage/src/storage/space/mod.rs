@@ -149,6 +149,11 @@ impl SpaceManager {
         self.is_full || self.get_spare_bytes_after(0) < -clamp_to_signed(self.min_free_bytes / 4)
     }
 
+    /// Returns whether the disk is full, and would not be after `freed_bytes` are freed and the reserve file has grown back.
+    pub fn is_full_by_at_most(&self, freed_bytes: u64) -> bool {
+        self.is_full && !self.leaves_margin(0, 0) && self.leaves_margin(0, freed_bytes)
+    }
+
     /// Returns whether half of `min_free_disk_bytes` is used up. The rest is only for work that frees space.
     pub fn is_critical(&self) -> bool {
         self.is_full && !self.can_borrow_bytes(0)
