@@ -24,6 +24,8 @@ pub(super) struct Step {
     base_index: LogIndex,
     /// What the peer lacked before the first step since the transfer.
     first_backlog_bytes: u64,
+    /// The last index of that backlog.
+    first_backlog_end: LogIndex,
     /// Set once the step is sent.
     deadline: Option<MonotonicTime>,
 }
@@ -73,6 +75,8 @@ impl Group {
         let has_ended = transfer.step.is_some_and(|step| {
             step.deadline.is_some_and(|deadline| now >= deadline && !can_continue)
                 || (is_trimmed && backlog_bytes < step.first_backlog_bytes / 4 * 3)
+                // A load of one step for each commit of the cursor keeps the backlog from shrinking.
+                || (can_continue && sent_index >= step.first_backlog_end)
         });
         if has_ended || next_index < log.get_first_sendable_index() {
             if transfer.step.is_some() {
@@ -82,8 +86,12 @@ impl Group {
             return StepState::Inactive;
         }
         if can_continue && transfer.step.is_none_or(|step| step.base_index < sent_index) {
-            let first_backlog_bytes = transfer.step.map_or(backlog_bytes, |step| step.first_backlog_bytes);
-            transfer.step = Some(Step { base_index: sent_index, first_backlog_bytes, deadline: None });
+            let (first_backlog_bytes, first_backlog_end) =
+                transfer.step.map_or((backlog_bytes, log.get_last_index()), |step| {
+                    (step.first_backlog_bytes, step.first_backlog_end)
+                });
+            transfer.step =
+                Some(Step { base_index: sent_index, first_backlog_bytes, first_backlog_end, deadline: None });
         }
         let Some(step) = &mut transfer.step else { return StepState::Inactive };
         let sent_bytes = log.get_bytes_after(step.base_index).saturating_sub(backlog_bytes);

@@ -368,3 +368,28 @@ fn stopped_consumer_costs_the_follower_one_step_and_its_cursor_is_named_on_a_ful
     assert!(matches!(&result, Some(CallResult::Error(error)) if error.message.contains(expected_hint)), "{result:?}");
     Ok(())
 }
+
+#[test]
+fn steps_that_are_smaller_than_the_load_end_once_the_follower_has_space() -> TestResult {
+    let mut unpaired_intervals = Vec::new();
+    for commit_interval in [4, 7, 10, 13].map(|tenths| SECOND / 10 * tenths) {
+        let mut simulation = start_backlog_behind_cursor(2)?;
+        simulation.run_until("the follower has a step", SETTLE_TIMEOUT, |simulation| {
+            simulation.run_for(SECOND / 10)?;
+            Ok(commit_two_copy_cursor(simulation)? > 0)
+        })?;
+        simulation.set_disk_capacity(NODE_B, None);
+        // Each round appends more than a step, which is a quarter of the first backlog.
+        for _ in 0..15 {
+            let records = (0..600).map(|_| NewRecord::put("", vec![0; 1 << 10]));
+            let request = AppendRequest { group: Some(0), generation: 1, ..AppendRequest::new(records) };
+            assert!(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Append(_))));
+            simulation.run_for(commit_interval)?;
+            commit_two_copy_cursor(&mut simulation)?;
+        }
+        unpaired_intervals.extend((!simulation.get_cluster_status()?.is_fully_paired()).then_some(commit_interval));
+        simulation.finish()?;
+    }
+    assert!(unpaired_intervals.is_empty(), "{unpaired_intervals:?}");
+    Ok(())
+}
