@@ -71,6 +71,8 @@ pub(crate) struct TailTable {
     tails: BTreeMap<TailKey, Tail>,
     manifest: TailManifest,
     memory_bytes: u64,
+    /// The part of `memory_bytes` that counts the chunks of a copied tail a further time.
+    shared_bytes: u64,
     file_bytes: u64,
     /// The length of each file that has left the manifest, and is not deleted yet.
     released_files: BTreeMap<u64, u64>,
@@ -129,9 +131,10 @@ impl TailTable {
         self.memory_bytes
     }
 
-    /// Returns the size of the tail files, including the one that the entries in memory are going to fill.
+    /// Returns the size of the tail files, including the one that the entries in memory are going to fill. A copy of a
+    /// tail adds nothing, since it soon replaces its source.
     pub fn get_stored_bytes(&self) -> u64 {
-        self.file_bytes.saturating_add(self.memory_bytes)
+        self.file_bytes.saturating_add(self.memory_bytes - self.shared_bytes)
     }
 
     pub fn get_corrupt_group_ids(&self) -> &BTreeSet<GroupId> {
@@ -178,7 +181,9 @@ impl TailTable {
                 source.close_chunk();
                 let mut tail = source.clone();
                 tail.stored.state = state;
-                self.memory_bytes += tail.chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
+                let copied_bytes = tail.chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
+                self.memory_bytes += copied_bytes;
+                self.shared_bytes += copied_bytes;
                 self.tails.insert(key, tail);
             }
             TailWrite::Delete(key) => {
@@ -279,10 +284,58 @@ impl TailTable {
     }
 
     fn remove_chunks(&mut self, key: TailKey, is_unused: impl FnMut(&mut Chunk) -> bool) {
+        let mut other_buffers = BTreeSet::new();
+        if self.shared_bytes > 0 {
+            for other_key in self.list_keys(key.group_id).into_iter().filter(|other_key| *other_key != key) {
+                other_buffers.extend(self.tails[&other_key].chunks.iter().map(|chunk| chunk.bytes.as_ptr()));
+            }
+        }
         let Some(tail) = self.tails.get_mut(&key) else { return };
         for chunk in tail.chunks.extract_if(.., is_unused) {
+            if other_buffers.contains(&chunk.bytes.as_ptr()) {
+                self.shared_bytes -= chunk.bytes.len() as u64;
+            }
             self.memory_bytes -= chunk.bytes.len() as u64;
             self.unused_chunks.push(chunk);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinlog_consensus::{EntryPayload, Epoch, LogPosition, Term};
+
+    use super::*;
+
+    #[test]
+    fn entries_in_memory_count_once_for_all_copies_of_a_tail() {
+        let create_key = |term| {
+            let tail_id = TailId { epoch: Epoch { term: Term(term), ..Default::default() }, ..Default::default() };
+            TailKey { group_id: GroupId(0), tail_id }
+        };
+        let (base, state) = (
+            LogPosition { index: LogIndex(5), epoch: create_key(1).tail_id.epoch },
+            TailState::new(Verification::Verified),
+        );
+        let entry =
+            Entry { index: LogIndex(6), epoch: base.epoch, payload: EntryPayload::Command(vec![0; 100].into()) };
+        for deleted_terms in [[1, 2, 3], [3, 1, 2]] {
+            let (mut table, entries) = (TailTable::default(), [entry.clone()].into_iter().collect());
+            table.apply_write(
+                &TailWrite::Update { key: create_key(1), base, commit: base, state, entries },
+                WriteSequence(1),
+            );
+            let expected_bytes = table.get_stored_bytes();
+            assert!(expected_bytes > 100, "{expected_bytes}");
+            for term in [2, 3] {
+                let (key, source_id) = (create_key(term), create_key(term - 1).tail_id);
+                table.apply_write(&TailWrite::Copy { key, source_id, state }, WriteSequence(2));
+            }
+            for term in deleted_terms {
+                assert_eq!(table.get_stored_bytes(), expected_bytes, "before the deletion of term {term}");
+                table.apply_write(&TailWrite::Delete(create_key(term)), WriteSequence(3));
+            }
+            assert_eq!(table.get_stored_bytes(), 0);
         }
     }
 }
