@@ -14,6 +14,7 @@ mod reports;
 mod status;
 #[cfg(test)]
 mod test_support;
+mod wal_position_calls;
 
 pub use admin_client::AdminClient;
 pub use channel_repair::{

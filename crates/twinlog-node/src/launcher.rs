@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tokio::{
     sync::{SetOnce, mpsc, watch},
     task::JoinSet,
@@ -27,6 +28,7 @@ use crate::{
     shard_handle::{Event, EventSender, ShardChannels},
     startup::{MountCheck, StoreCheck, check_own_address},
     status::StatusReporter,
+    wal_positions::{CurrentWalPosition, is_disk_behind_saved_position, send_wal_positions},
 };
 
 /// What the shard needs apart from the cluster metadata.
@@ -56,13 +58,21 @@ impl ShardLauncher {
         // Unlike the cache, this has only versions that the shard may use.
         let (metadata_sender, shard_metadata) = watch::channel(metadata.clone());
         let ProcessId { replica_id: ReplicaId { node_id, storage_id }, boot_id } = process_id;
+        let mut disk_status = self.disk_status;
+        if disk_status == DiskStatus::Unverified
+            && let Some(state) = Shard::find_record_state(&self.storage)
+            && let sequence = self.storage.get_durable_sequence()
+            && is_disk_behind_saved_position(network.clone(), &metadata, node_id.0, &state, sequence).await
+        {
+            disk_status = DiskStatus::RolledBack;
+        }
         let controller = host_controller(
             config.clone(),
             node_id.0,
             network.clone(),
             shard_metadata.clone(),
             metrics.clone(),
-            self.status,
+            self.status.clone(),
         );
 
         let identity = PeerIdentity { cluster_id: metadata.cluster_id, node_id, storage_id, boot_id };
@@ -91,7 +101,7 @@ impl ShardLauncher {
             metadata,
             storage: self.storage,
             replicas: self.replicas,
-            disk_status: self.disk_status,
+            disk_status,
             saved_time: time_file.read_time(),
         };
         let shard = Shard::new(setup, clock.read_time());
@@ -106,6 +116,7 @@ impl ShardLauncher {
             self.witness.clone(),
             process_id,
             admission.clone(),
+            self.status.awaits_attestation.clone(),
             guard.get_key().store_id,
             guard.get_confirmed_counter(),
         );
@@ -115,6 +126,11 @@ impl ShardLauncher {
             run_store_check.await;
             Ok(())
         });
+        let wal_position = Arc::<CurrentWalPosition>::default();
+        let schedule = config.witness.get_record_schedule();
+        let send_positions =
+            send_wal_positions(wal_position.clone(), node_id.0, network.clone(), shard_metadata.clone(), schedule);
+        checks.spawn(send_positions.map(Ok));
         let allow_links = move || send_peer_event(PeerEvent::OwnAddressChecked);
         checks.spawn(check_own_address(
             sync.clone(),
@@ -142,6 +158,7 @@ impl ShardLauncher {
             peers,
             witness,
             confirmed_counter,
+            wal_position,
         };
         let (writer, report_mount) = (shard.get_rollback_guard().clone(), move |mount| sync.set_checked_mount(mount));
         checks.spawn(mount_check.run_check(shard_metadata, writer, is_empty, report_mount));

@@ -28,6 +28,7 @@ mod runtime;
 mod shard_handle;
 mod startup;
 mod status;
+mod wal_positions;
 
 pub use arguments::NodeArguments;
 pub use config::{ClientLimits, NodeConfig, StorageSettings};

@@ -23,6 +23,7 @@ use crate::{
     shard_handle::ShardHandle,
     startup::{MountCheck, find_path_in_file_system, open_storage},
     status::StatusReporter,
+    wal_positions::WalPositionKeeper,
 };
 
 /// How long a stopping node waits for the calls in progress, after it has handed over its groups.
@@ -100,6 +101,7 @@ impl Node {
             mount: Some(mount_check.compute_digest()),
             ..NodeInfo::default()
         };
+        let wal_positions = WalPositionKeeper::load(recovery.node_file.clone());
         let sync = Arc::new(MetadataSync::load(recovery.node_file, &info, witness.clone(), network.clone())?);
         let (metadata, metrics, spawner) =
             (sync.get_cache().clone(), Arc::<NodeMetrics>::default(), client_threads.get_spawner());
@@ -129,6 +131,7 @@ impl Node {
             shard: shard.clone(),
             metrics: metrics.clone(),
             witness: witness.clone(),
+            wal_positions,
             client_status_lock: Default::default(),
         };
         let mut metrics_address = None;
@@ -155,6 +158,9 @@ impl Node {
         );
         auxiliary_tasks.spawn(witness.clone().maintain_relay_connection());
         auxiliary_tasks.spawn(witness.clone().compact_history_periodically());
+        let cache = metadata.clone();
+        let count_nodes = move || cache.get_current().map_or(0, |metadata| metadata.nodes.len());
+        auxiliary_tasks.spawn(witness.clone().check_durability_periodically(count_nodes));
         let replica_id = ReplicaId { node_id, storage_id: recovery.storage_id };
         let schedule = config.witness.get_record_schedule();
         auxiliary_tasks.spawn(revoke_former_identities(sync.clone(), witness.clone(), replica_id, schedule));

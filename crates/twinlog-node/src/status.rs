@@ -1,6 +1,9 @@
 //! What the node reports about itself, to the `Admin` service and to monitoring.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{Error, ErrorCode, GetNodeStatusRequest, GroupState, NodeInfo, NodeStatus, ReplicaRole};
@@ -12,6 +15,7 @@ use crate::{
     metadata::MetadataSync,
     metrics::add_process_metrics,
     shard_handle::{ShardHandle, create_reply_type_error, create_stopping_error},
+    startup::STORE_WAIT_REASON,
 };
 
 pub(crate) struct StatusReporter {
@@ -22,6 +26,8 @@ pub(crate) struct StatusReporter {
     budgets: Arc<ClientBudgets>,
     witness: Witness,
     file_system_id: u64,
+    /// Set while the node waits until another has attested the store.
+    pub awaits_attestation: Arc<AtomicBool>,
 }
 
 impl StatusReporter {
@@ -33,7 +39,7 @@ impl StatusReporter {
         witness: Witness,
         file_system_id: u64,
     ) -> Self {
-        Self { info, metadata, shard, budgets, witness, file_system_id }
+        Self { info, metadata, shard, budgets, witness, file_system_id, awaits_attestation: Arc::default() }
     }
 
     /// Returns the node's identity, and the versions of its program, formats and metadata.
@@ -92,6 +98,9 @@ impl StatusReporter {
         let store_error = self.metadata.get_store_error();
         let (store_unreachable, store_error) = (store_error.is_some(), store_error.unwrap_or_default());
         let store_capacity_problem = self.witness.find_capacity_problem().unwrap_or_default();
+        if self.awaits_attestation.load(Ordering::Relaxed) {
+            status.store_wait_reason = STORE_WAIT_REASON.into();
+        }
         Ok(NodeStatus {
             info: Some(self.get_node_info()),
             store_unreachable,

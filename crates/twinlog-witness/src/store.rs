@@ -143,6 +143,24 @@ impl StoreError {
     }
 }
 
+/// The result of [`Store::read_term`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreTerm {
+    /// Positive. It changes when the whole store restarts, and at each election.
+    pub term: u64,
+    /// Identifies the run of each process of the CAS service. It is 0 for an unknown one, and in any other store.
+    pub boot_ids: [u64; 3],
+}
+
+impl StoreTerm {
+    /// Returns whether a majority of the processes has run since it had `earlier_boot_ids`. One of them then has each
+    /// write, and the service admits no restarted process that would undo it.
+    pub fn has_majority_of(&self, earlier_boot_ids: [u64; 3]) -> bool {
+        self.boot_ids.iter().zip(earlier_boot_ids).filter(|(id, earlier_id)| **id != 0 && *id == earlier_id).count()
+            >= 2
+    }
+}
+
 /// An external store with conditional writes. An implementation never resends a write.
 #[async_trait]
 pub trait Store: Send + Sync {
@@ -186,13 +204,12 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
-    /// Returns a positive number that changes when the whole store restarts, and may change at other times. It is `None`
-    /// for a store that cannot tell.
-    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+    /// Returns what changes when the whole store restarts, or `None` for a store that cannot tell.
+    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
         Ok(None)
     }
 
-    /// Fails if the store shows that it confirms writes without a flush.
+    /// Fails if the store shows that it confirms writes without a flush. Each call then fails too, until this check passes.
     async fn check_durability(&self) -> Result<(), StoreError> {
         Ok(())
     }

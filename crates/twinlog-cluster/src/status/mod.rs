@@ -101,6 +101,8 @@ pub struct NodeSummary {
     pub is_store_unreachable: bool,
     /// Why the node treats the external store as lost (R13, R17). Otherwise empty.
     pub store_loss_reason: String,
+    /// Why the node calls no register of a store that answers (R17). Otherwise empty.
+    pub store_wait_reason: String,
     /// Why the process takes no part in its groups (R17). Otherwise empty.
     pub inactive_reason: String,
     /// Why it failed, if the node says so.
@@ -327,6 +329,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             store_capacity_problem: status.map(|status| status.store_capacity_problem.clone()).unwrap_or_default(),
             store_error: status.map(|status| status.store_error.clone()).unwrap_or_default(),
             store_loss_reason: status.map(|status| status.store_loss_reason.clone()).unwrap_or_default(),
+            store_wait_reason: status.map(|status| status.store_wait_reason.clone()).unwrap_or_default(),
             inactive_reason: status.map(|status| status.inactive_reason.clone()).unwrap_or_default(),
             is_disk_full: condition.is_short_of_space,
             spare_disk_bytes: disk_space.map(|space| space.spare_bytes),
@@ -376,6 +379,7 @@ fn find_committing_nodes(
                 !node.is_store_unreachable
                     && node.fault.is_none()
                     && node.store_loss_reason.is_empty()
+                    && node.store_wait_reason.is_empty()
                     && node.inactive_reason.is_empty()
             })
     };
@@ -435,6 +439,8 @@ fn explain_unavailable_group(
         format!("run `twinlog cluster rebuild-store` once; if the group stays unavailable, {recovery_advice}")
     } else if let Some(node) = list_nodes().find(|node| !node.inactive_reason.is_empty()) {
         format!("node {} is inactive: {}", node.node_id, node.inactive_reason)
+    } else if let Some(node) = list_nodes().find(|node| !node.store_wait_reason.is_empty()) {
+        format!("node {} waits for a second node: {}", node.node_id, node.store_wait_reason)
     } else if let Some((node_id, _)) = replicas.iter().find(|(_, replica)| has_complete_tail(replica)) {
         format!(
             "unless the survivor returns, run `twinlog cluster recover --all-unavailable --keep-node {node_id}`, which \
@@ -523,6 +529,10 @@ mod tests {
         let status = summarize_reports(&metadata, &reports);
         assert_eq!(status.unavailable_groups[0].reason, "node 0 does not answer; node 1: fenced by node 0");
         assert!(status.unavailable_groups[0].action.starts_with("start or reconnect the nodes [0]"));
+
+        get_node(&mut reports, 1).store_wait_reason = "the store has restarted".to_owned();
+        let status = summarize_reports(&metadata, &reports);
+        assert_eq!(status.unavailable_groups[0].action, "node 1 waits for a second node: the store has restarted");
     }
 
     #[test]

@@ -31,6 +31,7 @@ pub(crate) fn get_admin_permission(method: &str) -> Permission {
         "GetNodeInfo" | "GetNodeStatus" => Permission::Read,
         "GetCachedMetadata" | "CheckStore" | "ReadReplica" => Permission::Inspect,
         "UpdateMetadata" | "ApplyMetadataDelta" => Permission::UpdateMetadata,
+        "SaveWalPosition" | "GetWalPosition" => Permission::Replicate,
         _ => Permission::Administer,
     }
 }

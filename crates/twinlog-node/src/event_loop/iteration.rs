@@ -31,6 +31,7 @@ use crate::{
     metrics::NodeMetrics,
     peer::PeerTransport,
     shard_handle::{Event, ShardChannels},
+    wal_positions::CurrentWalPosition,
 };
 
 /// Everything besides storage through which the shard's outputs take effect.
@@ -45,6 +46,7 @@ pub(crate) struct ShardIo {
     pub witness: Witness,
     /// The counter of the node's last confirmed record, or 0 while the process is inactive or has found the store lost.
     pub confirmed_counter: Arc<AtomicU64>,
+    pub wal_position: Arc<CurrentWalPosition>,
 }
 
 pub(super) struct EventLoop {
@@ -99,6 +101,7 @@ impl EventLoop {
         let guard = self.shard.get_rollback_guard();
         let is_trusted = guard.get_store_loss().is_none() && guard.get_inactive_reason().is_none();
         self.io.confirmed_counter.store(if is_trusted { guard.get_confirmed_counter() } else { 0 }, Ordering::Release);
+        self.io.wal_position.set_position(guard.find_claimed_stamp(), self.shard.get_storage().get_durable_sequence());
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
 
         self.io.metrics.record_iteration(start_time.elapsed());

@@ -14,6 +14,7 @@ use crate::{
     metrics::NodeMetrics,
     shard_handle::{ShardHandle, create_reply_type_error},
     status::StatusReporter,
+    wal_positions::WalPositionKeeper,
 };
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -24,6 +25,7 @@ pub(crate) struct AdminService {
     pub shard: Arc<ShardHandle>,
     pub metrics: Arc<NodeMetrics>,
     pub witness: Witness,
+    pub wal_positions: WalPositionKeeper,
     /// Serializes the status requests of clients, which take time from the shard.
     pub client_status_lock: tokio::sync::Mutex<()>,
 }
@@ -93,6 +95,19 @@ impl Admin for AdminService {
             Err(error) => api::CheckStoreReply { error, ..Default::default() },
         };
         Ok(reply.into())
+    }
+
+    async fn save_wal_position(
+        &self,
+        request: Request<api::SaveWalPositionRequest>,
+    ) -> Reply<api::SaveWalPositionReply> {
+        let metadata = self.metadata.get_cache().get_usable()?;
+        self.wal_positions.save_position(&metadata, request.into_inner()).await?;
+        Ok(api::SaveWalPositionReply {}.into())
+    }
+
+    async fn get_wal_position(&self, request: Request<api::GetWalPositionRequest>) -> Reply<api::WalPosition> {
+        Ok(self.wal_positions.get_position(request.get_ref().node_id).into())
     }
 
     async fn read_replica(&self, request: Request<api::ReadRequest>) -> Reply<api::ReadReply> {

@@ -11,6 +11,9 @@ mod storage;
 mod store_check;
 
 pub(crate) use self::{
-    address_check::check_own_address, mount_check::MountCheck, mount_table::find_path_in_file_system,
-    storage::open_storage, store_check::StoreCheck,
+    address_check::check_own_address,
+    mount_check::MountCheck,
+    mount_table::find_path_in_file_system,
+    storage::open_storage,
+    store_check::{STORE_WAIT_REASON, StoreCheck},
 };

@@ -6,7 +6,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -27,12 +27,17 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_DELAY: Duration = Duration::from_secs(15);
 /// The number of random other nodes whose attestations one step reads.
 const SAMPLE_NODE_COUNT: usize = 4;
+pub(crate) const STORE_WAIT_REASON: &str = "the witness store has restarted while this node was down, and may have been \
+     restored from a backup; start another node, or unless it was restored, start this one once with \
+     --set witness.trust_restarted_store=true";
 
 pub(crate) struct StoreCheck {
     witness: Witness,
     process_id: ProcessId,
     /// Set once the node may call registers.
     admission: Arc<SetOnce<()>>,
+    /// Set while the node waits for the attestation of another.
+    is_waiting: Arc<AtomicBool>,
     /// The store identity to which the remaining fields refer.
     store_id: StoreId,
     /// The node's value in the store, once it has been read.
@@ -51,6 +56,7 @@ impl StoreCheck {
         witness: Witness,
         process_id: ProcessId,
         admission: Arc<SetOnce<()>>,
+        is_waiting: Arc<AtomicBool>,
         store_id: StoreId,
         confirmed_counter: u64,
     ) -> Self {
@@ -58,6 +64,7 @@ impl StoreCheck {
             witness,
             process_id,
             admission,
+            is_waiting,
             store_id,
             stored: None,
             baseline: None,
@@ -85,11 +92,7 @@ impl StoreCheck {
             let is_admitted = self.admission.initialized();
             if !is_admitted && self.stored.is_some() && Instant::now() >= warning_time {
                 warning_time = Instant::now() + WARNING_DELAY;
-                tracing::error!(
-                    "the witness store has restarted while this node was down, and may have been restored from a backup; \
-                     start another node, or unless it was restored, start this one once with \
-                     --set witness.trust_restarted_store=true"
-                );
+                tracing::error!("{STORE_WAIT_REASON}");
             }
             let is_urgent = !is_admitted || (!is_settled && start_time.elapsed() < WARNING_DELAY);
             backoff.record_failure();
@@ -99,10 +102,11 @@ impl StoreCheck {
 
     /// Returns whether the stored attestation is current, or `None` if the store has no terms.
     async fn run_step(&mut self, metadata: &ClusterMetadata) -> Result<Option<bool>, StoreError> {
-        let Some(term) = self.witness.get_store().read_term().await? else {
+        let Some(store_term) = self.witness.get_store().read_term().await? else {
             self.admit_node();
             return Ok(None);
         };
+        let term = store_term.term;
         if metadata.store_id != self.store_id.0 {
             (self.store_id, self.stored, self.baseline, self.initial_counter) =
                 (StoreId(metadata.store_id), None, None, Some(0));
@@ -120,21 +124,31 @@ impl StoreCheck {
         };
         // The other nodes may be of release 0.5, which attests nothing.
         let is_upgrading = !metadata.allows_format_version(ClusterVersion::V6);
-        if !self.admission.initialized()
-            && (is_upgrading || [0, term].contains(&stored.admitted_term) || self.is_attested(metadata, term).await?)
-        {
+        let has_store_run =
+            [0, term].contains(&stored.admitted_term) || store_term.has_majority_of(stored.admitted_boot_ids);
+        if !self.admission.initialized() && (is_upgrading || has_store_run || self.is_attested(metadata, term).await?) {
             self.admit_node();
         }
         let is_admitted = self.admission.initialized();
+        self.is_waiting.store(!is_admitted, Ordering::Relaxed);
+        let mut admitted_boot_ids = stored.admitted_boot_ids;
+        for (admitted_id, boot_id) in admitted_boot_ids.iter_mut().zip(store_term.boot_ids) {
+            if is_admitted && boot_id != 0 {
+                *admitted_id = boot_id;
+            }
+        }
         // An empty disk knows nothing about the store. But if it is the only other node's, no evidence can follow.
         let is_only_peer = metadata.nodes.len() <= 2;
         let can_attest = stored.attested_term != term && (is_only_peer || self.baseline != Some((term, 0)));
-        let has_news = can_attest || (stored.admitted_term != term && is_admitted);
+        let has_news = can_attest
+            || (stored.admitted_term != term && is_admitted)
+            || admitted_boot_ids != stored.admitted_boot_ids;
         // A confirmed record also shows that this is the node's own store, and that no other process runs as the node.
         if has_news && let Some(has_earlier_record) = self.find_new_record(term).await {
             let attestation = Attestation {
                 admitted_term: if is_admitted { term } else { stored.admitted_term },
                 attested_term: if has_earlier_record || is_only_peer { term } else { stored.attested_term },
+                admitted_boot_ids,
             };
             if attestation != stored {
                 self.witness.write_attestation(self.store_id, node_id, attestation).await?;
@@ -147,6 +161,7 @@ impl StoreCheck {
 
     fn admit_node(&self) {
         let _was_admitted = self.admission.set(());
+        self.is_waiting.store(false, Ordering::Relaxed);
     }
 
     async fn is_attested(&self, metadata: &ClusterMetadata, term: u64) -> Result<bool, StoreError> {
@@ -217,7 +232,14 @@ mod tests {
         fn start_node(&self, node_id: u32, confirmed_counter: u64) -> StoreCheck {
             let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) };
             let process_id = ProcessId { replica_id, boot_id: BootId(rand::random()) };
-            StoreCheck::new(self.witness.clone(), process_id, Arc::default(), STORE_ID, confirmed_counter)
+            StoreCheck::new(
+                self.witness.clone(),
+                process_id,
+                Arc::default(),
+                Arc::default(),
+                STORE_ID,
+                confirmed_counter,
+            )
         }
 
         async fn write_record(&self, check: &StoreCheck, counter: u64, previous_counter: u64) {
@@ -236,6 +258,7 @@ mod tests {
 
         async fn is_admitted(&self, check: &mut StoreCheck) -> bool {
             check.run_step(&self.metadata).await.unwrap();
+            assert_ne!(check.is_waiting.load(Ordering::Relaxed), check.admission.initialized());
             check.admission.initialized()
         }
     }
@@ -272,6 +295,26 @@ mod tests {
                 is_expected,
                 "{node_count}, {counter}"
             );
+        }
+    }
+
+    #[tokio::test]
+    async fn node_restarts_alone_only_while_a_majority_of_the_store_has_kept_running() {
+        for (boot_ids, expected) in [([1, 5, 9], true), ([0, 5, 3], true), ([1, 2, 9], false), ([0, 0, 3], false)] {
+            let cluster = TestCluster::create_after_store_restart().await;
+            let mut check = cluster.start_node(0, 2);
+            // Process 1 restarts without an election, and process 2 then does not answer.
+            for (counter, running_ids) in [(3, [1, 2, 3]), (4, [1, 5, 3]), (5, [1, 5, 0])] {
+                cluster.store.set_term_and_boot_ids(1, running_ids).await;
+                cluster.write_record(&check, counter, counter - 1).await;
+                assert!(cluster.is_admitted(&mut check).await);
+            }
+            cluster.store.set_term_and_boot_ids(2, boot_ids).await;
+            for counter in [6, 7] {
+                let mut check = cluster.start_node(0, counter - 1);
+                cluster.write_record(&check, counter, counter - 1).await;
+                assert_eq!(cluster.is_admitted(&mut check).await, expected, "{boot_ids:?}");
+            }
         }
     }
 

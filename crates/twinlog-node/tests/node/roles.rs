@@ -7,8 +7,8 @@ use tonic::{Code, Status};
 use twinlog_net::{Network, Role, ServerIdentity};
 use twinlog_proto::v1::{
     AppendRequest, BatchReply, BatchRequest, Call, DeliverReply, DeliverRequest, ErrorCode, GetNodeStatusRequest,
-    ReadRequest, ReconcileRequest, RecoverReplicaRequest, RetireReplicaRequest, SealRequest, TrimRequest,
-    admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
+    GetWalPositionRequest, ReadRequest, ReconcileRequest, RecoverReplicaRequest, RetireReplicaRequest, SealRequest,
+    TrimRequest, admin_client::AdminClient, call::Request, call_reply, log_client::LogClient,
 };
 use twinlog_witness::WitnessConfig;
 
@@ -71,7 +71,10 @@ async fn each_role_has_exactly_its_permissions() {
             Role::Operator,
             "read append batch_append trim batch_trim status metadata retire recover witness seal reconcile",
         ),
-        (Role::Node, "read append batch_append trim batch_trim status metadata witness peer seal reconcile deliver"),
+        (
+            Role::Node,
+            "read append batch_append trim batch_trim status metadata position witness peer seal reconcile deliver",
+        ),
         (Role::Witness, ""),
         (Role::Relay, ""),
     ];
@@ -91,6 +94,7 @@ async fn each_role_has_exactly_its_permissions() {
             ("batch_trim", is_allowed(execute_in_batch(&mut log, TrimRequest::default().into()).await, Code::Ok)),
             ("status", is_allowed(admin.get_node_status(GetNodeStatusRequest::default()).await, Code::Ok)),
             ("metadata", is_allowed(admin.update_metadata(cluster.metadata.clone()).await, Code::Ok)),
+            ("position", is_allowed(admin.get_wal_position(GetWalPositionRequest::default()).await, Code::Ok)),
             ("retire", is_allowed(admin.retire_replica(retire).await, ErrorCode::NotLeader.to_status_code())),
             ("recover", is_allowed(admin.recover_replica(recover).await, ErrorCode::NotLeader.to_status_code())),
             ("witness", witness.connect(&network).unwrap().get_metadata_summary().await.is_ok()),

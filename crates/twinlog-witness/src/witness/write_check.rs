@@ -9,12 +9,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Key, Operation, Outcome, Store, StoreError, Witness, WitnessError, codec::encode_value};
+use crate::{Key, Operation, Outcome, Store, StoreError, StoreTerm, Witness, WitnessError, codec::encode_value};
 
 /// etcd keeps overwritten values for at least this long, for its other clients.
 const MIN_HISTORY_AGE: Duration = Duration::from_secs(60);
 /// The interval at which a compaction is considered, and its timeout.
 const COMPACTION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_DURABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+const DURABILITY_CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A store that remembers the results of its latest requests.
 pub(crate) struct ObservedStore {
@@ -111,7 +113,7 @@ impl Store for ObservedStore {
         self.store.check_durability().await
     }
 
-    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
         self.store.read_term().await
     }
 
@@ -155,6 +157,23 @@ impl Witness {
             {
                 tracing::warn!(%error, "cannot compact the history of the witness store, which grows until its quota");
             }
+        }
+    }
+
+    /// Repeats [`Self::check_durability`] for ever, because a member of the store can restart with other settings.
+    pub async fn check_durability_periodically(self, count_nodes: impl Fn() -> usize) {
+        let mut has_passed = true;
+        loop {
+            // The cluster makes about one check per second, unless its nodes wait for a corrected store.
+            let node_count = if has_passed { count_nodes() } else { 0 };
+            let interval = MIN_DURABILITY_CHECK_INTERVAL.max(Duration::from_secs(node_count as u64));
+            sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
+            let result = timeout(DURABILITY_CHECK_TIMEOUT, self.get_store().check_durability()).await;
+            has_passed = match result {
+                Ok(Err(StoreError::Refused(_))) => false,
+                Ok(Ok(())) => true,
+                _ => has_passed,
+            };
         }
     }
 

@@ -374,6 +374,23 @@ async fn etcd_without_fsync_fails_the_durability_check() {
 
 #[tokio::test]
 #[ignore = "needs etcd"]
+async fn etcd_without_fsync_is_refused_from_its_check_until_it_is_corrected() {
+    let cluster = EtcdCluster::spawn(1, None, &["--unsafe-no-fsync"]);
+    wait_until_serving(&cluster.config).await;
+    let witness = connect(&cluster.config);
+    assert_eq!(witness.get_metadata_summary().await, Ok(None));
+    for _ in 0..2 {
+        witness.check_durability().await.unwrap_err();
+        let error = witness.get_metadata_summary().await.unwrap_err().to_string();
+        assert!(error.contains("restart it without --unsafe-no-fsync"), "{error}");
+    }
+    let _cluster = cluster.replace_with_empty_store().await;
+    wait_until("the check passes", async || witness.check_durability().await.is_ok()).await;
+    assert_eq!(witness.get_metadata_summary().await, Ok(None));
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
 async fn reads_pass_through_the_log_of_an_etcd_with_two_members() {
     const READ_COUNT: u64 = 20;
     for (member_count, is_log_expected) in [(2, true), (3, false)] {

@@ -186,9 +186,10 @@ impl Execution<'_> {
                 .await
                 .map_err(|error| format!("it cannot use the witness store: {error}"))?;
             let status = self.admin.get_node_status(address).await.map_err(|error| error.to_string())?;
-            match status.inactive_reason.as_str() {
-                "" => Ok(status),
-                reason => Err(format!("it is inactive: {reason}")),
+            match (status.inactive_reason.as_str(), status.store_wait_reason.as_str()) {
+                ("", "") => Ok(status),
+                ("", reason) => Err(format!("it waits for a second node: {reason}")),
+                (reason, _) => Err(format!("it is inactive: {reason}")),
             }
         };
         loop {

@@ -25,7 +25,8 @@ use twinlog_proto::v1::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion, WitnessConfig, store_clock::StoreClock,
+    Key, Operation, Outcome, Store, StoreError, StoreTerm, StoredValue, ValueVersion, WitnessConfig,
+    store_clock::StoreClock,
 };
 
 /// The number of processes of the service.
@@ -88,7 +89,8 @@ impl CasStore {
         let written_versions: Vec<_> =
             operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
-        let reply = self.execute_request(WitnessOperations { operations, is_deferrable }).await?;
+        let reply =
+            self.execute_request(WitnessOperations { operations, is_deferrable, lists_boot_ids: false }).await?;
         Ok(reply
             .outcomes
             .into_iter()
@@ -177,10 +179,14 @@ impl Store for CasStore {
 
     /// A restarted process leads only in a new term. One of release 0.5.0 names none, and counts as always being in the same
     /// term, so that the nodes still attest the terms after its upgrade.
-    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
         let operations = vec![self.encode_operation((Key::Named("probe".into()), Operation::Read))];
-        let reply = self.execute_request(WitnessOperations { operations, is_deferrable: false }).await?;
-        Ok(Some(reply.term.unwrap_or(u64::MAX)))
+        let reply =
+            self.execute_request(WitnessOperations { operations, is_deferrable: false, lists_boot_ids: true }).await?;
+        Ok(Some(StoreTerm {
+            term: reply.term.unwrap_or(u64::MAX),
+            boot_ids: reply.boot_ids.try_into().unwrap_or_default(),
+        }))
     }
 
     fn find_capacity_problem(&self) -> Option<String> {

@@ -28,13 +28,13 @@ struct WalCounters {
     written_bytes: f64,
 }
 
-/// Fails if the WAL of a member at one of `urls` grows with the calls of `send_write`, and is never flushed. A URL without
-/// metrics passes.
-pub(super) async fn check_flushes<F: Future<Output = Result<(), StoreError>>>(
+/// Returns an error for a member at one of `urls` whose WAL grows with the calls of `send_write`, and is never flushed. A URL
+/// without metrics passes. Fails if a write does.
+pub(super) async fn find_unflushed_member<F: Future<Output = Result<(), StoreError>>>(
     network: &Network,
     urls: BTreeSet<String>,
     send_write: impl Fn() -> F,
-) -> Result<(), StoreError> {
+) -> Result<Option<StoreError>, StoreError> {
     let first_samples = join_all(urls.iter().map(|url| read_counters(network, url))).await;
     // The members without a flush so far, with their last sample and the number of its increases.
     let mut suspects = Vec::from_iter(urls.iter().zip(first_samples).filter_map(|(url, first)| Some((url, first?, 0))));
@@ -51,13 +51,13 @@ pub(super) async fn check_flushes<F: Future<Output = Result<(), StoreError>>>(
             })
             .collect();
     }
-    match suspects.iter().find(|(.., write_count)| *write_count > MAX_UNFLUSHED_WRITE_COUNT) {
-        None => Ok(()),
-        Some((url, _, write_count)) => Err(StoreError::Refused(format!(
+    let suspect = suspects.iter().find(|(.., write_count)| *write_count > MAX_UNFLUSHED_WRITE_COUNT);
+    Ok(suspect.map(|(url, _, write_count)| {
+        StoreError::Refused(format!(
             "{url}: etcd has flushed none of {write_count} writes, so a power loss can undo a failover; restart it without \
              --unsafe-no-fsync"
-        ))),
-    }
+        ))
+    }))
 }
 
 async fn read_counters(network: &Network, url: &str) -> Option<WalCounters> {

@@ -23,7 +23,7 @@ use std::{
 
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use twinlog_consensus::GroupId;
 use twinlog_net::Network;
 
@@ -31,7 +31,7 @@ use self::{
     client::{EtcdClient, EtcdConnection, PERMISSION_DENIED, has_error},
     clock::EtcdClock,
     compaction::HistoryCompactor,
-    durability::check_flushes,
+    durability::find_unflushed_member,
     guards::{add_guards, list_similar_prefixes},
     http::list_configured_urls,
     members::MemberCheck,
@@ -42,7 +42,7 @@ use self::{
 };
 use super::failover::Failover;
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, WitnessConfig,
+    Key, Operation, Outcome, Store, StoreError, StoreTerm, WitnessConfig,
     codec::{correct_value, is_intact_value},
     config::{Credentials, MAX_TRANSACTION_OPERATIONS},
     store::RECORD_OPERATION_COUNT,
@@ -71,6 +71,8 @@ pub(crate) struct EtcdStore {
     is_compaction_denied: AtomicBool,
     /// By the reply to the latest write.
     is_quota_exceeded: AtomicBool,
+    /// The result of the latest completed check of the flushes.
+    durability_result: watch::Sender<Result<(), StoreError>>,
 }
 
 impl EtcdStore {
@@ -94,15 +96,17 @@ impl EtcdStore {
             compactor,
             is_compaction_denied: AtomicBool::new(false),
             is_quota_exceeded: AtomicBool::new(false),
+            durability_result: watch::Sender::new(Ok(())),
         }
     }
 
-    /// Runs `call` on `link`, unless the members of etcd have failed their check.
+    /// Runs `call` on `link`, unless the members of etcd have failed one of their checks.
     async fn run_call<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         link: &Failover<Arc<EtcdClient>>,
         call: impl FnOnce(EtcdConnection) -> F,
     ) -> Result<T, StoreError> {
+        self.durability_result.borrow().clone()?;
         let checked_call = |connection| async move {
             self.member_check.get_result(&connection).await?;
             call(connection).await
@@ -272,18 +276,26 @@ impl Store for EtcdStore {
 
     async fn check_durability(&self) -> Result<(), StoreError> {
         let call = |connection| async move { self.client.list_members(&connection).await };
-        let members = self.run_call(&self.operation_link, call).await?;
+        let members = self.operation_link.run_call(call).await?;
         let urls = members.into_iter().flat_map(|member| member.client_urls).chain(self.http_urls.clone());
-        // The key is absent, and its deletion is still an entry of etcd's log.
-        let write = [(format!("{}/checks/durability", self.prefix), Operation::Delete)];
-        check_flushes(&self.network, urls.collect(), || async { self.send_transaction(&write).await.map(drop) }).await
+        // A nested transaction is an entry of etcd's log, also without an operation.
+        let send_write = || {
+            let on_success = vec![Request::Transaction(TransactionRequest::default()).into()];
+            let request = TransactionRequest { on_success, ..Default::default() };
+            self.operation_link.run_call(|connection| async move {
+                self.client.send_request(&connection, TRANSACTION_PATH, request).await.map(|_: TransactionResponse| ())
+            })
+        };
+        let result = find_unflushed_member(&self.network, urls.collect(), send_write).await?.map_or(Ok(()), Err);
+        drop(self.durability_result.send_replace(result.clone()));
+        result
     }
 
     /// A restart of a majority ends the Raft term. A restored snapshot starts again at the first term, often with a new cluster ID.
-    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
+    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
         let response = self.send_read(&format!("{}/probe", self.prefix)).await?;
         let header = response.range.and_then(|range| range.header).ok_or_else(StoreError::new_mismatch)?;
-        Ok(Some(header.cluster_id.wrapping_add(header.raft_term).max(1)))
+        Ok(Some(StoreTerm { term: header.cluster_id.wrapping_add(header.raft_term).max(1), ..Default::default() }))
     }
 
     fn find_capacity_problem(&self) -> Option<String> {

@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use twinlog_tools::local::ClusterSetup;
+use twinlog_tools::{local::ClusterSetup, wait::wait_until};
 
 use crate::rollbacks::fixture::*;
-use crate::support::{TestCluster, create_options};
+use crate::support::{CONDITION_TIMEOUT, TestCluster, create_options};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn survivor_that_reboots_onto_an_old_copy_is_old() {
@@ -63,6 +63,62 @@ async fn both_replicas_on_old_copies_wait_for_a_forced_recovery() {
     }
     cluster.run_successfully("cluster recover --group 0 --keep-node 0 --accept-data-loss");
     wait_for_balance(&cluster.get_node(0).address, 100).await;
+}
+
+/// The power loss includes the two other nodes, so only their disks have the positions.
+#[tokio::test(flavor = "multi_thread")]
+async fn other_nodes_show_the_copies_of_a_pair_from_during_a_witness_outage() {
+    for is_restored in [false, true] {
+        let cluster = TestCluster::start(4, 1).await;
+        let group =
+            cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await.available_groups.remove(0);
+        let (node_ids, leader_id) = (group.node_ids, group.leader_node_id);
+        cluster.set_balance(leader_id, 100).await;
+        let cut = cluster.inject("cut --from nodes --to witness").await;
+        let other_ids = Vec::from_iter((0..4).filter(|node_id| !node_ids.contains(node_id)));
+        let (admin, keeper_address) = (cluster.create_admin_client(), &cluster.get_node(other_ids[0]).address);
+        let mut copies = Vec::new();
+        for &node_id in &node_ids {
+            let is_saved = async || admin.fetch_wal_position(keeper_address, node_id).await.unwrap().sequence > 0;
+            wait_until("the first WAL position", CONDITION_TIMEOUT, is_saved).await.unwrap();
+            copies.push(cluster.copy_directory(&format!("node:{node_id}")).await);
+        }
+        let mut balance = 100;
+        // The first later position can have been on its way during the copy.
+        for node_id in [&node_ids[..], &node_ids[..]].concat() {
+            let fetch_position = async || admin.fetch_wal_position(keeper_address, node_id).await.unwrap();
+            let previous_position = fetch_position().await;
+            balance += 1;
+            cluster.set_balance(leader_id, balance).await;
+            let is_saved = async || fetch_position().await != previous_position;
+            wait_until("a later WAL position", CONDITION_TIMEOUT, is_saved).await.unwrap();
+        }
+        let mut kills = Vec::new();
+        for node_id in other_ids.iter().chain(&node_ids) {
+            kills.push(cluster.inject(&format!("kill --target node:{node_id} --reboot")).await);
+        }
+        for (&node_id, copy) in node_ids.iter().zip(&copies).filter(|_| is_restored) {
+            cluster.replace_directory(cluster.get_node(node_id), copy);
+        }
+        cluster.undo_fault(cut).await.unwrap();
+        for (node_id, kill) in other_ids.iter().chain(&node_ids).zip(kills) {
+            cluster.undo_fault(kill).await.unwrap();
+            cluster.wait_for_node(&cluster.get_node(*node_id).address, |_| true).await;
+        }
+
+        if is_restored {
+            for node_id in node_ids {
+                cluster.wait_until_old(node_id).await;
+                assert_no_service(&cluster.get_node(node_id).address).await;
+            }
+        } else {
+            let addresses = [0, 1].map(|index| &cluster.get_node(node_ids[index]).address);
+            tokio::select! {
+                () = wait_for_balance(addresses[0], balance) => {}
+                () = wait_for_balance(addresses[1], balance) => {}
+            }
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
