@@ -20,7 +20,7 @@ These were compared on paper, and only the last was built.
 
 - **The fence takes the other rack at once.** A move after each failover would double the register calls. A node with an overdue ping is skipped, because the detection of a cut pings all of them.
 - **A tail moves only while the peer has failed, and only to a node that has been healthy for 1 s.** Otherwise the end of each cut would move all tails just before their peers catch up.
-- **Credits wait for a move for at most 3 s.** After a long cut, a prefill can take minutes.
+- **Credits wait for a move.** At first they did so for at most 3 s, because a prefill can take minutes. That [reversed credits](credits-wait-for-both-racks.md).
 - **A node connects to the other rack's candidates only once it has transfers.** Further links change the detection of cuts in small clusters. The price is a wait of the first credits, if a group is on one copy then.
 
 ## What stays

@@ -3,9 +3,11 @@
 
 Steps, on 4 nodes of $TWINLOG_0_5 with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
 1. Pay 1 from group 0 to group 1, take a backup, and trim both groups to their ends. Seal both a second later.
-2. Kill node 1, and cut node 0 off from rack b. Pay 100 more. Rack a loses its disks.
+2. Stop rack b. Pay 100 more. Rack a loses its disks.
 3. Recover group 0 with --skip-repair, and continue the backup. `credits repair` then succeeds in this cluster.
 4. Create a cluster of this release with --for-restore, wait 12 s, and restore the backup. --control does not wait.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: exit status 0, and a trial balance of 0. Duration: about 45 s.
 """
@@ -13,7 +15,7 @@ Expected: exit status 0, and a trial balance of 0. Duration: about 45 s.
 import time
 
 from backup_support import create_restore_target
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, find_binary, get_unix_ms, log_pb2, report_result
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
@@ -33,8 +35,8 @@ with source:
     for group in range(2):
         source.call_with_retries("Seal", log_pb2.SealRequest(group=group, logical_time=get_unix_ms()))
     time.sleep(1)
-    source.kill_node(1)
-    source.send_transfer(b"order-2", BANK, SHOP, 100)
+    with stop_rack_b(source):
+        source.send_transfer(b"order-2", BANK, SHOP, 100)
     time.sleep(2)
     source.lose_rack_a()
     source.run_command("cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", "--skip-repair")

@@ -3,10 +3,12 @@
 
 Steps, on 4 nodes. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
 1. Trim group 1 to its end, as retention does with a quiet group. Start the backup, which takes a base of it.
-2. Kill node 1, and cut node 0 off from rack b.
+2. Stop rack b.
    Alice in group 0 pays Bob in group 1. Rack a loses its disks. Recover group 0 with --skip-repair.
 3. Run the backup. `credits repair` then succeeds in this cluster.
 4. Restore the backup into a new cluster.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: exit status 0, and a trial balance of 0. Duration: about 35 s. --control also runs the backup before the trim,
 so that it needs no base.
@@ -15,7 +17,7 @@ so that it needs no base.
 import sys
 import time
 
-from ledger_support import kill_node_and_isolate_peer
+from ledger_support import stop_rack_b
 from restore_support import create_run
 from support import log_pb2, report_result
 
@@ -42,10 +44,10 @@ with create_run(4, 1, group_count=2) as source, create_run(2, 2, group_count=2) 
         append_record(source, 0)
         time.sleep(1)
 
-    kill_node_and_isolate_peer(source.cluster)
-    accounts = "--from alice --group 0 --external --to bob --to-group 1"
-    result = source.run_step(f"transfer {accounts} --amount 100 --idempotency-key lost --wait 20s --timeout 30s")
-    assert "applied" in result.stdout, "the credit is not applied"
+    with stop_rack_b(source.cluster):
+        accounts = "--from alice --group 0 --external --to bob --to-group 1"
+        result = source.run_step(f"transfer {accounts} --amount 100 --idempotency-key lost --wait 20s --timeout 30s")
+        assert "applied" in result.stdout, "the credit is not applied"
     source.cluster.inject_fault("wipe", "--target", "rack-a")
     source.cluster.run_command("local", "heal")
     time.sleep(4)

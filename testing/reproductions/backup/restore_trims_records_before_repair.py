@@ -2,10 +2,12 @@
 """Retention in a restored cluster trims the records that the restore's own repair of credits still needs.
 
 Steps, on 4 nodes with a retention age of 20 s. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Kill node 1. Alice in group 0 pays Bob in group 1. Rack a loses its disks. Recover group 0 with --skip-repair.
+1. Stop rack b. Alice in group 0 pays Bob in group 1. Rack a loses its disks. Recover group 0 with --skip-repair.
 2. Run the backup, and wait until its snapshot is older than the retention age.
 3. Restore it, and interrupt the command before its repair. --control does not interrupt it.
 4. Run the restore again once retention has run, or after 40 s.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: the rerun finishes the restore, and the trial balance is 0. Duration: about 45 s.
 """
@@ -13,7 +15,7 @@ Expected: the rerun finishes the restore, and the trial balance is 0. Duration: 
 import subprocess
 import time
 
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, log_pb2, report_result, wait_until
 
 ALICE, BOB, RETENTION_AGE_S = (0, b"alice"), (1, b"bob"), 20
@@ -33,8 +35,8 @@ with LedgerCluster(2) as source, LedgerCluster(2, is_restore_target=True) as tar
         source.put_key(group, b"before-the-loss")
         time.sleep(1)
     source.run_step("backup", "run", "--to", url, "--once")
-    source.kill_node(1)
-    source.send_transfer(b"lost", ALICE, BOB, 100)
+    with stop_rack_b(source):
+        source.send_transfer(b"lost", ALICE, BOB, 100)
     source.lose_rack_a()
     source.run_step("cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", "--skip-repair")
     source.wait_until_paired()

@@ -6,6 +6,8 @@ Steps, on 4 nodes with TLS and default settings. Group 0 is on nodes 0 and 1, an
    does. The trial balance is 100, and group 1 is unchecked.
 2. `dashboard`, a `read-only` certificate, deletes each plain cursor that group 1 lists. --control omits this.
 
+After the payments without rack b, all groups but group 0 catch up.
+
 Expected: the trial balance is 0, or `cluster status` still reports an unchecked group. Duration: about 40 s.
 """
 
@@ -13,7 +15,7 @@ import json
 import time
 
 from access_support import AccessCluster, call_method, get_result_name
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, log_pb2, log_pb2_grpc, report_result
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
@@ -38,9 +40,9 @@ class TlsLedgerCluster(LedgerCluster):
 
 with TlsLedgerCluster(2) as cluster:
     cluster.stubs = cluster.create_stubs("administrator", "operator")
-    cluster.kill_node(1)
-    cluster.send_transfer(b"order-1", BANK, SHOP, 100)
-    assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
+    with stop_rack_b(cluster):
+        cluster.send_transfer(b"order-1", BANK, SHOP, 100)
+        assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
     time.sleep(2)  # The source settles the credit, so that no delivery creates the cursor again.
     cluster.run_step("cursor", "delete", "credits-repair", "--holding")
     cluster.trim_to_end(1)

@@ -25,6 +25,28 @@ def kill_node_and_isolate_peer(cluster, node_id=1):
     time.sleep(3)
 
 
+@contextlib.contextmanager
+def stop_rack_b(cluster):
+    """Kills rack-b, so that credits rely on copies in rack-a. At the exit, all groups but group 0 catch up.
+
+    Node 1 stays down, and node 0 stays cut off from rack-b. So the loss of rack-a then takes the debits of group 0, and
+    leaves their credits.
+    """
+    kill_node_and_isolate_peer(cluster)
+    other_ids = range(3, len(cluster.endpoints), 2)
+    faults = [cluster.inject_fault("kill", "--target", f"node:{node_id}", "--json") for node_id in other_ids]
+    time.sleep(3)
+    yield
+    for fault in faults:
+        cluster.run_command("local", "heal", "--id", json.loads(fault)["id"])
+
+    def is_only_group_0_unpaired():
+        status = json.loads(cluster.run_command("cluster", "status", "--json", check=False) or "null")
+        return status and status["groups"]["paired"] == status["groups"]["total"] - 1
+
+    assert wait_until(is_only_group_0_unpaired, 60, 0.5), "the other groups are not paired after 60 s"
+
+
 class LedgerCluster(LocalCluster):
     """With is_restore_target, the cluster has 2 nodes and is created with --for-restore."""
 

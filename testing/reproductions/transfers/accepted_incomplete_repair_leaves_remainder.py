@@ -2,9 +2,11 @@
 """`credits repair --accept-incomplete` ends the alert although the trial balance is not 0.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Kill node 1, and cut node 0 off from rack b. Pay 100 from group 0 to `shop` in group 1.
+1. Stop rack b. Pay 100 from group 0 to `shop` in group 1.
 2. Delete the cursor `credits-repair` of group 1, as on a full disk, and trim the group to its end. --control omits this.
 3. Rack a loses its disks. Start all nodes, recover group 0 from node 1, and run `credits repair --accept-incomplete`.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: the trial balance is 0, or `cluster status` still reports an unchecked group. Duration: about 30 s.
 """
@@ -12,15 +14,15 @@ Expected: the trial balance is 0, or `cluster status` still reports an unchecked
 import json
 import time
 
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, report_result
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
 
 with LedgerCluster(2) as cluster:
-    cluster.kill_node(1)
-    cluster.send_transfer(b"order-1", BANK, SHOP, 100)
-    assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
+    with stop_rack_b(cluster):
+        cluster.send_transfer(b"order-1", BANK, SHOP, 100)
+        assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
     if not IS_CONTROL:
         time.sleep(2)  # The source settles the credit, so that no delivery creates the cursor again.
         cluster.run_step("cursor", "delete", "credits-repair", "--holding")

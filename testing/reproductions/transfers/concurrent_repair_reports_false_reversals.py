@@ -2,9 +2,11 @@
 """A repair that runs beside another one reports valid payments as reversed, although nothing reverses them.
 
 Steps, with 4 nodes, 2 groups and default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Node 1 is down. Pay once from group 0 to group 1. Rack a loses its disks. Recover group 0 with --skip-repair.
+1. Stop rack b. Pay once from group 0 to group 1. Rack a loses its disks. Recover group 0 with --skip-repair.
 2. Pay continuously on that channel, and delay the traffic of clients by 400 ms, so that a plan takes seconds.
 3. Start two `credits repair` 2.3 s apart. With --control, start only one.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: the commands report only the reversal of the lost payment. Duration: about 30 s.
 """
@@ -15,7 +17,7 @@ import sys
 import threading
 import time
 
-from ledger_support import kill_node_and_isolate_peer
+from ledger_support import stop_rack_b
 from support import TWINLOG, LocalCluster, append_with_retries, create_stub, log_pb2, report_result, wait_until
 
 REPAIR_COUNT = 1 if "--control" in sys.argv else 2
@@ -38,9 +40,9 @@ with LocalCluster(4, 2) as cluster:
     for group, node_id in ((0, 0), (0, 1), (1, 2), (1, 3)):
         cluster.run_command("cluster", "move-group", group, "--to", node_id)
     cluster.wait_until_paired()
-    kill_node_and_isolate_peer(cluster)
-    append_with_retries(stubs, create_payment(b"lost"))
-    assert wait_until(lambda: not cluster.run_command("credits", "pending"), 10), "the credit is pending after 10 s"
+    with stop_rack_b(cluster):
+        append_with_retries(stubs, create_payment(b"lost"))
+        assert wait_until(lambda: not cluster.run_command("credits", "pending"), 10), "the credit is pending after 10 s"
     cluster.inject_fault("wipe", "--target", "rack-a")
     cluster.run_command("local", "heal")
     time.sleep(4)

@@ -2,24 +2,26 @@
 """After a trim of the payee's group, no repair can restore the trial balance that a forced recovery has broken.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Kill node 1, and cut node 0 off from rack b. Pay 100 from group 0 to `shop` in group 1.
+1. Stop rack b. Pay 100 from group 0 to `shop` in group 1.
 2. Trim group 1 to its end, as a retention limit would. A refusal of the trim is accepted. --control omits the trim.
 3. Rack a loses its disks. Start all nodes, and recover group 0 from node 1.
 4. If the repair is incomplete, run `credits repair --accept-incomplete`.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: the trial balance is 0. Duration: about 30 s.
 """
 
 from command_support import run_printed_command
-from ledger_support import NO_MINIMUM, FundedLedgerCluster
+from ledger_support import NO_MINIMUM, FundedLedgerCluster, stop_rack_b
 from support import IS_CONTROL, describe_error, grpc, log_pb2, report_result
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
 
 with FundedLedgerCluster(2) as cluster:
-    cluster.kill_node(1)
-    reply = cluster.send_transfer(b"order-1", BANK, SHOP, 100, NO_MINIMUM)
-    print(f"payment: tail_protected={reply.tail_protected}, {log_pb2.CreditState.Name(reply.credit_states[0])}")
+    with stop_rack_b(cluster):
+        reply = cluster.send_transfer(b"order-1", BANK, SHOP, 100, NO_MINIMUM)
+        print(f"payment: tail_protected={reply.tail_protected}, {log_pb2.CreditState.Name(reply.credit_states[0])}")
     if not IS_CONTROL:
         end_offset = cluster.call_with_retries("Get", log_pb2.GetRequest(group=1, keys=[SHOP[1]])).end_offset
         try:

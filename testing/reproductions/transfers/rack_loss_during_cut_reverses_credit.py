@@ -1,4 +1,4 @@
-# Expected failure: in a cut, credits flow on copies in one rack (journal/ledger/channel-repair.md)
+# Covered by: credit_waits_while_only_its_source_is_cut_off_from_the_other_rack
 """The loss of a rack takes back an APPLIED credit if a cut has kept its debit's tail in that rack.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -2,23 +2,25 @@
 """`cluster recover` exits with 0 without its repair while an unrelated group has no leader, and nothing runs the repair later.
 
 Steps, on 6 nodes with default settings. Group N is on nodes 2N and 2N + 1:
-1. Kill node 1, and cut node 0 off from rack b. Pay 100 from group 0 to `shop` in group 1.
+1. Stop rack b. Pay 100 from group 0 to `shop` in group 1.
 2. Rack a loses its disks. Start all nodes.
 3. Kill nodes 4 and 5 of group 2, which has no transfer. --control omits this. Recover group 0 from node 1.
 4. Start nodes 4 and 5. Group 2 resumes by itself. Wait for 20 s.
 
+After the payments without rack b, all groups but group 0 catch up.
+
 Expected: `cluster recover` fails, or the trial balance is 0. Duration: about 55 s.
 """
 
-from ledger_support import NO_MINIMUM, FundedLedgerCluster
+from ledger_support import NO_MINIMUM, FundedLedgerCluster, stop_rack_b
 from support import IS_CONTROL, log_pb2, report_result, wait_until
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
 
 with FundedLedgerCluster(3) as cluster:
-    cluster.kill_node(1)
-    reply = cluster.send_transfer(b"order-1", BANK, SHOP, 100, NO_MINIMUM)
-    print(f"payment: tail_protected={reply.tail_protected}, {log_pb2.CreditState.Name(reply.credit_states[0])}")
+    with stop_rack_b(cluster):
+        reply = cluster.send_transfer(b"order-1", BANK, SHOP, 100, NO_MINIMUM)
+        print(f"payment: tail_protected={reply.tail_protected}, {log_pb2.CreditState.Name(reply.credit_states[0])}")
     cluster.lose_rack_a()
     assert wait_until(lambda: cluster.count_paired_groups() == 2, 30), "groups 1 and 2 are not paired after 30 s"
     stopped_node_ids = () if IS_CONTROL else (4, 5)

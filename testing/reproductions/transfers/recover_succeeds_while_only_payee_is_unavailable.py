@@ -2,22 +2,24 @@
 """`cluster recover` exits with 0 without a repair if the only remaining record of a transfer is in an unavailable group.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Kill node 1, and cut node 0 off from rack b. Pay 100 from group 0 to `shop` in group 1, as the first transfer ever.
+1. Stop rack b. Pay 100 from group 0 to `shop` in group 1, as the first transfer ever.
 2. Rack a loses its disks. Start all nodes.
 3. Kill nodes 2 and 3. --control omits this. Recover group 0 from node 1, and start all nodes.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: `cluster recover` fails, or the trial balance is 0. Duration: about 50 s.
 """
 
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, report_result, wait_until
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
 
 with LedgerCluster(2) as cluster:
-    cluster.kill_node(1)
-    cluster.send_transfer(b"order-1", BANK, SHOP, 100)
-    assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
+    with stop_rack_b(cluster):
+        cluster.send_transfer(b"order-1", BANK, SHOP, 100)
+        assert cluster.get_balance(SHOP) == 100, "the credit is not applied"
     cluster.lose_rack_a()
     assert wait_until(lambda: cluster.count_paired_groups() == 1, 30), "group 1 is not paired after 30 s"
     stopped_node_ids = () if IS_CONTROL else (2, 3)

@@ -2,12 +2,14 @@
 """`credits refund` reports success and pays nothing, or always fails, if a forced recovery has reused the credit's ID.
 
 Steps, with 4 nodes, 2 groups and default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Node 1 is down, and node 0 is cut off from rack b.
+1. Stop rack b.
    Alice and Carol in group 0 each pay a closed account of group 1, which rejects both credits.
 2. Refund both with `twinlog credits refund`. With --control, this step is left out.
 3. Rack a loses its disks. Recover the groups from rack b, which repairs the channels.
 4. Repeat Alice's lost transfer, as the documentation instructs. Carol makes another payment. Both are rejected again.
 5. Refund both with `twinlog credits refund`.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: both commands succeed, and no rejected credit remains. Duration: about 30 s.
 """
@@ -17,7 +19,7 @@ import subprocess
 import sys
 import time
 
-from ledger_support import kill_node_and_isolate_peer
+from ledger_support import stop_rack_b
 from support import TWINLOG, LocalCluster, report_result, wait_until
 
 IS_CONTROL = "--control" in sys.argv
@@ -63,10 +65,10 @@ with LocalCluster(4, 2) as cluster:
             f"transfer --from bank --group 0 --external --to {account} --amount 100 --idempotency-key {account}"
         )
     cluster.wait_until_paired()
-    kill_node_and_isolate_peer(cluster)
-    pay_closed_account("order-1", alice, 30)
-    pay_closed_account("order-2", carol, 40)
-    assert wait_until(lambda: len(list_rejected_credits()) == 2, 20), "the credits are not rejected after 20 s"
+    with stop_rack_b(cluster):
+        pay_closed_account("order-1", alice, 30)
+        pay_closed_account("order-2", carol, 40)
+        assert wait_until(lambda: len(list_rejected_credits()) == 2, 20), "the credits are not rejected after 20 s"
     if not IS_CONTROL:
         assert refund_credits() == [0, 0], "a first refund has failed"
     time.sleep(1)

@@ -3,8 +3,10 @@
 
 Steps, with 4 nodes, 2 groups and default settings:
 1. Restore a backup with a command whose clock is 1 h ahead. With --control, it is right, like those of the nodes.
-2. Node 1 is down, and node 0 is cut off from rack b. Alice in group 0 pays 30 to Bob in group 1.
+2. Stop rack b. Alice in group 0 pays 30 to Bob in group 1.
 3. Rack a loses its disks. `cluster recover` keeps node 1, which lacks the debit. Run `credits repair --all` too.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: the credit is reversed, and the trial balance is 0. Duration: about 25 s.
 """
@@ -17,7 +19,7 @@ import time
 from pathlib import Path
 
 import support
-from ledger_support import TwoGroupCluster, kill_node_and_isolate_peer
+from ledger_support import TwoGroupCluster, stop_rack_b
 from support import report_result
 
 CLOCK_OFFSET_S = 0 if "--control" in sys.argv else 3600
@@ -33,8 +35,8 @@ with TwoGroupCluster() as source, TwoGroupCluster(up_flags=["--for-restore"]) as
     target.place_groups()
     time.sleep(2)
 
-    kill_node_and_isolate_peer(target)
-    assert target.send_transfer(b"order-2", b"bob", 30) == "CREDIT_STATE_APPLIED", "the credit is not applied"
+    with stop_rack_b(target):
+        assert target.send_transfer(b"order-2", b"bob", 30) == "CREDIT_STATE_APPLIED", "the credit is not applied"
     target.inject_fault("wipe", "--target", "rack-a")
     target.run_command("local", "heal")
     time.sleep(4)

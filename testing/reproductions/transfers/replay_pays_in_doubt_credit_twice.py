@@ -2,11 +2,13 @@
 """A second repair replays an in-doubt credit as a payment, so the payee receives it twice.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Alice pays Bob 100. Kill node 1, the leader of group 0, before it settles the credit. Pay Carol 7 through node 0.
+1. Alice pays Bob 100. Stop rack b with the leader of group 0, before it settles the credit. Pay Carol 7 through node 0.
 2. Rack a loses its disks. Recover group 0 with --skip-repair. Delete the repair's cursor, and trim group 1.
 3. While the two pairs cannot reach each other, repair with --accept-incomplete. The plan warns that the credit is in doubt.
 4. Kill node 3, and end the cut. The pending credit becomes an in-doubt hold on node 2.
 5. Rack a loses its disks again. Recover group 1, which repairs the channel. --control only starts node 3 instead.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: Bob still has 100, and the credit is an in-doubt hold, or the repair fails as incomplete. Duration: about 50 s.
 """
@@ -14,7 +16,7 @@ Expected: Bob still has 100, and the credit is an in-doubt hold, or the repair f
 import json
 import time
 
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, report_result, wait_until
 
 ALICE, BOB, CAROL = (0, b"alice"), (1, b"bob"), (1, b"carol")
@@ -34,9 +36,9 @@ with LedgerCluster(2) as cluster:
     cluster.send_transfer(b"first", ALICE, CAROL, 1)
     time.sleep(2)
     cluster.send_transfer(b"to-bob", ALICE, BOB, 100)
-    cluster.kill_node(1)
-    cluster.send_transfer(b"lost", ALICE, CAROL, 7)
-    assert cluster.get_balance(CAROL) == 8, "the credit of the later leader is not applied"
+    with stop_rack_b(cluster):
+        cluster.send_transfer(b"lost", ALICE, CAROL, 7)
+        assert cluster.get_balance(CAROL) == 8, "the credit of the later leader is not applied"
     cluster.lose_rack_a()
     cluster.run_step("cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss", "--skip-repair")
     cluster.wait_until_paired()

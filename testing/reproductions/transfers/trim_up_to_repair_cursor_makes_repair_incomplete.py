@@ -2,25 +2,27 @@
 """After a trim of the payer's group up to `credits-repair`, the repair stops although it has every record that it needs.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
-1. Pay 1 from group 1 to `shop` in group 0. Kill node 1, cut node 0 off from rack b, and pay 100 more.
+1. Pay 1 from group 1 to `shop` in group 0. Stop rack b, and pay 100 more.
 2. Trim group 1 up to its cursor `credits-repair`, as a retention limit would. --control omits this.
 3. Rack a loses its disks. Start all nodes, and recover group 0 from node 1.
+
+After the payments without rack b, all groups but group 0 catch up.
 
 Expected: `cluster recover` succeeds, and the shop has 101. Duration: about 30 s.
 """
 
 import time
 
-from ledger_support import LedgerCluster
+from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, log_pb2, report_result
 
 BANK, SHOP = (1, b"bank"), (0, b"shop")
 
 with LedgerCluster(2) as cluster:
     cluster.send_transfer(b"order-1", BANK, SHOP, 1)
-    cluster.kill_node(1)
-    cluster.send_transfer(b"order-2", BANK, SHOP, 100)
-    assert cluster.get_balance(SHOP) == 101, "the credits are not applied"
+    with stop_rack_b(cluster):
+        cluster.send_transfer(b"order-2", BANK, SHOP, 100)
+        assert cluster.get_balance(SHOP) == 101, "the credits are not applied"
     time.sleep(2)  # The source settles the credit.
     if not IS_CONTROL:
         reply = cluster.call_with_retries("ListCursors", log_pb2.ListCursorsRequest(group=1, name="credits-repair"))

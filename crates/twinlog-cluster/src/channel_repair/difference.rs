@@ -97,7 +97,9 @@ impl ChannelRepair {
             generation,
             term,
         };
-        (has_changes || position != received).then(|| Self {
+        // No delivery continues a row that is unreadable, even if the source has lost its own too.
+        let needs_row = window.is_stopped && window.received.position.is_none();
+        (has_changes || position != received || needs_row).then(|| Self {
             source_group,
             destination_group,
             reversals,

@@ -25,6 +25,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(100)
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
 /// Each change of holder costs a fence per group, so a holder that has failed is not chosen again at once.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(64));
+/// Credits wait while the nodes of the other rack are excluded. A slow one also stays unusable until it has answered.
+const MAX_SLOW_REMOTE_EXCLUSION: Duration = Duration::from_secs(2);
 /// Failures are consecutive unless a candidate could be chosen for this long between them.
 const STABLE_DURATION: Duration = Duration::from_secs(60);
 
@@ -165,10 +167,10 @@ impl HolderCandidates {
         self.candidates.iter().any(|candidate| candidate.is_remote && candidate.node_id == holder.replica_id.node_id)
     }
 
-    /// Iterates over the candidates of the other rack that have not failed as holders, whether or not they are connected.
-    pub fn list_remote_node_ids(&self, now: MonotonicTime) -> impl Iterator<Item = NodeId> {
+    /// Iterates over the candidates of the other rack, whether or not they are connected.
+    pub fn list_remote_node_ids(&self) -> impl Iterator<Item = NodeId> {
         let candidates = self.candidates.iter().filter(|candidate| candidate.is_remote && !candidate.is_retired);
-        candidates.filter(move |candidate| now >= candidate.excluded_until).map(|candidate| candidate.node_id)
+        candidates.map(|candidate| candidate.node_id)
     }
 
     /// Returns false if the leaders must replace `holder`.
@@ -213,7 +215,7 @@ impl HolderCandidates {
         for candidate in self.candidates.iter_mut().filter(|candidate| self.needs_other_rack || !candidate.is_remote) {
             let link = candidate.find_link(now, peers, durable_sequence, timeout);
             self.has_changed |= mem::replace(&mut candidate.link, link) != link;
-            // Credits rely on one rack while a remote node is excluded, so only a failure on its current connection counts.
+            // Credits wait while a remote node is excluded, so only a failure on its current connection counts.
             if link.is_some_and(|link| candidate.last_link_id.replace(link.link_id) != Some(link.link_id))
                 && candidate.is_remote
             {
@@ -276,10 +278,13 @@ impl HolderCandidates {
             candidate.backoff.record_success();
         }
         candidate.backoff.record_failure();
-        let delay = candidate.backoff.get_delay();
+        let is_slow =
+            candidate.timed_append.as_ref().and_then(|append| append.deadline).is_some_and(|deadline| now >= deadline);
+        let max_delay = if candidate.is_remote && is_slow { MAX_SLOW_REMOTE_EXCLUSION } else { Duration::MAX };
+        let delay = candidate.backoff.get_delay().min(max_delay);
         candidate.excluded_until = now + delay;
         tracing::warn!(holder = node_id.0, ?delay, "replacing the holder of the tails, and excluding it for the delay");
-        if candidate.timed_append.as_ref().and_then(|append| append.deadline).is_some_and(|deadline| now >= deadline) {
+        if is_slow {
             (self.timeout_count, self.last_timeout_at) = (self.timeout_count.saturating_add(1), now);
         }
         self.remote_holders.retain(|holder| holder.replica_id.node_id != node_id);

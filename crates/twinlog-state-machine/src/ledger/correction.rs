@@ -7,24 +7,28 @@ use super::transaction::Transaction;
 use crate::{ChannelPosition, CreditOrigin, CreditRef, RecordRef, RowKey, SystemRecord};
 
 /// Ends the key that takes a reversal instead of the credit's own key.
-const SUSPENSE_SUFFIX: &[u8] = b"/suspense";
+const SUSPENSE_SUFFIX: &str = "/suspense";
 
 /// A validated correction.
 pub struct Correction<'a> {
     request: &'a api::ChannelCorrection,
     pub(super) source_group: u32,
     pub(super) position: ChannelPosition,
+    /// Replaces [`SUSPENSE_SUFFIX`] if that key cannot take a reversal. Any name with `write` can put a value there, but
+    /// cannot predict this one.
+    fallback_suffix: String,
 }
 
 impl<'a> Correction<'a> {
     pub fn new(request: &'a api::ChannelCorrection) -> Self {
         let api::ChannelPosition { group, sequence, generation, term } = request.position.unwrap_or_default();
-        Self { request, source_group: group, position: ChannelPosition { sequence, generation, term } }
+        let fallback_suffix = format!("{SUSPENSE_SUFFIX}/{:016x}", hash_request(request) as u64);
+        Self { request, source_group: group, position: ChannelPosition { sequence, generation, term }, fallback_suffix }
     }
 
     /// Returns a hash of the whole request.
     pub fn compute_fingerprint(&self) -> u128 {
-        xxhash_rust::xxh3::xxh3_128(&prost::Message::encode_to_vec(self.request))
+        hash_request(self.request)
     }
 
     /// Fails after a further forced recovery of the source. That may have lost the debits of the plan, and its own repair
@@ -49,12 +53,19 @@ impl<'a> Correction<'a> {
             } else {
                 RowKey::for_hold(&reversal.hold_id)
             });
-            visit(RowKey::for_balance(&create_suspense_key(key)));
+            self.list_suspense_keys(key).iter().for_each(|key| visit(RowKey::for_balance(key)));
         }
         for replay in &self.request.replays {
             visit(RowKey::for_balance(&get_credit(replay.credit.as_ref()).key));
             visit(RowKey::for_rejected_hold(self.create_origin(replay.sequence)));
         }
+    }
+
+    /// Returns the keys that can take a reversal instead of `key`, in the order of preference. They keep its prefix, so
+    /// that the trial balance of a currency has them.
+    fn list_suspense_keys(&self, key: &[u8]) -> [Vec<u8>; 2] {
+        [SUSPENSE_SUFFIX, &self.fallback_suffix]
+            .map(|suffix| [&key[..key.len().min(MAX_KEY_BYTES - suffix.len())], suffix.as_bytes()].concat())
     }
 
     fn create_origin(&self, sequence: u64) -> CreditOrigin {
@@ -113,7 +124,8 @@ impl<'a> Correction<'a> {
         if is_in_account && subtract_amount(credit.key).is_ok() {
             return Ok(());
         }
-        subtract_amount(&create_suspense_key(credit.key)).map_err(|refusal| {
+        let [suspense_key, fallback_key] = self.list_suspense_keys(credit.key);
+        subtract_amount(&suspense_key).or_else(|_| subtract_amount(&fallback_key)).map_err(|refusal| {
             let offset = reversal.offset;
             let message = format!("the suspense key of the credit at offset {offset} cannot take its reversal");
             api::Error { message, ..refusal.to_error() }
@@ -130,7 +142,6 @@ fn convert_credit<'a>(credit: Option<&api::Credit>, body: &'a mut Vec<u8>) -> Cr
     CreditRef::parse(body).expect("a valid credit has a key")
 }
 
-/// The key keeps its prefix, so that the trial balance of a currency has it.
-fn create_suspense_key(key: &[u8]) -> Vec<u8> {
-    [&key[..key.len().min(MAX_KEY_BYTES - SUSPENSE_SUFFIX.len())], SUSPENSE_SUFFIX].concat()
+fn hash_request(request: &api::ChannelCorrection) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(&prost::Message::encode_to_vec(request))
 }

@@ -11,6 +11,8 @@ pub(super) const MAX_DELIVERY_CREDIT_COUNT: usize = 256;
 pub(super) const MAX_DELIVERY_BYTES: usize = 128 << 10;
 /// Precedes the predecessor of a delivery that relies on a tail. It is no kind of a predecessor.
 const TAIL_PREFIX: u8 = 3;
+/// Replaces that if the tail is in the rack of its survivor.
+const LOCAL_TAIL_PREFIX: u8 = 4;
 
 /// What the source knows about the credit before the first one of a delivery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +61,10 @@ impl Predecessor {
 pub struct Delivery {
     pub source_group: u32,
     pub source_generation: u64,
-    /// Set if the second copy of a debit is only a tail in the same rack (X20). It needs format version 6.
+    /// Set if the second copy of a debit is only a tail (X20). It needs format version 6.
     pub relies_on_tail: bool,
+    /// Set if that tail is in the rack of its survivor, so that the other rack lacks the debit (X21).
+    pub relies_on_local_tail: bool,
     pub(super) predecessor: Predecessor,
     /// That of the debit of the first credit.
     pub(super) first_logical_time: u64,
@@ -75,12 +79,12 @@ impl Delivery {
     pub(super) fn encode(
         output: &mut Vec<u8>,
         source_generation: u64,
-        relies_on_tail: bool,
+        (relies_on_tail, is_tail_local): (bool, bool),
         predecessor: Predecessor,
         credits: &[&OutboxCredit],
     ) {
         put_varint(output, source_generation);
-        output.extend(relies_on_tail.then_some(TAIL_PREFIX));
+        output.extend(relies_on_tail.then_some(if is_tail_local { LOCAL_TAIL_PREFIX } else { TAIL_PREFIX }));
         predecessor.encode(output);
         put_varint(output, credits[0].logical_time);
         put_varint(output, credits[credits.len() - 1].logical_time.wrapping_sub(credits[0].logical_time));
@@ -94,7 +98,8 @@ impl Delivery {
     /// Reads a delivery from `decoder`, whose bytes are a part of `message`.
     pub fn decode(source_group: u32, decoder: &mut Decoder<'_>, message: &Bytes) -> Result<Self, DecodeError> {
         let source_generation = decoder.read_varint()?;
-        let relies_on_tail = decoder.remaining.first() == Some(&TAIL_PREFIX);
+        let relies_on_local_tail = decoder.remaining.first() == Some(&LOCAL_TAIL_PREFIX);
+        let relies_on_tail = relies_on_local_tail || decoder.remaining.first() == Some(&TAIL_PREFIX);
         decoder.remaining = &decoder.remaining[usize::from(relies_on_tail)..];
         let predecessor = Predecessor::decode(decoder)?;
         let first_logical_time = decoder.read_varint()?;
@@ -110,6 +115,7 @@ impl Delivery {
             source_group,
             source_generation,
             relies_on_tail,
+            relies_on_local_tail,
             predecessor,
             first_logical_time,
             last_logical_time,
@@ -175,7 +181,7 @@ pub struct Acknowledgement {
     pub(super) rejections: Vec<(u64, Rejection)>,
     /// Set if that entry survives the loss of one disk.
     pub has_two_copies: bool,
-    /// Set if the second copy of that entry is only a tail in the same rack (X20).
+    /// Set if the second copy of that entry is only a tail (X20).
     pub relies_on_tail: bool,
     /// False if `received` is none of the delivery's credits. An outdated leader must not send that.
     pub is_match: bool,

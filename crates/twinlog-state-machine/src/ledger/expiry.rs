@@ -126,6 +126,9 @@ impl HoldExpiry {
         for TimerQueue { delay_ms, numbers } in std::mem::take(&mut self.batch) {
             let mut hint = QueueHint { min_due_ms: 0, timer_count: 4 * (numbers.end - numbers.start) };
             for number in numbers.clone() {
+                if transaction.has_reached_byte_limit() {
+                    break;
+                }
                 if transaction.rows.awaits_repair(&RowKey::for_timer(delay_ms, number)) {
                     hint = QueueHint { min_due_ms: self.batch_time_ms + REPAIR_DELAY_MS, ..QueueHint::default() };
                     break;

@@ -180,7 +180,12 @@ impl CreditReceiver {
             .infer_position(delivery)
             .or_else(|| rows.find_position(&RowKey::for_received_position(source_group)))
             .expect("the position of the channel has been looked up");
-        let first_new_index = self.count_duplicates(delivery, old_position).unwrap_or(usize::MAX);
+        // A source that has lost its row names the same position. Only a correction may continue from that (X11).
+        let is_unreadable = old_position == ChannelPosition::LOST
+            && !self.recent_channels.contains_key(&source_group)
+            && rows.is_unreadable(&RowKey::for_received_position(source_group));
+        let first_new_index =
+            self.count_duplicates(delivery, old_position).filter(|_| !is_unreadable).unwrap_or(usize::MAX);
         let in_doubt_until = self.find_doubt_bound(delivery, rows, old_position);
         if delivery.relies_on_tail && first_new_index < delivery.credit_count {
             // A repair reads back to a position that the source has kept, and a trim may take all earlier records (X20).

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use twinlog_consensus::LogIndex;
-use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
+use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use twinlog_proto::v1::CreditState;
 
 use super::delivery::{
@@ -96,8 +96,7 @@ fn get_credit(ledger: &LedgerState, sequence: u64) -> &OutboxCredit {
 }
 
 fn is_full(transaction: &Transaction<'_>) -> bool {
-    let (bytes, record_count) = transaction.get_encoded_records();
-    record_count >= MAX_APPEND_RECORDS as u64 || bytes.len() >= MAX_APPEND_BYTES / 2
+    transaction.get_encoded_records().1 >= MAX_APPEND_RECORDS as u64 || transaction.has_reached_byte_limit()
 }
 
 impl CreditSender {
@@ -178,13 +177,14 @@ impl CreditSender {
 
     /// Appends a scheduled [`Delivery`] to `output`, and returns the number of its credits. Returns `None` if there is
     /// nothing to send. `max_term` bounds the terms of all acknowledgements of the channel, also those to earlier leaders.
-    /// Without it, the delivery names its predecessor. The debits after `two_copy_index` rely on a tail.
+    /// Without it, the delivery names its predecessor. The debits after `two_copy_index` rely on a tail,
+    /// which is in the rack of its survivor if `is_tail_local`.
     pub fn encode_delivery(
         &mut self,
         ledger: &LedgerState,
         (destination_group, kind): (u32, DeliveryKind),
         max_term: Option<u64>,
-        two_copy_index: LogIndex,
+        (two_copy_index, is_tail_local): (LogIndex, bool),
         output: &mut Vec<u8>,
     ) -> Option<usize> {
         let channel = self.channels.get_mut(&destination_group)?;
@@ -215,7 +215,7 @@ impl CreditSender {
             (None, _) => Predecessor::Unnamed { max_term: max_term.unwrap_or(u64::MAX) },
         };
         let relies_on_tail = credits.last().is_some_and(|credit| credit.index > two_copy_index);
-        Delivery::encode(output, self.generation, relies_on_tail, predecessor, &credits);
+        Delivery::encode(output, self.generation, (relies_on_tail, is_tail_local), predecessor, &credits);
         Some(credits.len())
     }
 
@@ -299,7 +299,7 @@ impl CreditSender {
     }
 
     fn compare_positions(&mut self, destination_group: u32, positions: StoppedChannel) -> AcknowledgementEffect {
-        if positions.settled == positions.received {
+        if positions.settled == positions.received && positions.received != ChannelPosition::LOST {
             self.stopped_channels.remove(&destination_group);
             return AcknowledgementEffect::Wait;
         }

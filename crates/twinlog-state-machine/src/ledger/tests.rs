@@ -149,6 +149,8 @@ struct TestLog {
     records: Vec<Record>,
     /// The keys whose latest records the next transaction cannot read.
     unreadable_keys: Vec<RowKey>,
+    /// The further keys that transactions look up.
+    queried_keys: Vec<RowKey>,
     is_loss_repairable: bool,
     last_command: Bytes,
 }
@@ -175,7 +177,7 @@ impl TestLog {
             latest_values.insert(key, (!record.is_tombstone).then(|| IndexValue::Record(record.clone().into())));
         }
         latest_values.entry(RowKey::for_balance(b"k")).or_default();
-        latest_values.entry(RowKey::for_balance(b"k/suspense")).or_default();
+        self.queried_keys.iter().for_each(|key| _ = latest_values.entry(key.clone()).or_default());
         latest_values.entry(RowKey::for_received_position(0)).or_default();
         latest_values.extend(self.unreadable_keys.drain(..).map(|key| (key, Some(IndexValue::Lost))));
         let mut keys = RowKeys::default();
@@ -206,6 +208,7 @@ impl TestLog {
     /// Returns whether `correction` is logged.
     fn apply_correction(&mut self, receiver: &mut CreditReceiver, correction: &api::ChannelCorrection) -> bool {
         let mut is_logged = false;
+        Correction::new(correction).visit_keys(|key| self.queried_keys.push(key));
         self.log_transaction(100, |transaction| {
             is_logged = receiver.apply_correction(transaction, &Correction::new(correction)).is_ok();
         });
@@ -344,7 +347,7 @@ impl TestSource {
             self.state.get_ledger(),
             (7, kind),
             Some(MAX_TERM),
-            LogIndex(u64::MAX),
+            (LogIndex(u64::MAX), false),
             &mut output,
         )?;
         let message = Bytes::from(output);
@@ -424,6 +427,74 @@ fn reversal_applies_once_and_does_not_reopen_a_closed_account() {
         assert_eq!([(); 2].map(|()| log.apply_correction(&mut receiver, &correction)), [true, false]);
         let [.., reversal, _] = &log.records[..] else { panic!("the correction has no records") };
         assert_eq!((&reversal.key[..], &reversal.value[..]), (expected_key.as_bytes(), expected_value.as_bytes()));
+    }
+}
+
+#[test]
+fn reversal_succeeds_although_the_suspense_key_has_no_balance() {
+    let mut log = TestLog::default();
+    let text_record = crate::RecordRef { key: b"k/suspense", value: b"text", ..Default::default() };
+    log.log_transaction(50, |transaction| transaction.add_record(text_record));
+    let reversals = vec![api::CreditReversal { credit: Some(Credit::new("k", 30)), ..Default::default() }];
+    let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
+    assert!(log.apply_correction(&mut receiver, &api::ChannelCorrection { reversals, ..Default::default() }));
+    let [_, reversal, _] = &log.records[..] else { panic!("the log has {} records, expected 3", log.records.len()) };
+    assert!(reversal.key.starts_with(b"k/suspense/"), "the key is {:?}", reversal.key);
+    assert_eq!(&reversal.value[..], b"-30");
+}
+
+#[test]
+fn channel_stops_if_both_ends_have_lost_their_positions() {
+    let (mut source, mut log) = (TestSource::with_leading_record(), TestLog::default());
+    // The log is as late as the debit, so the delivery needs the row.
+    log.log_transaction(100, |transaction| transaction.add_record(crate::RecordRef::default()));
+    let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
+    source.set_protected_index(1);
+    for _ in 0..2 {
+        log.unreadable_keys.push(RowKey::for_received_position(0));
+        source.deliver_credits(&mut log, &mut receiver);
+        let mut keys = RowKeys::default();
+        keys.insert(RowKey::for_settled_position(7));
+        let rows = Rows::new(&mut LeaderState::new(&log), &log, keys, &mut [Some(IndexValue::Lost)]);
+        source.sender.load_position(7, &rows);
+    }
+    assert_eq!(log.state.get_ledger().count_rejected_credits(), 0);
+    assert!(source.sender.get_stopped_channels().contains_key(&7));
+}
+
+/// Rejects a credit with `headers` for each of `hold_count` keys, and turns each into a hold with a deadline.
+fn open_holds_from_rejected_credits(log: &mut TestLog, hold_count: u64, headers: &[u8]) {
+    for sequence in 0..hold_count {
+        let key = format!("{sequence:01024}");
+        log.queried_keys.push(RowKey::for_balance(key.as_bytes()));
+        let (credit, origin) =
+            (CreditRef { key: key.as_bytes(), headers, ..CREDIT }, CreditOrigin { source_group: 1, sequence });
+        log.log_transaction(100, |transaction| assert!(!transaction.apply_credit(credit, Some(origin), 1)));
+        let new_hold = NewHold::new(sequence.to_string(), 30, Duration::from_millis(50));
+        let request = AppendRequest::new_void(0, format!("rejected/1/{sequence}")).with_hold(new_hold);
+        let leadership = (twinlog_consensus::Generation(1), twinlog_consensus::Term(1));
+        let transfer = Transfer::new(0, leadership, request.transfer.as_ref().unwrap(), &Default::default());
+        log.log_transaction(100, |transaction| assert!(transfer.evaluate(transaction, 0).is_ok()));
+    }
+}
+
+#[test]
+fn hold_from_a_rejected_credit_keeps_its_headers_and_its_expiry_fits_into_an_entry() {
+    let (mut log, mut expiry, mut headers) = (TestLog::default(), HoldExpiry::default(), b"\x01a".to_vec());
+    twinlog_core::put_prefixed_bytes(&mut headers, &[0; 4095]);
+    open_holds_from_rejected_credits(&mut log, 400, &headers);
+    for _ in 0..10 {
+        log.expire_holds(&mut expiry, 200);
+        let byte_count = log.last_command.len();
+        assert!(byte_count <= twinlog_proto::limits::MAX_APPEND_BYTES, "an entry has {byte_count} bytes");
+    }
+    assert_eq!(log.state.get_ledger().count_rejected_credits(), 400);
+    for record in &log.records {
+        if let Ok(SystemRecord::Hold { hold, .. }) =
+            SystemRecord::parse(&record.key, &record.value, record.is_tombstone)
+        {
+            assert!(hold.credit.headers == headers, "the hold at offset {} lacks the headers", record.offset);
+        }
     }
 }
 

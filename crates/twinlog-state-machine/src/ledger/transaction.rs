@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinlog_core::StoredVersion;
+use twinlog_proto::limits::MAX_APPEND_BYTES;
 use twinlog_proto::v1 as api;
 
 use super::delivery::Rejection;
@@ -98,6 +99,11 @@ impl<'a> Transaction<'a> {
         (&self.encoded_records, self.next_offset - self.first_offset)
     }
 
+    /// Returns whether a batch must take no further item. One more item of any size still fits into the entry.
+    pub(super) fn has_reached_byte_limit(&self) -> bool {
+        self.encoded_records.len() >= MAX_APPEND_BYTES / 2
+    }
+
     pub(crate) fn get_next_offset(&self) -> u64 {
         self.next_offset
     }
@@ -127,7 +133,7 @@ impl<'a> Transaction<'a> {
         self.first_offset = self.next_offset;
     }
 
-    fn add_record(&mut self, record: RecordRef<'_>) {
+    pub(super) fn add_record(&mut self, record: RecordRef<'_>) {
         record.encode(&mut self.encoded_records, StoredVersion::V5, self.next_offset, 0);
         self.next_offset += 1;
     }
@@ -244,10 +250,20 @@ impl<'a> Transaction<'a> {
     }
 
     /// Logs a hold for `key` that expires after `timeout_ms`, and its timer (X17).
-    pub(super) fn open_hold(&mut self, key: &[u8], api::NewHold { id, amount, timeout_ms }: &api::NewHold) {
+    pub(super) fn open_hold(&mut self, key: &[u8], hold: &api::NewHold) {
+        self.open_hold_with_headers(key, &[], hold);
+    }
+
+    /// The same for a hold that continues a rejected credit, whose encoded `headers` it keeps.
+    pub(super) fn open_hold_with_headers(
+        &mut self,
+        key: &[u8],
+        headers: &[u8],
+        api::NewHold { id, amount, timeout_ms }: &api::NewHold,
+    ) {
         // The remainder must not reopen an account that has been closed meanwhile.
         let credit =
-            CreditRef { key, amount: amount.cast_signed(), requires_existing: true, balance_limit: 0, headers: &[] };
+            CreditRef { key, amount: amount.cast_signed(), requires_existing: true, balance_limit: 0, headers };
         let hold = HoldRef { deadline_ms: self.hold_time_ms.saturating_add(*timeout_ms), credit };
         let hold_offset = self.next_offset;
         self.add_system_record(SystemRecord::Hold { id, hold });

@@ -127,10 +127,12 @@ impl<'a> Transfer<'a> {
             return Err(Refusal::HoldExists);
         }
         let mut outcome = TransferOutcome::default();
-        let payer_key = match funding {
+        match funding {
             Funding::Payer(payer) => {
                 outcome.payer_balance = Some(debit_payer(transaction, payer, debit, balance_limit)?);
-                &payer.key[..]
+                if let Some(new_hold) = &self.request.new_hold {
+                    transaction.open_hold(&payer.key, new_hold);
+                }
             }
             Funding::HoldId(hold_id) => {
                 let row = rows.find_hold(hold_id).map(|row| transaction.log_shifted_deadline(hold_id, row));
@@ -140,11 +142,10 @@ impl<'a> Transfer<'a> {
                     return Err(Refusal::HoldExceeded);
                 }
                 transaction.close_hold(hold_id, row, debit);
-                hold.credit.key
+                if let Some(new_hold) = &self.request.new_hold {
+                    transaction.open_hold_with_headers(hold.credit.key, hold.credit.headers, new_hold);
+                }
             }
-        };
-        if let Some(new_hold) = &self.request.new_hold {
-            transaction.open_hold(payer_key, new_hold);
         }
         let mut body = Vec::with_capacity(64);
         for (credit, &destination_group) in self.request.credits.iter().zip(&self.destination_groups) {

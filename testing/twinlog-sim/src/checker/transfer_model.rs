@@ -151,7 +151,7 @@ impl ExpectedRecords<'_> {
     /// Returns `amount` of `hold` to its key.
     pub fn add_remainder(&mut self, hold: &Hold, amount: u64, is_key_lost: bool) {
         // The load names the header of a credit after its flag, which a hold does not show.
-        let require_existing = hold.headers.first().is_none_or(|header| header.key == "true");
+        let require_existing = hold.deadline_ms > 0 || hold.headers.first().is_none_or(|header| header.key == "true");
         let credit =
             Credit { require_existing, headers: hold.headers.clone(), ..Credit::new(hold.key.clone(), amount) };
         if hold.deadline_ms > 0 && !is_key_lost && self.find_latest_record(&hold.key).is_none() {
@@ -180,14 +180,14 @@ impl ExpectedRecords<'_> {
             return Err(ErrorCode::HoldExists);
         }
         let debit = transfer.compute_debit() as u64;
-        let key = match transfer.funding.as_ref().expect("the load funds every transfer") {
+        let (key, headers) = match transfer.funding.as_ref().expect("the load funds every transfer") {
             Funding::Payer(payer) => {
                 if self.change_balance(Record { key: payer.key.clone(), ..Record::default() }, -(debit as i64))
                     < payer.minimum
                 {
                     return Err(ErrorCode::Overdraft);
                 }
-                payer.key.clone()
+                (payer.key.clone(), Vec::new())
             }
             Funding::HoldId(id) => {
                 let row = find_hold(id).filter(|(_, deadline_ms)| *deadline_ms == 0 || time_ms < *deadline_ms);
@@ -199,15 +199,12 @@ impl ExpectedRecords<'_> {
                 }
                 self.add_row(Some(Row::ClosedHold(hold.clone())), Record::default());
                 self.add_remainder(hold, hold.amount.checked_sub(debit).ok_or(ErrorCode::HoldExceeded)?, false);
-                hold.key.clone()
+                (hold.key.clone(), hold.headers.clone())
             }
         };
         if let Some(new_hold) = &transfer.new_hold {
             let (id, amount, deadline_ms) = (new_hold.id.clone(), new_hold.amount, time_ms + new_hold.timeout_ms);
-            self.add_row(
-                Some(Row::Hold(Hold { id, key, amount, deadline_ms, headers: Vec::new() })),
-                Record::default(),
-            );
+            self.add_row(Some(Row::Hold(Hold { id, key, amount, deadline_ms, headers })), Record::default());
             // The timer.
             self.add_row(None, Record::default());
         }

@@ -302,6 +302,78 @@ fn credits_flow_beside_a_dead_node_and_survive_the_loss_of_the_other_rack() -> T
     Ok(())
 }
 
+/// Requires that a credit from group 0 to `destination` stays pending for 10 s, and that the loss of a rack then reverses none.
+fn check_credit_waits_for_other_rack(mut simulation: Simulation, destination: u32) -> TestResult {
+    assert_eq!(execute_transfer(&mut simulation, 0, destination)?, Ok(CreditState::Pending));
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.count_credits_in_transit(), 1);
+    lose_rack_without_repair(simulation, 4)
+}
+
+/// Returns a cluster of 4 nodes whose groups 0 and 1 have exchanged a credit, and share no node.
+fn start_cluster_with_channel() -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    simulation.run_for(3 * SECOND).map(|()| simulation)
+}
+
+#[test]
+fn credit_waits_while_only_its_source_is_cut_off_from_the_other_rack() -> TestResult {
+    // The destination is led from either rack.
+    for follower in [2, 3] {
+        let mut simulation = start_cluster_with_channel()?;
+        simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Rack(1) });
+        simulation.start_fault(Fault::Kill { node_id: 1 });
+        simulation.inject_fault(Fault::Kill { node_id: follower }, 2 * SECOND);
+        simulation.run_for(6 * SECOND)?;
+        assert_eq!(simulation.find_pair(1).map(|pair| pair[1]), Some(follower));
+        check_credit_waits_for_other_rack(simulation, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn credit_waits_while_its_source_catches_up_after_a_rack_cut() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(3 * SECOND)?;
+    append_on_node(&mut simulation, NODE_A)?.unwrap();
+    simulation.start_fault(Fault::SlowDisk { node_id: 1, delay: 2 * SECOND });
+    simulation.end_fault(cut);
+    simulation.run_until("group 1 is paired", SETTLE_TIMEOUT, |simulation| Ok(simulation.find_pair(1).is_some()))?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Pending));
+    assert_eq!(simulation.find_pair(0), None);
+    lose_rack_without_repair(simulation, 4)
+}
+
+#[test]
+fn credit_waits_while_no_node_of_the_other_rack_holds_its_tail() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.start_fault(Fault::Kill { node_id: 1 });
+    simulation.run_for(3 * SECOND)?;
+    append_large_records(&mut simulation)?;
+    simulation.set_disk_capacity(3, Some(8 << 20));
+    simulation.end_fault(cut);
+    simulation.run_for(10 * SECOND)?;
+    check_credit_waits_for_other_rack(simulation, 1)
+}
+
+#[test]
+fn debit_stays_in_the_other_rack_after_its_tail_has_left_that_rack() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    let cut = simulation.start_fault(RACK_CUT);
+    simulation.run_for(5 * SECOND)?;
+    simulation.end_fault(cut);
+    // The former holder is connected, and the tail has not moved back yet.
+    simulation.run_for(SECOND * 9 / 10)?;
+    let holder = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).unwrap();
+    assert_eq!(holder.replica_id.node_id.0, 2);
+    lose_rack_without_repair(simulation, 4)
+}
+
 #[test]
 fn tail_of_a_dead_node_follows_a_rack_cut_and_its_end() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
@@ -448,7 +520,8 @@ fn take_repair_counts(simulation: &mut Simulation) -> [u64; 3] {
 }
 
 /// Wipes the rack of `NODE_A` while node 1 has missed `run_transfers` and four seconds of the load, and recovers all groups.
-/// `NODE_A` reaches no holder in the other rack meanwhile.
+/// The racks are cut during `run_transfers`. The groups without a replica on node 1 then catch up, while `NODE_A` still
+/// reaches no holder in the other rack.
 fn lose_rack_while_node_is_down(
     simulation: &mut Simulation,
     run_transfers: impl FnOnce(&mut Simulation) -> TestResult,
@@ -456,9 +529,13 @@ fn lose_rack_while_node_is_down(
     let pairs: Vec<_> = (0..4).map(|group| simulation.find_pair(group).unwrap()).collect();
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
     let cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Rack(1) });
+    // Rack 1 must not take over the groups of the nodes 2 and 3.
+    let other_kill = simulation.start_fault(Fault::Kill { node_id: 3 });
     simulation.run_for(2 * SECOND)?;
     run_transfers(simulation)?;
     simulation.run_for(2 * SECOND)?;
+    simulation.end_fault(other_kill);
+    simulation.run_for(5 * SECOND)?;
     for node_id in [NODE_A, NODE_A + 2] {
         simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);
     }
@@ -752,6 +829,18 @@ fn group_without_a_leader_at_a_forced_recovery_holds_its_trims_after_its_electio
     Ok(())
 }
 
+/// Appends 2 MB to group 0.
+fn append_large_records(simulation: &mut Simulation) -> TestResult {
+    for _ in 0..2000 {
+        let records = [NewRecord::put("", ""), NewRecord::put("", vec![0; 1 << 10])];
+        let request = AppendRequest::new(records).with_idempotency_key(format!("{:?}", simulation.get_time()));
+        let request = AppendRequest { group: Some(0), generation: 1, ..request };
+        simulation.run_for(SECOND / 100)?;
+        assert!(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Append(_))));
+    }
+    Ok(())
+}
+
 #[test]
 fn tail_stays_complete_if_the_holders_of_the_other_rack_have_no_budget_for_it() -> TestResult {
     let mut simulation = start_cluster(create_config(0, 6, 18, 200.0))?;
@@ -760,13 +849,7 @@ fn tail_stays_complete_if_the_holders_of_the_other_rack_have_no_budget_for_it() 
     let cut = simulation.start_fault(RACK_CUT);
     simulation.start_fault(Fault::Kill { node_id: 1 });
     simulation.run_for(3 * SECOND)?;
-    for _ in 0..2000 {
-        let records = [NewRecord::put("", ""), NewRecord::put("", vec![0; 1 << 10])];
-        let request = AppendRequest::new(records).with_idempotency_key(format!("{:?}", simulation.get_time()));
-        let request = AppendRequest { group: Some(0), generation: 1, ..request };
-        simulation.run_for(SECOND / 100)?;
-        assert!(matches!(simulation.execute_request(0, request.into())?, Some(CallResult::Append(_))));
-    }
+    append_large_records(&mut simulation)?;
     let is_protected = |simulation: &mut Simulation| {
         let groups = simulation.get_cluster_status()?.single_copy_groups;
         Ok::<_, Violation>(groups.iter().any(|group| group.group == 0 && group.is_tail_protected))

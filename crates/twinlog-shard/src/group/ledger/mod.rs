@@ -39,6 +39,8 @@ pub(crate) struct LedgerLeader {
     inherited_at: Option<MonotonicTime>,
     /// [`Group::is_pair_in_one_rack`] when the last credits became sendable.
     is_pair_in_one_rack: bool,
+    /// [`Group::has_local_tail`] at that time.
+    has_local_tail: bool,
     /// Set in an inherited state until [`Group::hold_trims_after_election`].
     may_have_missed_recovery: bool,
     inbox: Inbox,
@@ -84,6 +86,7 @@ impl Group {
             sender: CreditSender::new(&leader.state, generation),
             inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
             is_pair_in_one_rack: false,
+            has_local_tail: false,
             may_have_missed_recovery: leader.state.has_ledger(),
             inbox: Inbox::default(),
             acknowledgements: VecDeque::new(),

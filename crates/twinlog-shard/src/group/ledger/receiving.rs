@@ -13,6 +13,7 @@ use crate::channels::message::{AttemptTag, DeliveryReply};
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::group::admission::WriteClass;
+use crate::peers::Peer;
 
 /// Deliveries are rejected while this many bytes of them wait for the disk.
 const MAX_INBOX_BYTES: usize = 2 << 20;
@@ -45,10 +46,11 @@ impl Inbox {
     fn reject_from_batch(
         &mut self,
         context: &mut ShardContext,
-        is_rejected: impl Fn(&ShardContext, &Delivery) -> bool,
+        is_rejected: impl Fn(&ShardContext, NodeId, &Delivery) -> bool,
     ) {
         for index in (0..self.batch_length).rev() {
-            if is_rejected(context, &self.deliveries[index].1)
+            let ((sender, _), delivery) = &self.deliveries[index];
+            if is_rejected(context, *sender, delivery)
                 && let Some((address, delivery)) = self.deliveries.remove(index)
             {
                 self.batch_length -= 1;
@@ -76,6 +78,14 @@ pub(super) struct PendingAcknowledgement {
 }
 
 impl ShardContext {
+    /// Returns whether a credit would have no rack but that of `sender`, and so none without its debit (X21).
+    fn is_confined_to_rack_of(&self, sender: NodeId) -> bool {
+        let can_store_credit =
+            |peer: &Peer| peer.get_healthy_link().is_some_and(|link| !self.peers.is_disk_full(link.remote.replica_id));
+        !self.metadata.spans_racks(&[self.get_node_id().0, sender.0])
+            && !self.peers.list_remote_peers().any(can_store_credit)
+    }
+
     pub fn reject_delivery(&mut self, (node_id, tag): ReplyAddress, leader_hint: Option<NodeId>) {
         self.counters.rejected_deliveries += 1;
         self.channels.router.send_reply(node_id, tag, &DeliveryReply::Rejection { leader_hint });
@@ -186,8 +196,9 @@ impl Group {
             Poll::Ready(Ok(rows)) => rows,
         };
         let has_repairable_loss = rows.has_repairable_loss();
-        inbox.reject_from_batch(context, |context, delivery| {
+        inbox.reject_from_batch(context, |context, sender, delivery| {
             is_source_outdated(&context.metadata, delivery.source_group, delivery.source_generation)
+                || (delivery.relies_on_local_tail && !context.is_confined_to_rack_of(sender))
                 || (has_repairable_loss && receiver.awaits_repair(delivery, &rows))
         });
         if inbox.iterate_batch().any(|delivery| delivery.relies_on_tail) {

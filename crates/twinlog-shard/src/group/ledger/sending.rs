@@ -122,20 +122,22 @@ impl Group {
         Ok(())
     }
 
-    /// Schedules the delivery of the credits whose debits have gained a second copy.
+    /// Schedules the delivery of the credits whose debits have gained a second copy. Outside a rack cut, that must be in the
+    /// other rack (X21).
     pub(super) fn send_protected_credits(&mut self, context: &mut ShardContext) {
         if self.ledger.as_ref().is_none_or(|ledger| ledger.sender.get_pending_count() == 0) {
             return;
         }
         let mut replication = self.get_channel_replication_state(context);
-        if self.await_remote_holder(context) {
+        let has_local_tail = self.has_local_tail(context);
+        if has_local_tail && !context.is_other_rack_unusable() {
             replication.tail_index = LogIndex(0);
         }
         let entry = EntryLocation { is_new: true, ..replication.get_protected_index().into() };
         let protected_index = if replication.is_protected(entry) { entry.index } else { LogIndex(0) };
         let is_pair_in_one_rack = self.is_pair_in_one_rack(context);
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };
-        ledger.is_pair_in_one_rack = is_pair_in_one_rack;
+        (ledger.is_pair_in_one_rack, ledger.has_local_tail) = (is_pair_in_one_rack, has_local_tail);
         let source = ledger.handle;
         ledger.sender.set_protected_index(leader.state.get_ledger(), protected_index, |group, kind| {
             let task = DeliveryTask { source, destination_group: GroupId(group), kind };
@@ -158,7 +160,13 @@ impl Group {
         let marks_tails = metadata.allows_format_version(ClusterVersion::V6);
         let two_copy_index = if ledger.is_pair_in_one_rack { LogIndex(0) } else { self.replica.get_two_copy_index() };
         let two_copy_index = if marks_tails { two_copy_index } else { LogIndex(u64::MAX) };
-        ledger.sender.encode_delivery(state, (group, task.kind), max_term, two_copy_index, output)
+        ledger.sender.encode_delivery(
+            state,
+            (group, task.kind),
+            max_term,
+            (two_copy_index, ledger.has_local_tail),
+            output,
+        )
     }
 
     /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.

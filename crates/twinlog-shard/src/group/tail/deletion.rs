@@ -71,8 +71,11 @@ impl Group {
         self.tail.started_tails = started_tails;
     }
 
-    /// Returns whether this replica is damaged, or has lost entries that `node_id` is not known to lack too.
+    /// Returns whether this replica is damaged, has lost entries that `node_id` is not known to lack too, or needs that
+    /// node's rack.
     fn may_need_tail(&self, context: &ShardContext, node_id: NodeId) -> bool {
-        context.storage.is_damaged(self.id) || context.storage.may_have_lost_entries(self.id, node_id)
+        context.storage.is_damaged(self.id)
+            || context.storage.may_have_lost_entries(self.id, node_id)
+            || self.may_need_remote_tail(context, node_id)
     }
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{
-    Entries, Epoch, HolderProgress, LogIndex, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId,
-    TailId, TailKey, TailRequest, Term,
+    Entries, HolderProgress, LogIndex, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId, TailId,
+    TailKey, TailRequest, Term,
 };
 use twinlog_storage::Lookup;
 
@@ -48,8 +48,6 @@ pub(super) struct TailStream {
     /// The number of entries in the next part of a backfill.
     backfill_entry_count: Option<usize>,
     prefill: Option<Box<Prefill>>,
-    /// Until when the credits of that epoch wait for a holder in the other rack.
-    remote_move_deadline: Option<(Epoch, MonotonicTime)>,
     /// The peer that was last presumed lost, in which term, and its replicated index until then.
     replaced_peer: Option<Box<(ReplicaId, Term, LogIndex)>>,
 }

@@ -3,14 +3,29 @@
 use std::time::Duration;
 
 use twinlog_consensus::{NodeId, ProcessId, ReplicaId};
+use twinlog_core::ClusterVersion;
 
 use crate::context::ShardContext;
 use crate::group::Group;
 
 /// A tail moves only to a node that has been healthy for this long. After a rack cut, the peer returns meanwhile.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(1);
-/// How long the credits of one epoch wait for such a move.
-const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl ShardContext {
+    /// Returns whether no node of the other rack is known to take writes, as in a rack cut. Only then may a credit rely on a
+    /// debit that has one rack (X21).
+    pub(in crate::group) fn is_other_rack_unusable(&self) -> bool {
+        let peers = &self.peers;
+        // A node that was not needed so far has no entry.
+        let has_failed = |node_id: NodeId| {
+            peers.full_node_ids.contains(&node_id)
+                || peers.nodes.get(&node_id).is_some_and(|node| node.detector.is_suspected())
+        };
+        let peer_ids = peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack).map(|(node_id, _)| *node_id);
+        peers.rack_cut.is_other_rack_lost
+            || peer_ids.chain(self.holder_candidates.list_remote_node_ids()).all(has_failed)
+    }
+}
 
 impl Group {
     /// Returns the holder for an epoch that starts now.
@@ -49,10 +64,15 @@ impl Group {
         self.ledger.is_some() || (self.leader_state.is_none() && has_applied_transfers())
     }
 
-    /// Returns the peer if it has failed, and the tail is in this node's rack. One that catches up soon replaces the tail.
+    /// Returns the peer if the tail is in this node's rack, and the peer does not catch up. That would replace the tail.
     fn find_failed_peer_of_local_tail(&self, context: &ShardContext) -> Option<ReplicaId> {
         self.replica.get_holder().filter(|holder| !context.holder_candidates.is_remote(*holder))?;
-        self.replica.get_peer().filter(|peer| context.peers.is_suspected(*peer) || context.peers.is_disk_full(*peer))
+        self.replica.get_peer().filter(|peer| {
+            context.peers.is_suspected(*peer)
+                || context.peers.is_disk_full(*peer)
+                || self.streams.has_failed_transfer(*peer)
+                || self.replica.get_follower_progress(*peer).is_none()
+        })
     }
 
     /// Returns whether the tail should move to the other rack now.
@@ -62,21 +82,19 @@ impl Group {
         node.is_some_and(|node| node.detector.get_healthy_duration(context.now.monotonic) >= MIN_HEALTHY_DURATION)
     }
 
-    /// Returns whether credits must not rely on the tail, because it may soon move to the other rack.
-    pub(in crate::group) fn await_remote_holder(&mut self, context: &ShardContext) -> bool {
-        let Some(peer) = self.find_failed_peer_of_local_tail(context) else { return false };
-        let (now, epoch, peers) = (context.now.monotonic, self.replica.get_epoch(), &context.peers);
-        // A node that was not needed so far has no entry.
-        let may_hold_tail = |node_id: NodeId| {
-            node_id != peer.node_id
-                && !peers.full_node_ids.contains(&node_id)
-                && peers.nodes.get(&node_id).is_none_or(|node| !node.detector.is_suspected())
-        };
-        if peers.rack_cut.is_other_rack_lost || !context.holder_candidates.list_remote_node_ids(now).any(may_hold_tail)
-        {
-            return false;
-        }
-        self.tail.remote_move_deadline.take_if(|(deadline_epoch, _)| *deadline_epoch != epoch);
-        now < self.tail.remote_move_deadline.get_or_insert((epoch, now + MOVE_TIMEOUT)).1
+    /// Returns whether the tail is in this node's rack, although the peer is in the other. Before format version 6, every
+    /// tail is there and stays, so none counts.
+    pub(in crate::group) fn has_local_tail(&self, context: &ShardContext) -> bool {
+        let is_in_other_rack = |node_id: NodeId| context.metadata.spans_racks(&[context.get_node_id().0, node_id.0]);
+        self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
+            && context.get_format_version() >= ClusterVersion::V6
+            && self.replica.get_peer().is_some_and(|peer| is_in_other_rack(peer.node_id))
+    }
+
+    /// Returns whether an earlier tail on `node_id` may be the only copy of a credit's debit in the other rack.
+    pub(super) fn may_need_remote_tail(&self, context: &ShardContext, node_id: NodeId) -> bool {
+        self.has_local_tail(context)
+            && self.has_transfers(context)
+            && context.holder_candidates.list_remote_node_ids().any(|remote_id| remote_id == node_id)
     }
 }
