@@ -48,12 +48,15 @@ impl Replica {
     /// Makes a running replica act as if it had restarted on a disk with this `verdict` (R17).
     ///
     /// A displaced disk lacks only what an old copy of it did, and that copy cannot have continued a solo epoch. So a
-    /// replica whose log ends in one is merely unverified, and a lone survivor returns by R10.2.
+    /// replica whose log ends in one is merely unverified, and a lone survivor returns by R10.2. But if the replica has
+    /// entered a later term, it may have elected its peer, with which the copy can have committed without
+    /// a change of the register.
     pub fn invalidate_disk(&mut self, context: &mut Context, verdict: DiskCheckResult) {
         self.process_input(context, |replica, context| {
             let ends_solo = replica.log.get_last_epoch_start().is_some_and(|start| start.is_solo);
+            let is_in_last_term = replica.hard_state.term == replica.log.get_last_position().epoch.term;
             let verification = match verdict {
-                DiskCheckResult::Displaced if ends_solo => Verification::Unverified,
+                DiskCheckResult::Displaced if ends_solo && is_in_last_term => Verification::Unverified,
                 DiskCheckResult::Displaced | DiskCheckResult::RolledBack => Verification::RolledBack,
             };
             // A held reply to this leader has the former nonce, and a learner has no peer that it would tell.

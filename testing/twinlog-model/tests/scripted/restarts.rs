@@ -1,6 +1,6 @@
 //! Crashes, reboots and disks that come back old (R10).
 
-use twinlog_consensus::{BlockedReason, PeerHealth, Verification};
+use twinlog_consensus::{BlockedReason, DiskCheckResult, PeerHealth, Verification};
 use twinlog_model::{Action, RestartKind};
 
 use crate::test_group::{A, B, C, Hold, TestGroup};
@@ -237,6 +237,29 @@ fn survivor_on_a_copy_from_before_its_vote_does_not_win_the_same_term() {
     group.restart(A, RestartKind::OldDisk);
     group.campaign_alone(A);
     assert!(!group.is_leader(A));
+}
+
+/// The disk that returns is the original, which had voted when an old copy took its place and followed the winner.
+#[test]
+fn displaced_survivor_resumes_only_if_it_has_not_voted_for_its_peer() {
+    for has_voted in [false, true] {
+        let mut group = TestGroup::start_solo();
+        group.run(Action::Connect(A, B));
+        group.restart(A, RestartKind::Crash);
+        group.hold(Hold::Requests(B));
+        if has_voted {
+            group.hold(Hold::AppendsFrom(B));
+            group.run(Action::Connect(A, B));
+            group.run(Action::Campaign(B, PeerHealth::Healthy));
+            group.run(Action::BackUpDisk(A));
+            group.release(Hold::AppendsFrom(B));
+            group.assert_commits(B);
+            group.restart(A, RestartKind::OldDisk);
+        }
+        group.run(Action::InvalidateDisk(A, DiskCheckResult::Displaced));
+        group.campaign_alone(A);
+        assert_eq!(group.is_leader(A), !has_voted);
+    }
 }
 
 /// This is why a group waits for the witness after a reboot, even if both replicas reach each other.
