@@ -153,6 +153,9 @@ pub struct StoreTerm {
 }
 
 impl StoreTerm {
+    /// The `term` of a CAS service of release 0.5, which may have restarted at any time.
+    pub const UNKNOWN: u64 = u64::MAX;
+
     /// Returns whether a majority of the processes has run since it had `earlier_boot_ids`. One of them then has each
     /// write, and the service admits no restarted process that would undo it.
     pub fn has_majority_of(&self, earlier_boot_ids: [u64; 3]) -> bool {

@@ -4,6 +4,7 @@
 //! backup or was restored with it. It then lacks what the other nodes have written, which only they can tell.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -19,7 +20,9 @@ use tokio::{
 use twinlog_consensus::{Attestation, ProcessId, RecordKey, RecordRequest, StoreId};
 use twinlog_core::{Backoff, ClusterVersion};
 use twinlog_proto::v1::ClusterMetadata;
-use twinlog_witness::{RecordSchedule, StoreError, Witness};
+use twinlog_witness::{RecordSchedule, StoreError, StoreTerm, Witness};
+
+use crate::metadata::read_record_counters;
 
 /// The time between two steps of a node that has not been admitted, or has not recorded that.
 const STEP_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
@@ -27,8 +30,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_DELAY: Duration = Duration::from_secs(15);
 /// The number of random other nodes whose attestations one step reads.
 const SAMPLE_NODE_COUNT: usize = 4;
-pub(crate) const STORE_WAIT_REASON: &str = "the witness store has restarted while this node was down, and may have been \
-     restored from a backup; start another node, or unless it was restored, start this one once with \
+pub(crate) const STORE_WAIT_REASON: &str = "the witness store has restarted while this node was down or is of release 0.5, \
+     and may have been restored from a backup; start another node, or unless it was restored, start this one once with \
      --set witness.trust_restarted_store=true";
 
 pub(crate) struct StoreCheck {
@@ -48,6 +51,8 @@ pub(crate) struct StoreCheck {
     initial_counter: Option<u64>,
     /// The counter of the last record that the shard has confirmed, or 0.
     confirmed_counter: Arc<AtomicU64>,
+    /// By node ID, the first counter that this process has read in each other node's record, in a store without a term.
+    first_counters: BTreeMap<u32, u64>,
 }
 
 impl StoreCheck {
@@ -70,6 +75,7 @@ impl StoreCheck {
             baseline: None,
             initial_counter: Some(confirmed_counter),
             confirmed_counter: Arc::default(),
+            first_counters: BTreeMap::new(),
         }
     }
 
@@ -110,6 +116,7 @@ impl StoreCheck {
         if metadata.store_id != self.store_id.0 {
             (self.store_id, self.stored, self.baseline, self.initial_counter) =
                 (StoreId(metadata.store_id), None, None, Some(0));
+            self.first_counters.clear();
         }
         // In a later term, a record above this counter can be one that a restore has brought back.
         if let Some(counter) = self.initial_counter.take() {
@@ -124,8 +131,9 @@ impl StoreCheck {
         };
         // The other nodes may be of release 0.5, which attests nothing.
         let is_upgrading = !metadata.allows_format_version(ClusterVersion::V6);
-        let has_store_run =
-            [0, term].contains(&stored.admitted_term) || store_term.has_majority_of(stored.admitted_boot_ids);
+        let has_store_run = stored.admitted_term == 0
+            || (stored.admitted_term == term && term != StoreTerm::UNKNOWN)
+            || store_term.has_majority_of(stored.admitted_boot_ids);
         if !self.admission.initialized() && (is_upgrading || has_store_run || self.is_attested(metadata, term).await?) {
             self.admit_node();
         }
@@ -164,10 +172,18 @@ impl StoreCheck {
         self.is_waiting.store(false, Ordering::Relaxed);
     }
 
-    async fn is_attested(&self, metadata: &ClusterMetadata, term: u64) -> Result<bool, StoreError> {
+    async fn is_attested(&mut self, metadata: &ClusterMetadata, term: u64) -> Result<bool, StoreError> {
         let node_ids =
             metadata.nodes.iter().map(|node| node.node_id).filter(|id| *id != self.process_id.replica_id.node_id.0);
         let node_ids = node_ids.choose_multiple(&mut rand::rng(), SAMPLE_NODE_COUNT);
+        if term == StoreTerm::UNKNOWN {
+            // No stored attestation is known to be recent. But a node writes its record only while the store has its last one.
+            let counters =
+                read_record_counters(&self.witness, metadata, &node_ids).await.map_err(StoreError::Unavailable)?;
+            return Ok(counters
+                .into_iter()
+                .any(|(node_id, counter)| counter > *self.first_counters.entry(node_id).or_insert(counter)));
+        }
         let attestations = self.witness.read_attestations(self.store_id, &node_ids).await?;
         Ok(attestations.iter().flatten().any(|attestation| attestation.attested_term == term))
     }
@@ -192,7 +208,7 @@ impl StoreCheck {
 mod tests {
     use twinlog_consensus::{BootId, NodeId, NodeRecord, RecordStamp, ReplicaId, StorageId};
     use twinlog_proto::v1::NodeDescriptor;
-    use twinlog_witness::MemoryStore;
+    use twinlog_witness::{DirectoryRecord, MemoryStore};
 
     use super::*;
 
@@ -315,6 +331,30 @@ mod tests {
                 cluster.write_record(&check, counter, counter - 1).await;
                 assert_eq!(cluster.is_admitted(&mut check).await, expected, "{boot_ids:?}");
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn node_that_starts_on_a_store_without_a_term_waits_for_a_new_record_of_another() {
+        let cluster = TestCluster::create_after_store_restart().await;
+        cluster.store.set_term(StoreTerm::UNKNOWN).await;
+        let directory = DirectoryRecord {
+            storage_id: StorageId(1),
+            configured_path: String::new(),
+            path_in_file_system: String::new(),
+            file_system_id: String::new(),
+        };
+        cluster.witness.write_directory_record(1, &directory).await.unwrap();
+        let mut second = cluster.start_node(1, 2);
+        for counter in [3, 4] {
+            let mut first = cluster.start_node(0, counter - 1);
+            cluster.write_record(&first, counter, counter - 1).await;
+            for _ in 0..2 {
+                assert!(!cluster.is_admitted(&mut first).await, "counter {counter}");
+            }
+            cluster.write_record(&second, counter, counter - 1).await;
+            cluster.is_admitted(&mut second).await;
+            assert!(cluster.is_admitted(&mut first).await, "counter {counter}");
         }
     }
 

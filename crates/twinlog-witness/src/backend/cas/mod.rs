@@ -177,14 +177,13 @@ impl Store for CasStore {
         Err(StoreError::Unavailable(reasons.join("; ")))
     }
 
-    /// A restarted process leads only in a new term. One of release 0.5.0 names none, and counts as always being in the same
-    /// term, so that the nodes still attest the terms after its upgrade.
+    /// A restarted process leads only in a new term. One of release 0.5.0 names none.
     async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
         let operations = vec![self.encode_operation((Key::Named("probe".into()), Operation::Read))];
         let reply =
             self.execute_request(WitnessOperations { operations, is_deferrable: false, lists_boot_ids: true }).await?;
         Ok(Some(StoreTerm {
-            term: reply.term.unwrap_or(u64::MAX),
+            term: reply.term.unwrap_or(StoreTerm::UNKNOWN),
             boot_ids: reply.boot_ids.try_into().unwrap_or_default(),
         }))
     }
