@@ -22,6 +22,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Who dials a peer, and which connection wins](protocol/peer-transport.md)
 - [Pipelined writes of the node record](protocol/pipelined-record.md)
 - [The shard's decisions as pure functions](protocol/policy-functions.md)
+- [Other nodes stand in for the record](protocol/wal-position-keepers.md)
 - [A node record for each batch on one copy](protocol/record-per-batch.md)
 - [Tail replicas in the shard](protocol/tail-replicas-in-the-shard.md)
 - [Tail replicas: the protocol](protocol/tail-replicas.md)

@@ -27,7 +27,8 @@ In each row, every process that answers has the same state in both executions. T
 For the second row, 0.6.0 considered `--trust-directory` whenever two rebooted processes are ahead of the third, or had marked it absent. In the script the copies are taken within milliseconds of
 its stop, with no write in between. They equal a site whose three machines lose power in that order, which must resume by itself. Every later trace is on the two restored directories.
 That holds for any mark that is written before the first write without process 2, because the copies can precede the mark. A safe rule would thus need all three processes for each write,
-which stops the witness at one failure, or an operator after each power loss of the site.
+which stops the witness at one failure, or an operator after each power loss of the site. The number of nodes does not matter: the script's write is on no other machine.
+A node's write is also on its disk (R17), so there the loss takes that node too.
 
 The reproduction `cas_service_accepts_two_restored_directories` shows the second, as an expected failure. An image whose process
 [restarts](cas-service-accepts-memory-image.md) is refused. Detection is then left to the nodes' records.

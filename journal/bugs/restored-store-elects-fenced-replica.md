@@ -6,8 +6,8 @@
 - **Fix:** Every restore restarts the store, and etcd and the CAS service show that by their Raft terms. Each node keeps in the store the last term in which it was admitted to the registers, and the last in which it
   has confirmed its record. A node that starts in another term calls no register until another node has confirmed its own record in that term. A node that finds a rollback never does, and revokes the store.
   The rule only delays calls, which the model check already allows at any step.
-- **Cost:** One more read per node and period, and a write per node after each election in the store. If the store has restarted or elected while a node was down, and no other node runs, that node waits
-  for one or for `witness.trust_restarted_store`. The status then shows only that it waits for the witness, and its log has the cause. A power loss of the whole site needs no operator.
+- **Cost:** One more read per node and period, and a write per node after each election in the store. If the store has restarted, or etcd has elected, while a node was down, and no other node runs, that node waits
+  for one or for `witness.trust_restarted_store`. The status names that wait. A power loss of the whole site needs no operator.
 - **Tests:** `nodes_that_start_on_a_restarted_store_wait_for_each_other` and the other tests of `store_check.rs`, both reproductions, and `restarted_etcd_waits_for_second_node`.
   For the CAS service, `restart_of_the_service_changes_its_term` and `restored_cas_service_elects_fenced_replica`.
 
@@ -23,7 +23,7 @@
 - The attesting node may have been down since the backup too, or [have had a full disk](full-node-never-attests-restarted-etcd.md).
 - A node with metadata from [before format version 6](upgraded-node-waits-for-old-nodes-after-etcd-restart.md) does not wait.
 - `etcdutl snapshot restore` starts at the first term again. With the same cluster ID, that hides the restore of an etcd that had never had a second election.
-- S3 has no term, and neither has a CAS process of 0.5.0. A CAS leader that resumes from a memory image can keep its term.
+- S3 has no term. On [a CAS service of 0.5.0](finalization-accepts-old-cas-service.md), each start waits. A CAS leader that resumes from a memory image can keep its term.
 
 A running survivor [writes its record for each batch](../protocol/record-per-batch.md), so it acknowledges nothing on a restored store and revokes it at its next write.
 An idle one reads its record four times per period (`idle_survivor_detects_a_restored_store_within_half_a_period`).

@@ -29,8 +29,8 @@ All disks and the store are equal at step 3. A is a power loss of the whole site
 each paired commit that no third party has recorded. With two nodes that is the witness, and its failure would stop every group.
 
 A durable mark "I have lost the witness", with an operator after a joint reboot that finds one, would not close this. The copy can precede the mark, and a site whose
-witness loses power first would need that operator. In a larger cluster a third node could keep the counter during a witness outage, which would shorten the window
-from that outage to one period. That was not built, and the reproduction has no third node.
+witness loses power first would need that operator. In a larger cluster, [other nodes keep each WAL position](../protocol/wal-position-keepers.md) during a witness outage, which shortens the window
+from that outage to two periods. The reproduction has no third node.
 
 The proof has a third premise: no third node takes part in a paired commit. That is given with two nodes. With more, a third node that acknowledges a counter before each paired
 commit would close the window, at one more message per commit, and a stall while both it and the witness are down. So for larger clusters this bug is unfixed, and not impossible to fix.

@@ -7,7 +7,7 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
-- While a node waits for a second one after a restart of the store, the status advises `recover`. A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
+- A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
 - The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke.
   After a full disk, `tail --cursor >> FILE` may join a partial line to its next record.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
@@ -60,8 +60,8 @@ Most are from reading the code.
 - [Two storage tests](../bugs/storage-tests-share-boot-ids.md) of full disks fail with some boot IDs, which they no longer get.
 - `--backup --seed 1065` does not pair either: its follower has a full disk.
 - A 0.6.0 copier lost one round at `finalize-upgrade`, with a message that asks for release 0.6. A missing `backup.json` does not fall back to its copy. A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
-- By reading: a displaced original disk can be elected after a very late fence while its peer is unreachable. A `History` may omit restored changes if a repair ends during its search for `to_time`.
-  `cluster recover` retires replicas without checking that the kept node reaches the remaining holders.
+- By reading: a `History` may omit restored changes if a repair ends during its search for `to_time`.
+  `cluster recover` retires replicas without checking that the kept node reaches the remaining holders. It then times out, and deletes nothing.
 - On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
@@ -71,7 +71,7 @@ Most are from reading the code.
 - If `credits-repair` is released and set again within 2 s, a trim may make a repair incomplete. The refund of a lost hold may count twice if a node later restores the hold.
 - Two of 233 round trips of an export differed from a later scan in one or two accounts, probably by the expiry of a hold. That is not shown.
 - A paused leader that was attested with `--stopped-node` once accepted a trim before it learned of the recovery. The repair was then incomplete.
-- A failure of a holder while a forced recovery waits for space may skip its tail. A move from an outdated copy may let a node accept its old disk after a loss of the store.
+- A forced recovery skips the tail of a failed holder only if it was not retained at the plan, and so protected no write. A move from an outdated copy may let a node accept its old disk after a loss of the store.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - A leader ignores the tail budgets of the two candidates in its own rack, although `--safe-to-stop` needs only one of them to have space.
@@ -85,8 +85,7 @@ Most are from reading the code.
 
 ## Rollbacks
 
-- Not built: a third node that keeps a pair's counter
-  in a witness outage; the bounds of each key run. The status does not name [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md).
-- The model has neither that wait nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
+- Not built: [a third flush in each paired commit](../protocol/wal-position-keepers.md); the bounds of each key run.
+- The model has neither [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md) nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
 - Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.
 - By reading: a name with `write` can put text into `ACCOUNT/suspense`, which fails the whole correction of a channel that needs that key.
