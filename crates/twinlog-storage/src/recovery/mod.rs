@@ -101,6 +101,7 @@ pub(crate) fn recover_directory(
     for file in wal_files.iter_mut().filter(|file| file.number >= wal_start.file_number) {
         let (stream, validity) = read_wal_file(&disk, *file, &mut unreadable_pages)?;
         (file.encoding, file.is_formatted) = (validity.get_encoding(), validity.are_all_valid());
+        file.written_size = validity.get_written_size();
         reader.read_file(file.number, &stream, file.encoding);
         let sector_count =
             validity.count_single_copy_sectors(reader.find_next_frame_position(file.number).unwrap_or(stream.len()));

@@ -186,6 +186,7 @@ pub(crate) struct SectorValidity {
     are_all_copies_valid: bool,
     /// The sectors of the stream of which one copy is invalid or outdated.
     single_copy_sectors: Vec<usize>,
+    written_size: u64,
 }
 
 impl SectorValidity {
@@ -195,6 +196,11 @@ impl SectorValidity {
 
     pub fn are_all_valid(&self) -> bool {
         self.are_all_copies_valid
+    }
+
+    /// Returns the end of the last page with a mirrored sector from this use of the file, or 0.
+    pub fn get_written_size(&self) -> u64 {
+        self.written_size
     }
 
     /// Returns whether the sectors that hold `stream_range` exist and are valid.
@@ -287,6 +293,9 @@ impl FileDecoder {
             validity.sectors = versions.iter().map(Option::is_some).collect();
         }
         validity.are_all_copies_valid = !versions.is_empty() && !versions.contains(&None);
+        let last_written =
+            versions.iter().rposition(|version| version.is_some_and(|version| version.used_bytes.is_some()));
+        validity.written_size = last_written.map_or(0, |index| (index / PAGE_SECTOR_COUNT + 1) * PAGE_BYTES) as u64;
         validity.encoding.remove_trailers(&mut contents, 0);
         (contents.into(), validity)
     }

@@ -24,6 +24,8 @@ pub(crate) struct WalFileInfo {
     pub encoding: FileEncoding,
     /// True if every sector has a matching trailer.
     pub is_formatted: bool,
+    /// The end of the mirrored pages that an earlier process has written under `number`, or 0 once the file is in use.
+    pub written_size: u64,
 }
 
 /// A WAL file that is open for writing. Its blocks are already written, so a flush changes no metadata.
@@ -50,10 +52,10 @@ impl WalFile {
     /// Creates a file without frames.
     pub async fn create(disk: &PacedDisk, number: u64, size: u64) -> io::Result<Self> {
         let (name, size) = (format_file_name(number), size.next_multiple_of(PAGE_BYTES as u64));
-        let info = WalFileInfo { number, size, encoding: FileEncoding::Sectors, is_formatted: true };
+        let info = WalFileInfo { number, size, encoding: FileEncoding::Sectors, is_formatted: true, written_size: 0 };
         let fill_file = async {
             let file = Self { info, handle: disk.file_system.open_file(&name, OpenMode::Create)? };
-            file.erase_paced(disk, 0).await?;
+            file.erase_paced(disk, 0..size).await?;
             disk.file_system.sync_directory()
         };
         // If the removal fails too, the next attempt empties the file.
@@ -62,20 +64,24 @@ impl WalFile {
     }
 
     /// Overwrites the file from `position`, a page boundary, with valid sectors, unless all its sectors are valid.
+    /// It always erases those of a torn frame, which recovery could prefer to the other copy of a later write.
     pub async fn format_sectors(mut self, disk: &PacedDisk, position: u64) -> io::Result<Self> {
+        let written_size = std::mem::take(&mut self.info.written_size);
         if !self.info.is_formatted {
             let size = self.info.size.next_multiple_of(PAGE_BYTES as u64);
             let encoding = self.info.encoding.max(FileEncoding::Sectors);
             self.info = WalFileInfo { size, encoding, is_formatted: true, ..self.info };
-            self.erase_paced(disk, position).await?;
+            self.erase_paced(disk, position..size).await?;
+        } else if written_size > position {
+            self.erase_paced(disk, position..written_size).await?;
         }
         Ok(self)
     }
 
-    /// Durably fills the stream from the page at `position` on with zeros.
-    async fn erase_paced(&self, disk: &PacedDisk, position: u64) -> io::Result<()> {
-        for start in (position..self.info.size).step_by(WRITE_BYTES) {
-            let end = self.info.size.min(start + WRITE_BYTES as u64);
+    /// Durably fills the stream in the pages of `range` with zeros.
+    async fn erase_paced(&self, disk: &PacedDisk, range: Range<u64>) -> io::Result<()> {
+        for start in range.clone().step_by(WRITE_BYTES) {
+            let end = range.end.min(start + WRITE_BYTES as u64);
             disk.pace_bytes(end - start).await;
             self.erase_pages(disk, start..end)?;
         }
@@ -132,7 +138,7 @@ impl WalFile {
     pub fn recycle(file_system: &dyn FileSystem, old: WalFileInfo, number: u64) -> io::Result<Self> {
         file_system.rename_file(&format_file_name(old.number), &format_file_name(number))?;
         file_system.sync_directory()?;
-        Self::open(file_system, WalFileInfo { number, ..old })
+        Self::open(file_system, WalFileInfo { number, written_size: 0, ..old })
     }
 }
 

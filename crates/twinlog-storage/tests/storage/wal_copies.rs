@@ -163,3 +163,57 @@ fn first_write_at_format_version_6_has_two_copies() {
     disk.lose_power(0);
     assert_log_is_whole(&disk, &log, "the first write after the change");
 }
+
+/// Appends one record of `value` in its own flush.
+fn append_value(node: &mut TestNode, log: &mut ModelLog, value: Vec<u8>) {
+    node.storage.append_entries(GROUP, &[log.push_records(&[(format_key(0), Some(value))], None)]).unwrap();
+    node.run_jobs();
+}
+
+/// Returns the WAL file and the position of each sector that `current` has changed since `previous`.
+fn list_written_sectors(previous: &DiskImage, current: &DiskImage) -> Vec<(String, usize)> {
+    let mut sectors = Vec::new();
+    for (name, old_contents) in previous.0.iter().filter(|(name, _)| name.ends_with(".wal")) {
+        let pairs = old_contents.chunks(512).zip(current.0[name].chunks(512)).enumerate();
+        sectors.extend(pairs.filter(|(_, (old, new))| old != new).map(|(index, _)| (name.clone(), index * 512)));
+    }
+    sectors
+}
+
+fn revert_sector(image: &mut DiskImage, previous: &DiskImage, (name, position): &(String, usize)) {
+    image.0.get_mut(name).unwrap()[*position..][..512].copy_from_slice(&previous.0[name][*position..][..512]);
+}
+
+#[test]
+fn lost_write_of_one_copy_costs_no_entry_where_a_torn_frame_was() {
+    // With the smaller size, the torn frame is the first of the next file.
+    for min_wal_file_bytes in [16 << 10, 256 << 10] {
+        let (disk, config) =
+            (SimulatedFileSystem::default(), StorageConfig { min_wal_file_bytes, ..Default::default() });
+        let mut node = TestNode::open_with_config(&disk, config, 0);
+        node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
+        let mut log = node.create_group(GROUP);
+        append_value(&mut node, &mut log, vec![1; 100]);
+        node.run_for(Duration::from_secs(2));
+        let previous_image = disk.save_image();
+        append_value(&mut node, &mut log.clone(), vec![2; 13_000]);
+        let mut image = disk.save_image();
+        let written_sectors = list_written_sectors(&previous_image, &image);
+        let last_pages = written_sectors.iter().rev().take(2 * PAGE_BYTES / 512);
+        last_pages.for_each(|sector| revert_sector(&mut image, &previous_image, sector));
+
+        let disk = create_disk(image);
+        let mut node = assert_log_is_whole(&disk, &log, "a torn frame");
+        node.run_for(Duration::from_secs(1));
+        let previous_image = disk.save_image();
+        append_value(&mut node, &mut log, vec![3; 9000]);
+        let written_sectors = list_written_sectors(&previous_image, &disk.save_image());
+        assert!(written_sectors.len() > 2 * 9000 / 512, "{written_sectors:?}");
+        for sector in written_sectors {
+            let mut image = disk.save_image();
+            revert_sector(&mut image, &previous_image, &sector);
+            let node = open_node(&create_disk(image), ClusterVersion::NEWEST);
+            assert_eq!(node.get_last_index(GROUP), log.get_last_index(), "{min_wal_file_bytes} bytes, {sector:?}");
+        }
+    }
+}
