@@ -69,8 +69,8 @@ macro_rules! define_reply_class {
             }
 
             $(
-                fn _is_unread(&self) -> bool {
-                    self.$list.is_unread()
+                fn _get_unread_marker(&self, python: Python<'_>) -> Option<Py<PyAny>> {
+                    self.$list.get_task_reference(python)
                 }
 
                 /// Treats the reply as dropped.

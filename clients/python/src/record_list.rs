@@ -48,10 +48,10 @@ impl RecordList {
         }
     }
 
-    /// Returns whether a task has taken the reply, and the program has read no field.
-    pub fn is_unread(&self) -> bool {
+    /// Returns the reference to the task that has taken the reply, unless the program has read a field.
+    pub fn get_task_reference(&self, python: Python<'_>) -> Option<Py<PyAny>> {
         let handler = self.discard_handler.lock().unwrap_or_else(PoisonError::into_inner);
-        handler.as_ref().is_some_and(|handler| handler.task_reference.is_some())
+        Some(handler.as_ref()?.task_reference.as_ref()?.clone_ref(python))
     }
 
     /// Makes the iterator repeat the reply if the program has not received it.

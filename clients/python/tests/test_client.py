@@ -19,7 +19,16 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 from local_cluster import ENDPOINTS, OPTIONS, run_local_command, start_cluster
-from twinlog_client import AppendReply, AsyncClient, Client, Condition, NewRecord, ReadReply, TwinlogError
+from twinlog_client import (
+    AppendReply,
+    AsyncClient,
+    Client,
+    Condition,
+    NewRecord,
+    ReadReply,
+    TwinlogError,
+    _async_client,
+)
 from twinlog_client._native import CompletionQueue, Request
 
 GREENLET_PROGRAM = """
@@ -344,6 +353,38 @@ class ClientTest(unittest.TestCase):
         for receive_reply in wrap_reply, pass_reply_on:
             with self.subTest(receive_reply.__name__):
                 asyncio.run(check_subscription(receive_reply))
+
+    def test_queued_replies_search_no_old_task_and_ignore_the_task_of_another_iterator(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                start_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                other_task = asyncio.ensure_future(anext(client.subscribe(15, start_offset)))
+                await asyncio.wait([other_task])
+                subscription, queued_replies = client.subscribe(15, start_offset), []
+
+                async def pass_reply_on() -> ReadReply:
+                    return await asyncio.ensure_future(anext(subscription))
+
+                search = _async_client._list_unclaimed_replies
+                with mock.patch.object(_async_client, search.__name__, wraps=search) as search_mock:
+                    for _ in range(5):
+                        queued_replies.append(await asyncio.ensure_future(pass_reply_on()))
+                        lost_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                        search_count = search_mock.mock_calls.count(mock.call(other_task))
+                        self.assertLessEqual(search_count, 1 if len(queued_replies) <= 2 else 0)
+                        search_mock.reset_mock()
+                try:
+                    future = asyncio.gather(pass_reply_on(), asyncio.sleep(60))
+                    asyncio.get_running_loop().call_later(0.5, gc.collect)
+                    await asyncio.wait_for(future, 1)
+                except TimeoutError:
+                    del future
+                await client.append([NewRecord.put("", "")], group=15)
+                self.assertEqual((await anext(subscription)).records[0].offset, lost_offset)
+
+        self.addCleanup(gc.enable)
+        gc.disable()
+        asyncio.run(check_subscription())
 
     @unittest.expectedFailure  # The program can reach the task, and might read its result later.
     def test_reply_whose_task_a_stored_exception_keeps_is_repeated(self) -> None:

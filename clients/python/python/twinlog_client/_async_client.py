@@ -1,6 +1,7 @@
 import asyncio
 import functools
 import gc
+import itertools
 import signal
 import sys
 import time
@@ -54,6 +55,10 @@ _FULL_COLLECTION_INTERVAL_S = 60
 
 _completion_queues: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[CompletionQueue]]
 _completion_queues = weakref.WeakKeyDictionary()
+
+# Orders the replies and the first time at which a search has found each task finished.
+_sequence_numbers = itertools.count()
+_finished_tasks: "weakref.WeakKeyDictionary[asyncio.Task[object], int]" = weakref.WeakKeyDictionary()
 
 
 def _get_completion_queue(loop: asyncio.AbstractEventLoop) -> CompletionQueue:
@@ -200,18 +205,21 @@ def _list_unclaimed_replies(task: "asyncio.Task[object]") -> list[_Page]:
             continue
         if not isinstance(value, _Page):
             values += gc.get_referents(value)
-        elif value._is_unread():
+        elif value._get_unread_marker() is not None:
             replies.append(value)
     return replies
 
 
-def _has_task_with_unclaimed_reply() -> bool:
-    """Searches the finished tasks. `asyncio.all_tasks` omits those, and Python 3.14 has no set of them."""
-    tasks = getattr(asyncio.tasks, "_all_tasks", None) or getattr(asyncio.tasks, "_scheduled_tasks", ())
+def _has_task_with_reply(marker: object, sequence_number: int) -> bool:
+    """Returns whether the unread reply with `marker` has no other owner than a task that ended after it was taken."""
+    # `asyncio.all_tasks` omits the finished tasks, and Python 3.14 has no set of them.
+    all_tasks = getattr(asyncio.tasks, "_all_tasks", None) or getattr(asyncio.tasks, "_scheduled_tasks", ())
     try:
-        return any(task.done() and _list_unclaimed_replies(task) for task in list(tasks))
+        tasks = [task for task in list(all_tasks) if task.done()]
     except RuntimeError:  # The event loop of another thread has changed the set.
         return True
+    tasks = [task for task in tasks if _finished_tasks.setdefault(task, next(_sequence_numbers)) > sequence_number]
+    return any(reply._get_unread_marker() is marker for task in tasks for reply in _list_unclaimed_replies(task))
 
 
 class _AsyncReplyIterator(AsyncIterator[Reply]):
@@ -220,6 +228,7 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         self._task_reference: Callable[[], asyncio.Task[object] | None] = lambda: None
         # Refers to an object that the last reply owns until the program reads one of its fields.
         self._unread_marker: Callable[[], object] = lambda: None
+        self._sequence_number = 0
         self._has_runner_task = False
         self._stores_tasks = False
         self._next_full_collection_time = 0.0
@@ -243,7 +252,9 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         # The traceback of the exception keeps the task in a reference cycle, which is usually young. A program that
         # stores its tasks pays for one full collection. If the task has passed the reply on, its owner is an
         # enclosing task, or else unknown and probably the program.
-        is_owner_unknown = self._task_reference() is None and not _has_task_with_unclaimed_reply()
+        is_owner_unknown = self._task_reference() is None and not _has_task_with_reply(
+            self._unread_marker(), self._sequence_number
+        )
         is_full = time.monotonic() >= self._next_full_collection_time if is_owner_unknown else not self._stores_tasks
         for generation in (1, 2) if is_full else (1,):
             gc.collect(generation)
@@ -256,6 +267,7 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
     def _take_reply(self) -> Reply | None:
         marker = functools.partial(self._task_reference)
         self._unread_marker = weakref.ref(marker)
+        self._sequence_number = next(_sequence_numbers)
         return self._stream.take_reply(marker)
 
     async def __anext__(self) -> Reply:
