@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufWriter, StdoutLock, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -41,6 +41,23 @@ pub fn sync_stdout() -> io::Result<()> {
     let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     if file.metadata()?.is_file() {
         file.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Ends the last line of standard output if that is a readable file, and a full disk or a crash has cut that line.
+pub fn end_partial_line() -> io::Result<()> {
+    // The descriptor itself is usually open only for writing.
+    let path = "/proc/self/fd/1";
+    let byte_count =
+        std::fs::metadata(path).ok().filter(|metadata| metadata.is_file()).map_or(0, |metadata| metadata.len());
+    let mut last_byte = [b'\n'];
+    if byte_count > 0
+        && File::open(path).and_then(|file| file.read_exact_at(&mut last_byte, byte_count - 1)).is_ok()
+        && last_byte != [b'\n']
+    {
+        writeln!(io::stdout())?;
+        tracing::warn!("the output file ended inside a line at byte {byte_count}; that line is no complete record");
     }
     Ok(())
 }

@@ -15,7 +15,8 @@ use super::record_format::{
     RecordSource, warn_of_partial_end, warn_of_partial_start, write_export_line, write_text_line,
 };
 use crate::output::{
-    PipeState, StdoutClosed, convert_stdout_error, get_stdout_pipe_state, open_buffered_stdout, sync_stdout,
+    PipeState, StdoutClosed, convert_stdout_error, end_partial_line, get_stdout_pipe_state, open_buffered_stdout,
+    sync_stdout,
 };
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -126,6 +127,7 @@ pub async fn print_consumed_records(
     if request.cursor.is_empty() {
         return print_pages(client, request, printer, None).await;
     }
+    end_partial_line().map_err(convert_stdout_error)?;
     let committer = CursorCommitter::new(client.clone(), &request.cursor);
     let committer = Arc::new(OutputCommitter {
         committer,

@@ -304,6 +304,22 @@ async fn cursor_that_a_forced_recovery_has_lost_stops_its_consumer() {
 }
 
 #[tokio::test]
+async fn tail_appends_no_record_to_a_partial_line_of_its_file() {
+    let shell = Shell::start().await;
+    append_records(&shell.cluster.connect_client().await, 2).await;
+    let path = shell.cluster.get_directory().join("output.jsonl");
+    std::fs::write(&path, "{\"gro").unwrap();
+    for _ in 0..2 {
+        let mut command = shell.create_command("tail --group 0 --cursor billing --count 1 --timeout 2m --json");
+        let output = command.stdout(std::fs::File::options().append(true).open(&path).unwrap()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let text = std::fs::read_to_string(&path).unwrap();
+    let parse_offset = |line| serde_json::from_str::<serde_json::Value>(line).ok()?["offset"].as_u64();
+    assert_eq!(Vec::from_iter(text.lines().map(parse_offset)), [None, Some(0), Some(1)], "{text}");
+}
+
+#[tokio::test]
 async fn tail_commits_its_count_if_the_reader_empties_and_closes_the_pipe() {
     let shell = Shell::start().await;
     let client = shell.cluster.connect_client().await;
