@@ -5,4 +5,4 @@
 - **Cause:** The iterator cleared the error before each step, also one that still waited behind queued pages.
 - **Fix:** `clear_error` clears only an error that has been returned.
 - **Cost:** None.
-- **Test:** Only the script of this name, which `.ci/run --release` runs. A test with five groups passed without the fix, and was dropped.
+- **Tests:** `error_behind_the_pages_of_another_group_is_not_cleared_before_it_is_returned`, and the script of this name.

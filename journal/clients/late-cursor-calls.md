@@ -19,4 +19,6 @@ intervened. If an earlier attempt is unanswered, the call then ends with an unkn
 What remains:
 
 - A new leader does not know the earlier changes. A call that is still pending, and whose reply was lost, can apply a second time after a failover, and so after a concurrent call.
+  Both calls overlap, so the resulting cursor is that of a legal order, and only a reader between them sees the first application. Ending such a call with an unknown outcome would fail each commit
+  that is in flight at a failover, and its caller would repeat it to the same effect. That was not built. `deletion_with_an_unknown_outcome_applies_once_across_a_failover` is expected to fail.
 - A stub that sends no version is protected between the nodes, and against a pause of the node that it calls. A delay on its own link cannot be told from a new request.

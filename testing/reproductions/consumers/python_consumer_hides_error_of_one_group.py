@@ -1,3 +1,4 @@
+# Covered by: error_behind_the_pages_of_another_group_is_not_cleared_before_it_is_returned
 """A Python consumer drops the error of a trimmed group while its other groups have pages, so that group stalls silently.
 
 Steps, on 2 nodes with 512 groups, default settings and no fault:

@@ -16,6 +16,9 @@ use super::health::Health;
 use super::{Dispatcher, Timer, draw_backoff_ms};
 use crate::{Error, ErrorCode};
 
+/// A gap within a reply that exceeds the previous one by more than this factor is a pause.
+const MAX_GAP_GROWTH: u64 = 3;
+
 /// A batch ends with the call that takes it to this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
 /// The largest request that fits into a message behind other calls.
@@ -211,7 +214,9 @@ impl Dispatcher {
             if let (Some(gaps), Some(previous_ms), true) = (&mut self.receive_gaps, previous_ms, was_receiving_reply) {
                 // A single long gap is a pause of a process or an interruption of the link, and no sign of its speed.
                 let gap_ms = self.now_ms - previous_ms;
-                gaps.record_gap(self.now_ms, gap_ms.min(std::mem::replace(&mut link.receive_gap_ms, gap_ms)));
+                let previous_gap_ms = std::mem::replace(&mut link.receive_gap_ms, gap_ms);
+                let is_pause = gap_ms > MAX_GAP_GROWTH * previous_gap_ms;
+                gaps.record_gap(self.now_ms, if is_pause { previous_gap_ms } else { gap_ms });
             }
             self.record_contact(node_id);
         }

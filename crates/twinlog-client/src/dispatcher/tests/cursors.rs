@@ -57,6 +57,15 @@ fn deletion_continues_with_the_version_of_a_new_leader() {
     assert_eq!(client.get_result(0), None);
 }
 
+/// The new leader does not know whether the lost attempt has applied, and another call has created the cursor again.
+#[test]
+#[should_panic(expected = "expected failure")]
+fn deletion_with_an_unknown_outcome_applies_once_across_a_failover() {
+    let mut client = lose_deletion_reply();
+    answer_attempt(&mut client, Some(7), Some(create_version_refusal(2, 21)));
+    assert!(client.get_result(0).is_some(), "expected failure: the deletion is sent again");
+}
+
 #[test]
 fn client_with_metadata_from_before_the_finalization_uses_cursor_versions() {
     let mut client = submit_deletion(5);

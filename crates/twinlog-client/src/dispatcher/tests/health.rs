@@ -168,12 +168,17 @@ fn only_an_idle_timeout_restarts_while_replies_arrive() {
 
 #[test]
 fn gaps_within_a_reply_extend_the_timeouts_of_a_consumer_for_a_while() {
+    check_receive_gaps(&[50, 50, 150, 400, 1000, 2500, 4000, 4000]);
+    check_receive_gaps(&[50, 50, 50, 150, 150, 400, 400, 1000, 1000, 2500, 2500, 4000, 4000]);
+}
+
+fn check_receive_gaps(gaps_ms: &[u64]) {
     let mut client = TestClient::new();
     client.uses_idle_timeout = true;
     let index = client.submit_with(None, ReadRequest::default().into(), 700);
     client.receive_one_call(NODE_A);
     client.silent_nodes.insert(NODE_A);
-    for gap_ms in [50, 50, 50, 150, 150, 400, 400, 1000, 1000, 2500, 2500, 4000, 4000] {
+    for &gap_ms in gaps_ms {
         client.advance_time(gap_ms);
         client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
         let is_repeated = |call: &Call| matches!(&call.request, Some(Request::Read(read)) if read.from_offset == 0);

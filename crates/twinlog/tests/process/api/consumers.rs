@@ -232,3 +232,21 @@ async fn tail_continues_at_its_cursor_and_stops_at_a_forced_recovery() {
     shell.get_text("cursor set billing --to stored --group 0");
     assert_eq!(shell.get_text(tail), "2\tkey\txx\n");
 }
+
+/// The Python iterator calls `clear_error` before each step.
+#[tokio::test]
+async fn error_behind_the_pages_of_another_group_is_not_cleared_before_it_is_returned() {
+    let cluster = TestCluster::start(2, 2).await;
+    let client = cluster.connect_client().await;
+    // An attempt counts only if both statuses have arrived, in this order, before the first poll.
+    let has_kept_error = async || {
+        let positions = vec![GroupPosition { group: 1, offset: 1, generation: 1 }];
+        let mut consumer = client.consume(ConsumeRequest { positions, ..Default::default() }).unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let has_page = consumer.receive_pages().await.is_ok();
+        consumer.clear_error();
+        let result = futures::FutureExt::now_or_never(consumer.receive_pages());
+        has_page && result.is_some_and(|result| result.is_err_and(|error| error.code() == ErrorCode::OffsetOutOfRange))
+    };
+    twinlog_tools::wait::wait_until("the error after a page", CONDITION_TIMEOUT, has_kept_error).await.unwrap();
+}

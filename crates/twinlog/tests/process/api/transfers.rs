@@ -149,7 +149,12 @@ async fn waits_for_an_unavailable_group_leave_capacity_for_other_calls() {
             request.records = vec![NewRecord::put("", vec![0; 250_000])];
             let sender = client.clone();
             waits.push(tokio::spawn(async move {
-                AppendReply::try_from(sender.execute_on_node(leader_node_id, request, CONDITION_TIMEOUT).await)
+                match index {
+                    0 => {
+                        AppendReply::try_from(sender.execute_on_node(leader_node_id, request, CONDITION_TIMEOUT).await)
+                    }
+                    _ => sender.append(request).await,
+                }
             }));
             let is_debited = async || get_balance(&client, 0, "bank").await == Some(-index - 1);
             wait_until("the debit", Duration::from_millis(WAIT_MS.into()) / 2, is_debited).await.unwrap();
