@@ -137,6 +137,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The Java client, and the cost of a submission](clients/java-client.md)
 - [Continuing an interrupted `append --records-file`](clients/resumable-import.md)
 - [Late cursor calls](clients/late-cursor-calls.md)
+- [The start of a consumer whose group answers late](clients/late-start.md)
 
 ## Checks
 

@@ -8,6 +8,7 @@ pub mod format;
 #[cfg(feature = "grpc")]
 mod grpc_status;
 mod holders;
+mod late_start;
 pub mod limits;
 mod metadata;
 mod metadata_delta;

@@ -240,4 +240,6 @@ pub struct SavedTime {
     pub unix_ms: u64,
     /// By how much the slowest clock that may have logged a time mark is behind `unix_ms`.
     pub lag_ms: u64,
+    /// At least this long before `unix_ms`, a process of this boot had a confirmed time.
+    pub tracked_ms: u64,
 }

@@ -15,6 +15,9 @@ pub struct ClockReading {
     pub time_ms: u64,
     /// By how much the group time has advanced since the previous mark, beyond the time that is known to have passed.
     pub step_ms: i64,
+    /// The part of the other time since the previous entry that only the wall clocks of two boots show. It counts as age,
+    /// but can be a step too. It is negative if `step_ms` has an allowance for `age_error_ms` that the node has measured.
+    pub downtime_ms: i64,
     /// By how much the leader's `max_clock_offset` lets confirmed timestamps overstate an age.
     pub age_error_ms: u64,
     /// Whether `time_ms` is or continues a confirmed time, so that another node can compare its clock with it.
@@ -31,8 +34,14 @@ impl ClockReading {
         put_signed_varint(output, self.step_ms);
         put_varint(output, self.age_error_ms);
         output.push(
-            u8::from(self.has_confirmed_origin) | u8::from(self.follows_restore) << 1 | u8::from(self.stops_time) << 2,
+            u8::from(self.has_confirmed_origin)
+                | u8::from(self.follows_restore) << 1
+                | u8::from(self.stops_time) << 2
+                | u8::from(self.downtime_ms != 0) << 3,
         );
+        if self.downtime_ms != 0 {
+            put_signed_varint(output, self.downtime_ms);
+        }
     }
 
     pub(crate) fn decode(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
@@ -41,6 +50,7 @@ impl ClockReading {
         Ok(Self {
             time_ms,
             step_ms,
+            downtime_ms: if flags & 8 != 0 { decoder.read_signed_varint()? } else { 0 },
             age_error_ms,
             has_confirmed_origin: flags & 1 != 0,
             follows_restore: flags & 2 != 0,

@@ -26,6 +26,7 @@ mod refusal;
 mod request_result;
 mod restore;
 mod system_record;
+mod time_jumps;
 mod time_marks;
 
 pub use amount_check::AmountCheck;
@@ -52,5 +53,6 @@ pub use refusal::Refusal;
 pub use request_result::{KeyBinding, RequestResult};
 pub use restore::*;
 pub use system_record::{ChannelPosition, CreditRef, HoldRef, RowKey, SystemRecord, TimerRef};
+pub use time_jumps::TimeJumps;
 pub use time_marks::{AgeLimit, TimeMark, TimeMarkCommand, TimeMarks};
 pub use twinlog_proto::v1::ScanScope;

@@ -9,7 +9,7 @@
 use twinlog_consensus::LogIndex;
 use twinlog_core::{DecodeError, Decoder, put_signed_varint, put_varint};
 
-use crate::ClockReading;
+use crate::{ClockReading, TimeJumps};
 
 /// With this many marks, the age of an entry is underestimated by at most a tenth.
 const MAX_MARK_COUNT: usize = 256;
@@ -80,6 +80,7 @@ pub struct TimeMarks {
     age_error_ms: u64,
     /// The next offset and the last timestamp before the first mark of version 6, unless that offset was 0.
     upgrade_point: Option<(u64, u64)>,
+    jumps: TimeJumps,
 }
 
 impl TimeMarks {
@@ -98,11 +99,9 @@ impl TimeMarks {
         self.age_error_ms
     }
 
-    /// Returns, for each step forward that no later step has undone, the time of the mark that follows it and by how much
-    /// the timestamps before and after that mark are behind. All are in ms, and the oldest step is first.
-    pub fn list_forward_steps(&self) -> impl Iterator<Item = (u64, [u64; 2])> {
-        let steps = self.marks.windows(2).filter(|pair| pair[0].timestamp_lag_ms > pair[1].timestamp_lag_ms);
-        steps.map(|pair| (pair[1].time_ms, [pair[0].timestamp_lag_ms, pair[1].timestamp_lag_ms]))
+    /// Returns the jumps of the group time at the marks of version 6.
+    pub fn get_jumps(&self) -> &TimeJumps {
+        &self.jumps
     }
 
     /// Returns the group time at the newest mark. For a mark before version 6, that is a lower bound.
@@ -133,6 +132,7 @@ impl TimeMarks {
     pub fn apply_command(&mut self, index: LogIndex, command: TimeMarkCommand) {
         self.clock_reading = command.clock_reading;
         if let Some(reading) = command.clock_reading {
+            self.jumps.record_reading(command.timestamp_ms, reading);
             self.pending_step_ms = self.pending_step_ms.saturating_add(reading.step_ms);
             self.age_error_ms = self.age_error_ms.max(reading.age_error_ms);
             if command.confirmed_unix_ms.is_some() {
@@ -224,9 +224,16 @@ impl TimeMarks {
         self.marks.iter().for_each(|mark| put_varint(output, mark.timestamp_lag_ms));
         put_signed_varint(output, self.pending_step_ms);
         put_varint(output, self.age_error_ms);
-        output.push(u8::from(self.clock_reading.is_some()) | u8::from(self.upgrade_point.is_some()) << 1);
+        output.push(
+            u8::from(self.clock_reading.is_some())
+                | u8::from(self.upgrade_point.is_some()) << 1
+                | u8::from(!self.jumps.is_empty()) << 2,
+        );
         self.clock_reading.inspect(|reading| reading.encode(output));
         self.upgrade_point.into_iter().flat_map(<[u64; 2]>::from).for_each(|field| put_varint(output, field));
+        if !self.jumps.is_empty() {
+            self.jumps.encode(output);
+        }
     }
 
     pub(crate) fn decode_steps(&mut self, decoder: &mut Decoder<'_>) -> Result<(), DecodeError> {
@@ -238,6 +245,9 @@ impl TimeMarks {
         self.clock_reading = (flags & 1 != 0).then(|| ClockReading::decode(decoder)).transpose()?;
         if flags & 2 != 0 {
             self.upgrade_point = Some((decoder.read_varint()?, decoder.read_varint()?));
+        }
+        if flags & 4 != 0 {
+            self.jumps = TimeJumps::decode(decoder)?;
         }
         Ok(())
     }

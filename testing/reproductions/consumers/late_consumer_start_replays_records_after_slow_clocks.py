@@ -1,4 +1,4 @@
-# Expected failure: the search starts at the time of the slow clocks, and a restarted leader has no earlier sample.
+# Expected failure: a race. If the nodes stop before a mark has the step, no clock has measured the time since the last record.
 """A consumer with `last_records=0` starts as early as the clocks were behind, if its leader has restarted.
 
 Steps, on 2 nodes with default settings:

@@ -1,4 +1,4 @@
-# Expected failure: after a reboot of both replicas, no time mark tells a step of the clocks from elapsed time.
+# Covered by: late_start_is_found_across_a_step_during_a_reboot_of_both_replicas
 """A consumer with `last_records` skips records if both nodes reboot with later clocks before its first status.
 
 Steps, on 2 nodes with default settings:

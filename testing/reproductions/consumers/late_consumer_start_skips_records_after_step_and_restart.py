@@ -1,4 +1,4 @@
-# Covered by: cursor_list_shows_a_step_of_the_clocks_after_a_restart_of_the_leader
+# Covered by: late_start_is_found_across_a_step_of_the_clocks_and_a_reboot
 """A consumer with `last_records` skips records if the clocks step forward and the nodes restart before its first status.
 
 Steps, on 2 nodes with default settings:

@@ -67,8 +67,9 @@ pub(crate) struct Node {
     pub is_undetectably_old: bool,
     /// The groups that may have lost entries on this node, until they have caught up again.
     pub damaged_groups: BTreeSet<GroupId>,
-    /// How far the last [`Output::SaveTime`] since the boot was ahead of the true time, and its lag.
-    saved_time_error_ms: Option<(i64, u64)>,
+    /// How far the last [`Output::SaveTime`] since the boot was ahead of the true time, its lag, and the true time of the
+    /// first confirmation.
+    saved_time_error_ms: Option<(i64, u64, u64)>,
     start_count: u32,
 }
 
@@ -216,9 +217,10 @@ impl Simulation {
         let process_id = ProcessId { replica_id: ReplicaId { node_id: NodeId(node_id), storage_id }, boot_id };
         let start_count = node.start_count;
         let time_error_ms = self.nodes[node_id as usize].saved_time_error_ms;
-        let saved_time = time_error_ms.map(|(error_ms, lag_ms)| twinlog_shard::SavedTime {
+        let saved_time = time_error_ms.map(|(error_ms, lag_ms, start_ms)| twinlog_shard::SavedTime {
             unix_ms: convert_to_unix_ms(self.now).saturating_add_signed(error_ms),
             lag_ms,
+            tracked_ms: convert_to_unix_ms(self.now) - start_ms,
         });
         let setup = ShardSetup {
             config: self.config.shard.clone(),
@@ -447,9 +449,10 @@ impl Simulation {
             // The simulated clients repeat their calls instead.
             Output::PingClients => {}
             Output::Probe(probe_id) => self.send_store_call(key, StoreCall::Probe(probe_id)),
-            Output::SaveTime(twinlog_shard::SavedTime { unix_ms, lag_ms }) => {
+            Output::SaveTime(twinlog_shard::SavedTime { unix_ms, lag_ms, tracked_ms }) => {
                 let error_ms = unix_ms as i64 - convert_to_unix_ms(self.now) as i64;
-                self.nodes[node_id as usize].saved_time_error_ms = Some((error_ms, lag_ms));
+                let start_ms = convert_to_unix_ms(self.now).saturating_sub(tracked_ms);
+                self.nodes[node_id as usize].saved_time_error_ms = Some((error_ms, lag_ms, start_ms));
             }
             Output::RefreshMetadata => self.refresh_metadata(key),
             Output::RecordGenerations(generations) => self.record_generations(node_id, &generations),

@@ -71,6 +71,10 @@ enum InitialEnd {
         from_time: u64,
         /// The group had reached this offset, whatever the timestamps say.
         min_offset: u64,
+        /// `from_time` if no clock has stepped during a reboot.
+        probable_time: u64,
+        /// A trim has passed the first `from_time`, so any retained record may be from after the start.
+        follows_trim: bool,
     },
     Known(GroupPosition),
 }
@@ -258,6 +262,13 @@ impl ConsumerState {
             // Records with timestamps in the future can be trimmed, although they precede the start.
             state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
             self.request_status(group, Duration::ZERO);
+        } else if let InitialEnd::AtTime { from_time, probable_time, follows_trim, .. } = &mut state.initial_end
+            && error.code() == ErrorCode::OffsetOutOfRange
+            && from_time < probable_time
+        {
+            // Otherwise a reboot would end each late consumer of a group whose last records are trimmed.
+            (*from_time, *follows_trim) = (*probable_time, true);
+            self.request_status(group, Duration::ZERO);
         } else if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) && !is_time_search {
             // The status decides whether the trim has passed a position, or only a tentative start.
             self.request_status(group, Duration::ZERO);
@@ -366,21 +377,18 @@ impl ConsumerState {
         };
         let initial_end = &mut self.groups.entry(group).or_default().initial_end;
         if let InitialEnd::Unknown = initial_end {
-            // The leader's time is from before the result's arrival, so `start_ms` is too early rather than too late.
+            // The leader's time is from before the result's arrival, so the start is too early rather than too late.
             let delay_ms = self.result_age.saturating_sub(START_TOLERANCE).as_millis() as u64;
-            let start_ms = status.unix_ms.checked_sub(delay_ms).filter(|_| delay_ms > 0);
-            let older_count = status.end_samples.partition_point(|sample| sample.age_ms >= delay_ms);
-            let min_offset = status.end_samples[..older_count].last().map_or(0, |sample| sample.end_offset);
-            // The clocks may have stepped before or after the start, so the earliest of their times applies.
-            let samples = status.end_samples[older_count.saturating_sub(1)..].iter();
-            let sample_times_ms = samples.map(|sample| (sample.unix_ms + sample.age_ms).saturating_sub(delay_ms));
-            let age_bound = status.age_bounds.iter().find(|bound| bound.age_ms >= delay_ms);
-            *initial_end = start_ms.map_or(InitialEnd::Known(end), |start_ms| InitialEnd::AtTime {
-                from_time: sample_times_ms
-                    .fold(start_ms, u64::min)
-                    .max(age_bound.map_or(0, |bound| bound.timestamp_ms)),
-                min_offset,
-            });
+            *initial_end = if (1..=status.unix_ms).contains(&delay_ms) {
+                InitialEnd::AtTime {
+                    from_time: status.find_min_timestamp_ms(delay_ms, false),
+                    min_offset: status.find_min_offset(delay_ms),
+                    probable_time: status.find_min_timestamp_ms(delay_ms, true),
+                    follows_trim: false,
+                }
+            } else {
+                InitialEnd::Known(end)
+            };
         }
         match *initial_end {
             InitialEnd::Known(end) => {
@@ -392,8 +400,9 @@ impl ConsumerState {
 
     fn handle_read_page(&mut self, group: u32, page: ReadReply) {
         let state = self.groups.entry(group).or_default();
-        if let InitialEnd::AtTime { min_offset, .. } = state.initial_end {
-            let offset = page.records.first().map_or(page.end_offset, |record| record.offset);
+        if let InitialEnd::AtTime { min_offset, follows_trim, .. } = state.initial_end {
+            let found_offset = page.records.first().map_or(page.end_offset, |record| record.offset);
+            let offset = if follows_trim { page.start_offset } else { found_offset };
             let offset = offset.max(min_offset).min(state.position.offset);
             state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
             return self.request_status(group, Duration::ZERO);

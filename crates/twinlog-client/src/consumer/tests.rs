@@ -122,6 +122,32 @@ fn late_status_searches_after_the_future_timestamps_that_precede_the_start() {
 }
 
 #[test]
+fn late_status_counts_a_downtime_only_if_the_records_before_it_are_trimmed() {
+    let mut state = start_consumer_at_last_records(0);
+    state.set_result_age(START_TOLERANCE + Duration::from_secs(5));
+    let period = twinlog_proto::v1::TimePeriod {
+        start_time_ms: 99_000,
+        end_time_ms: 100_000,
+        min_timestamp_ms: 99_000,
+        downtime_ms: 0,
+    };
+    let earlier_period =
+        twinlog_proto::v1::TimePeriod { end_time_ms: 39_000, downtime_ms: 60_000, ..Default::default() };
+    let (header, time_periods) =
+        (Some(ReplyHeader { generation: 1, ..Default::default() }), vec![period, earlier_period]);
+    let status = ListCursorsReply { header, end_offset: 50, unix_ms: 100_000, time_periods, ..Default::default() };
+    state.handle_result(CallId::Status { group: 0 }, CallResult::ListCursors(status.into())).unwrap();
+    let request = state.take_calls().pop().unwrap().request;
+    assert!(matches!(&request, Request::Read(read) if read.from_time == 35_000), "{request:?}");
+    let error = Error::not_applied(ErrorCode::OffsetOutOfRange, "");
+    state.handle_result(CallId::Page { group: 0 }, CallResult::Error(error)).unwrap();
+    assert_eq!(report_offsets(&mut state, 40..50).unwrap().from_time, 95_000);
+    let page = ReadReply { start_offset: 40, end_offset: 50, ..Default::default() };
+    state.handle_result(CallId::Page { group: 0 }, CallResult::Read(page)).unwrap();
+    assert_eq!(report_offsets(&mut state, 40..50).unwrap().from_offset, 40);
+}
+
+#[test]
 fn failed_first_read_keeps_the_start_until_a_trim_passes_new_records() {
     let mut state = start_consumer_at_last_records(10);
     for (offsets, expected_offset) in [(0..50, 40), (0..1050, 40), (45..1050, 45)] {

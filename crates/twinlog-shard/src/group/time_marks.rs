@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
 use twinlog_core::ClusterVersion;
-use twinlog_proto::v1::{AgeBound, EndSample};
+use twinlog_proto::v1::{AgeBound, TimePeriod};
 use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
 
 use super::Group;
@@ -81,19 +81,16 @@ impl Group {
         bounds.chunk_by(|left, right| left.timestamp_ms == right.timestamp_ms).map(|run| run[run.len() - 1]).collect()
     }
 
-    /// Returns the samples of the log's end, oldest first. The marks supply the steps of the clocks that precede this
-    /// replica's own samples, which a restart loses.
-    pub(crate) fn list_end_samples(&self, context: &ShardContext, unix_ms: u64) -> Vec<EndSample> {
-        let (state, monotonic_ms) = (context.get_log(self.id).get_state(), context.now.monotonic.0 / 1_000_000);
-        let own_samples = self.end_samples.describe_samples(monotonic_ms, unix_ms, state.get_last_timestamp_ms());
-        let min_age_ms = own_samples.first().map_or(0, |sample| sample.age_ms + 1);
-        let step_samples = state.get_time_marks().list_forward_steps().flat_map(|(time_ms, lags_ms)| {
-            // A step that seems too recent makes a consumer start early. One that seems too old would skip records.
-            let age_ms =
-                unix_ms.saturating_sub(time_ms).saturating_sub(context.clock.get_age_error_ms()).max(min_age_ms);
-            lags_ms.map(|lag_ms| EndSample { age_ms, unix_ms: unix_ms.saturating_sub(age_ms + lag_ms), end_offset: 0 })
-        });
-        step_samples.filter(|sample| sample.age_ms <= MAX_BOUND_AGE_MS).chain(own_samples).collect()
+    /// Returns the periods of the group time up to now, with the jump that the next mark would log.
+    pub(crate) fn list_time_periods(&self, context: &ShardContext) -> Vec<TimePeriod> {
+        let state = self.get_newest_state(context);
+        if state.get_time_marks().get_clock_reading().is_none() {
+            return Vec::new();
+        }
+        let reading = self.create_clock_reading(context, self.get_group_time(context));
+        let mut jumps = state.get_time_marks().get_jumps().clone();
+        jumps.record_reading(state.get_last_timestamp_ms() + 1, reading);
+        jumps.list_periods(reading.time_ms)
     }
 
     fn has_future_timestamps(&self, context: &ShardContext) -> bool {
@@ -190,17 +187,23 @@ impl Group {
 
     fn encode_time_mark(&self, context: &mut ShardContext, time: GroupTime, elapsed_ms: u64) -> Bytes {
         let previous_timestamp_ms = self.get_newest_state(context).get_last_timestamp_ms();
-        let clock_reading = logs_clock_readings(context).then(|| ClockReading {
+        let clock_reading = logs_clock_readings(context).then(|| self.create_clock_reading(context, time));
+        let timestamp_ms = select_timestamp_ms(context, time).max(previous_timestamp_ms + 1);
+        let confirmed_unix_ms = context.clock.get_confirmed_unix_ms(context.now);
+        context.encoder.encode_time_mark(TimeMarkCommand { timestamp_ms, elapsed_ms, confirmed_unix_ms, clock_reading })
+    }
+
+    fn create_clock_reading(&self, context: &ShardContext, time: GroupTime) -> ClockReading {
+        let (state, elapsed_ms) = (self.get_newest_state(context), self.get_time_since_mark_ms(context));
+        ClockReading {
             time_ms: time.time_ms,
             step_ms: time.step_ms,
+            downtime_ms: time.compute_downtime_ms(state, elapsed_ms, &context.clock, context.now),
             age_error_ms: context.clock.get_age_error_ms(),
             has_confirmed_origin: context.clock.has_confirmed_origin(),
             follows_restore: self.is_locked_for_restore(),
             stops_time: self.is_time_stopped(context),
-        });
-        let timestamp_ms = select_timestamp_ms(context, time).max(previous_timestamp_ms + 1);
-        let confirmed_unix_ms = context.clock.get_confirmed_unix_ms(context.now);
-        context.encoder.encode_time_mark(TimeMarkCommand { timestamp_ms, elapsed_ms, confirmed_unix_ms, clock_reading })
+        }
     }
 
     fn record_own_mark(&mut self, context: &ShardContext) {

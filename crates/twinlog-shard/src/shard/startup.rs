@@ -126,8 +126,7 @@ impl Shard {
         shard.create_initial_replicas(setup.disk_status);
         shard.update_needed_peers(shard.context.config.startup_grace.saturating_mul(grace_factor));
         if let Some(saved_time) = setup.saved_time {
-            shard.context.clock.restore_saved_time(now, saved_time.unix_ms);
-            shard.context.clock.restore_saved_lag(saved_time.lag_ms);
+            shard.context.clock.restore_saved_time(now, saved_time);
         }
         shard
     }

@@ -58,6 +58,18 @@ impl GroupTime {
         Self { time_ms, step_ms: time_ms.wrapping_sub(state.get_last_clock_time_ms()).cast_signed(), needs_mark: true }
     }
 
+    /// Returns by how much the time without its step exceeds the one that monotonic clocks have measured since the last
+    /// entry of `state`. The last mark is at least `elapsed_ms` old.
+    pub fn compute_downtime_ms(&self, state: &AppliedState, elapsed_ms: u64, clock: &NodeClock, now: Now) -> i64 {
+        let Some(reading) = state.get_time_marks().get_clock_reading() else { return 0 };
+        let last_time_ms = state.get_min_group_time_ms();
+        let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin && !reading.stops_time);
+        let tracked_time_ms = min_unix_ms.unwrap_or(0).min(last_time_ms.saturating_add(clock.get_tracked_ms(now)));
+        let measured_ms = reading.time_ms.saturating_add(elapsed_ms).max(tracked_time_ms).max(last_time_ms);
+        let jump_ms = self.time_ms.wrapping_sub(measured_ms).cast_signed();
+        (if jump_ms.unsigned_abs() > MAX_IGNORED_STEP_MS { jump_ms } else { 0 }).saturating_sub(self.step_ms)
+    }
+
     /// Returns the time without its step, which the deadlines in the log do not include yet.
     pub fn get_time_before_step_ms(&self) -> u64 {
         self.time_ms.saturating_sub_signed(self.step_ms)
@@ -89,8 +101,14 @@ mod tests {
         for (difference_ms, expected_step_ms) in [(450, 450), (60_000, 1500)] {
             let now = Now { unix_ms: time_ms + difference_ms, ..Now::default() };
             let mut clock = NodeClock::new(now, Duration::from_millis(500), None);
-            clock.restore_saved_time(now, now.unix_ms);
-            assert_eq!(GroupTime::new(&state, 0, &clock, now).step_ms, expected_step_ms);
+            clock.restore_saved_time(now, crate::SavedTime { unix_ms: now.unix_ms, lag_ms: 0, tracked_ms: 0 });
+            let time = GroupTime::new(&state, 0, &clock, now);
+            assert_eq!(time.step_ms, expected_step_ms);
+            // For a consumer, only the time before the node's first confirmation is a jump.
+            for (tracked_ms, expected_jump_ms) in [(100, difference_ms - 100), (difference_ms, 0)] {
+                clock.restore_saved_time(now, crate::SavedTime { unix_ms: now.unix_ms, lag_ms: 0, tracked_ms });
+                assert_eq!(time.step_ms + time.compute_downtime_ms(&state, 0, &clock, now), expected_jump_ms as i64);
+            }
         }
     }
 }

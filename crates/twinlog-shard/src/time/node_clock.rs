@@ -62,6 +62,8 @@ pub(crate) struct NodeClock {
     plausible_origins_ms: Option<RangeInclusive<i64>>,
     /// The lowest origin that a clock of either rack has had while the time was confirmed.
     min_confirmed_origin_ms: Option<i64>,
+    /// The uptime of the first confirmation since the boot. It is negative if an earlier process has had it.
+    first_confirmed_uptime_ms: Option<i64>,
     /// The lowest origin of a peer's estimate. Any peer can have logged a time mark with it, however wrong it is.
     min_peer_estimate_origin_ms: Option<i64>,
     /// Whether this process has had a confirmation, and not only the saved time of an earlier one.
@@ -99,6 +101,7 @@ impl NodeClock {
             is_confirmed: false,
             plausible_origins_ms: Some(i64::MIN..=i64::MAX),
             min_confirmed_origin_ms: None,
+            first_confirmed_uptime_ms: None,
             min_peer_estimate_origin_ms: None,
             has_been_confirmed: false,
             unconfirmed_pause_ms: 0,
@@ -144,21 +147,26 @@ impl NodeClock {
             Some(self.estimated_origin_ms - min_origin_ms).filter(|lag_ms| *lag_ms > MAX_UNSAVED_LAG_MS).unwrap_or(0);
         (self.saved_origin_ms, self.saved_min_origin_ms) =
             (self.is_confirmed.then_some(self.estimated_origin_ms), self.estimated_origin_ms - lag_ms);
-        Some(SavedTime { unix_ms: self.estimate_unix_ms(now), lag_ms: lag_ms as u64 })
+        Some(SavedTime {
+            unix_ms: self.estimate_unix_ms(now),
+            lag_ms: lag_ms as u64,
+            tracked_ms: self.get_tracked_ms(now),
+        })
     }
 
-    /// Restores the slowest clock of an earlier process, which is `lag_ms` behind the time of [`Self::restore_saved_time`].
-    pub fn restore_saved_lag(&mut self, lag_ms: u64) {
+    /// Continues from what an earlier process has saved, plus the monotonic time since.
+    pub fn restore_saved_time(&mut self, now: Now, SavedTime { unix_ms, lag_ms, tracked_ms }: SavedTime) {
+        self.estimated_origin_ms = self.compute_origin_ms(now, unix_ms);
         self.saved_min_origin_ms = self.estimated_origin_ms - lag_ms.min(MAX_UNIX_MS) as i64;
         self.min_confirmed_origin_ms = Some(self.saved_min_origin_ms);
-    }
-
-    /// Continues from `unix_ms`, the confirmed time of an earlier process plus the monotonic time since.
-    pub fn restore_saved_time(&mut self, now: Now, unix_ms: u64) {
-        self.estimated_origin_ms = self.compute_origin_ms(now, unix_ms);
-        self.min_confirmed_origin_ms = Some(self.estimated_origin_ms);
+        self.first_confirmed_uptime_ms = Some(self.get_uptime_ms(now) as i64 - tracked_ms.min(MAX_UNIX_MS) as i64);
         self.plausible_origins_ms = None;
         self.compare_clocks(now);
+    }
+
+    /// Returns for how long this node has known a confirmed time, against which it notices a step.
+    pub fn get_tracked_ms(&self, now: Now) -> u64 {
+        self.first_confirmed_uptime_ms.map_or(0, |start_ms| self.get_uptime_ms(now).saturating_sub_signed(start_ms))
     }
 
     /// Returns a time that never runs faster than real time, whatever any wall clock does. It is at least 1.
@@ -350,6 +358,7 @@ impl NodeClock {
         if self.is_confirmed {
             self.estimated_origin_ms = own_origin_ms;
             (self.has_been_confirmed, self.confirmed_uptime_ms) = (true, self.get_uptime_ms(now));
+            self.first_confirmed_uptime_ms.get_or_insert(uptime_ms as i64);
             self.update_min_confirmed_origin();
             self.plausible_origins_ms = None;
             self.own_offset_ms = 0;
@@ -550,8 +559,8 @@ mod tests {
         for step_ms in STEPS_MS {
             let now = read_clocks(0, step_ms);
             let mut clock = create_clock(now, Some(600_000));
-            let saved_time = SavedTime { unix_ms: START_MS as u64, lag_ms: 0 };
-            clock.restore_saved_time(now, saved_time.unix_ms);
+            let saved_time = SavedTime { unix_ms: START_MS as u64, lag_ms: 0, tracked_ms: 5000 };
+            clock.restore_saved_time(now, saved_time);
             assert_eq!(set_offsets(&mut clock, step_ms, &[]), (0, false));
             assert_eq!(clock.take_unsaved_time(now), None);
             set_offsets(&mut clock, 0, &[0]);

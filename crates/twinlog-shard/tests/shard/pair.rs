@@ -121,12 +121,33 @@ impl ShardPair {
 
     /// Restarts node 0 with the default settings and without links, after a reboot.
     pub fn reboot_first_node(&mut self) {
+        self.reboot_node(0);
+    }
+
+    /// The same for both nodes, which then connect.
+    pub fn reboot_both_nodes(&mut self) {
+        (0..2).for_each(|node_index| self.reboot_node(node_index));
+        (0..2).for_each(|node_index| {
+            self.nodes[node_index].inputs = create_link_inputs(self.process_ids[1 - node_index])
+        });
+    }
+
+    pub fn get_monotonic_ms(&self) -> u64 {
+        self.now.monotonic.0 / 1_000_000
+    }
+
+    fn reboot_node(&mut self, node_index: usize) {
         let file_system = Arc::<SimulatedFileSystem>::default();
-        file_system.restore_image(self.nodes[0].file_system.save_image());
-        let opened = open_storage(file_system, &StorageConfig::default(), 0, self.process_ids[0].boot_id.0 + 2);
+        file_system.restore_image(self.nodes[node_index].file_system.save_image());
+        let opened = open_storage(
+            file_system,
+            &StorageConfig::default(),
+            node_index as u32,
+            self.process_ids[node_index].boot_id.0 + 2,
+        );
         let metadata = self.runtime.block_on(self.witness.get_metadata()).unwrap().unwrap().metadata;
-        self.process_ids[0] = opened.0;
-        self.nodes[0] = start_node(opened, &ShardConfig::default(), Duration::ZERO, metadata.into(), self.now);
+        self.process_ids[node_index] = opened.0;
+        self.nodes[node_index] = start_node(opened, &ShardConfig::default(), Duration::ZERO, metadata.into(), self.now);
     }
 
     /// Returns `None` unless the node leads the group.

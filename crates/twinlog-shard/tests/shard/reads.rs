@@ -63,24 +63,51 @@ fn cursor_list_has_the_earlier_ends_of_the_log_after_a_step_of_the_clocks() {
     assert!(list_samples(&mut pair).ends_with(&[(2, 7), (4, 5)]), "{:?}", list_samples(&mut pair));
 }
 
-#[test]
-fn cursor_list_shows_a_step_of_the_clocks_after_a_restart_of_the_leader() {
-    let mut pair = ShardPair::start(1);
-    for (clock_error_ms, idempotency_key) in [(0, "before"), (60_000, "after")] {
-        pair.clock_error_ms = clock_error_ms;
-        pair.run_for(Duration::from_secs(3));
-        pair.start_call(LEADER, create_payment(idempotency_key, 1));
-        pair.run_for(Duration::from_secs(3));
-    }
-    (pair.is_link_cut, pair.nodes[FOLLOWER].reaches_witness) = (true, false);
-    pair.run_for(Duration::from_secs(5));
-    pair.reboot_first_node();
-    pair.run_for(Duration::from_secs(10));
-    let call_id = pair.start_call(LEADER, api::ListCursorsRequest::default());
+fn finish_call(pair: &mut ShardPair, request: impl Into<api::call::Request>) -> Reply {
+    let call_id = pair.start_call(LEADER, request.into());
     pair.run_for(FAILOVER_TIME);
-    let Some(Reply::ListCursors(status)) = pair.find_reply(call_id) else { panic!("the status has failed") };
-    let compute_lag_s = |sample: &api::EndSample| (status.unix_ms + 500 - sample.unix_ms - sample.age_ms) / 1000;
-    assert_eq!(Vec::from_iter(status.end_samples.iter().map(compute_lag_s)), [60, 0]);
+    pair.find_reply(call_id).expect("the call has no reply").clone()
+}
+
+/// Pays once with each of `clock_errors_ms`, 6 s apart, and reboots both nodes while the clocks step by
+/// `step_ms`. Checks where a consumer starts that was started 1 s before each payment.
+fn check_late_starts_across_reboot(clock_errors_ms: [u64; 3], step_ms: u64) {
+    let (mut pair, mut start_times) = (ShardPair::start(1), Vec::new());
+    for (clock_error_ms, idempotency_key) in clock_errors_ms.into_iter().zip(["a", "b", "c"]) {
+        pair.clock_error_ms = clock_error_ms;
+        pair.run_for(Duration::from_secs(5));
+        start_times.push(pair.get_monotonic_ms());
+        pair.run_for(Duration::from_secs(1));
+        pair.start_call(LEADER, create_payment(idempotency_key, 1));
+    }
+    pair.clock_error_ms += step_ms;
+    pair.reboot_both_nodes();
+    pair.run_for(Duration::from_secs(5));
+    assert_eq!(pair.get_commit_mode(LEADER, GROUP), Some(CommitMode::Paired));
+    // The first status precedes the mark with the jump.
+    for idempotency_key in ["d", "e"] {
+        let now_ms = pair.get_monotonic_ms();
+        let Reply::ListCursors(status) = finish_call(&mut pair, api::ListCursorsRequest::default()) else { panic!() };
+        let find_start_offset = |start_ms: &u64| {
+            let from_time = status.find_min_timestamp_ms(now_ms - start_ms, false);
+            let Reply::Read(page) = finish_call(&mut pair, api::ReadRequest { from_time, ..Default::default() }) else {
+                panic!("the read from {from_time} has no page")
+            };
+            page.records.first().map(|record| record.offset)
+        };
+        assert_eq!(Vec::from_iter(start_times.iter().map(find_start_offset)), [0, 2, 4].map(Some));
+        pair.start_call(LEADER, create_payment(idempotency_key, 1));
+    }
+}
+
+#[test]
+fn late_start_is_found_across_a_step_of_the_clocks_and_a_reboot() {
+    check_late_starts_across_reboot([0, 60_000, 60_000], 0);
+}
+
+#[test]
+fn late_start_is_found_across_a_step_during_a_reboot_of_both_replicas() {
+    check_late_starts_across_reboot([0; 3], 60_000);
 }
 
 #[test]

@@ -134,7 +134,8 @@ impl Group {
         let mut cursors = self.describe_cursors(context);
         cursors.retain(|cursor| call.request.name.is_empty() || cursor.name == call.request.name);
         let state = context.get_log(self.id).get_state();
-        let unix_ms = context.clock.estimate_unix_ms(context.now);
+        let (unix_ms, monotonic_ms) =
+            (context.clock.estimate_unix_ms(context.now), context.now.monotonic.0 / 1_000_000);
         let reply = api::ListCursorsReply {
             header: Some(self.create_header(context)),
             cursors,
@@ -142,8 +143,9 @@ impl Group {
             end_offset: state.get_next_offset(),
             two_copy_offset: self.get_two_copy_offset(context),
             unix_ms,
-            end_samples: self.list_end_samples(context, unix_ms),
+            end_samples: self.end_samples.describe_samples(monotonic_ms, unix_ms, state.get_last_timestamp_ms()),
             age_bounds: self.list_age_bounds(context),
+            time_periods: self.list_time_periods(context),
         };
         context.send_reply(call.caller, Reply::ListCursors(reply.into()));
     }

@@ -1,0 +1,8 @@
+# A late consumer starts early if its group reboots (open)
+
+- **Found by:** A model tester of the fixes to the clients.
+- **Symptom:** With correct clocks and `last_records = 0`, a consumer that started during a downtime of 8 s got 85 old records. If those were trimmed, it ended with `OFFSET_OUT_OF_RANGE`.
+- **Cause:** The downtime counts as a possible step of the clocks.
+- **Fix, of the error only:** If a trim has passed the early start, the consumer searches again with the downtime counted, and then starts at the oldest record.
+- **Still open:** The early start. [No consumer can avoid both it and a skip](../clients/late-start.md#no-exact-start-after-a-reboot).
+- **Tests:** `late_status_counts_a_downtime_only_if_the_records_before_it_are_trimmed`. The script of this name is expected to fail, and passes with `--trim`.
