@@ -81,7 +81,7 @@ impl Backup {
             "a backup needs format version 5: upgrade all nodes, and run `twinlog cluster finalize-upgrade`"
         );
         let url = store.get_url(DESCRIPTOR_NAME);
-        if store.read_object(DESCRIPTOR_NAME).await?.is_none() {
+        if read_mirrored_document::<Descriptor>(&store, DESCRIPTOR_NAME).await?.is_none() {
             let descriptor = Descriptor {
                 format_version: FORMAT_VERSION,
                 backup_id: format!("{:016x}", options.backup_id),
@@ -103,6 +103,8 @@ impl Backup {
             stored_id == cluster_id,
             "{url} describes a backup of another cluster, {stored_id:016x}, and this is {cluster_id:016x}: use a new URL"
         );
+        // This restores a missing descriptor. A store that obeys the condition then refuses the next request.
+        repair_mirrored_document::<Descriptor>(&backup.store, DESCRIPTOR_NAME).await;
         ensure!(
             !backup.store.create_object(DESCRIPTOR_NAME, encode_document(&backup.descriptor)).await?,
             "the store has overwritten {url} despite If-None-Match, but a backup needs conditional writes"
@@ -112,7 +114,6 @@ impl Backup {
             backup.descriptor.format_version = FORMAT_VERSION;
             write_mirrored_document(&backup.store, DESCRIPTOR_NAME, &backup.descriptor).await?;
         }
-        repair_mirrored_document::<Descriptor>(&backup.store, DESCRIPTOR_NAME).await;
         backup.store.create_reserve().await;
         Ok(backup)
     }
@@ -207,7 +208,7 @@ impl Catalog {
         cut_off_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
     }
 
-    fn find_log_group(&self, group: u32) -> Option<&GroupManifest> {
+    pub(crate) fn find_log_group(&self, group: u32) -> Option<&GroupManifest> {
         self.partitions.iter().find_map(|state| state.log.manifest.get_group(group))
     }
 

@@ -26,8 +26,8 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
-    /// That of the chain. Otherwise an empty head could replace any other. Its suffix stops a running copier of release 0.5,
-    /// which reads the format version only at its start.
+    /// That of the chain. Otherwise an empty head could replace any other. Its suffix stops a copier of release 0.5 that is
+    /// between two rounds. One within a round overwrites it, and stops at the first file of format version 2.
     directory: String,
     last_file: u64,
     last_file_checksum: String,
@@ -73,15 +73,23 @@ impl PruneMarker {
 pub(crate) struct ChainState {
     pub manifest: Manifest,
     pub checksum: String,
+    /// Set if release 0.5 has written the file, and so can continue it.
+    pub has_first_version: bool,
+    /// That of the head, if this is the result of [`Chain::load_state`].
+    pub complete_until_ms: u64,
 }
 
 impl From<DataFile> for ChainState {
     fn from(file: DataFile) -> Self {
-        Self { manifest: file.manifest, checksum: file.checksum }
+        Self { has_first_version: file.has_first_version, ..Self::new(file.manifest, file.checksum) }
     }
 }
 
 impl ChainState {
+    fn new(manifest: Manifest, checksum: String) -> Self {
+        Self { manifest, checksum, has_first_version: false, complete_until_ms: 0 }
+    }
+
     pub fn get_file_number(&self) -> u64 {
         self.manifest.file_id.number
     }
@@ -147,7 +155,7 @@ impl Chain {
             groups: vec![GroupManifest::default(); self.groups.len()],
             extension: Default::default(),
         };
-        ChainState { manifest, checksum: String::new() }
+        ChainState::new(manifest, String::new())
     }
 
     /// Creates the head unless it exists. Returns whether it names no file.
@@ -209,7 +217,7 @@ impl Chain {
             state = file.into();
         }
         let is_head_current = state.get_file_number() == head.last_file;
-        Ok((state, is_head_current))
+        Ok((ChainState { complete_until_ms: head.complete_until_ms, ..state }, is_head_current))
     }
 
     /// Returns the state after the last file. If that is unreadable, returns an earlier state and the cause.
@@ -304,7 +312,7 @@ impl Chain {
         if manifest.file_id.number < self.read_first_needed_file().await? {
             return self.store.delete_object(&name).await.map(|()| None);
         }
-        Ok(Some((ChainState { manifest, checksum }, byte_count)))
+        Ok(Some((ChainState::new(manifest, checksum), byte_count)))
     }
 
     pub async fn has_file_version(&self, number: u64) -> bool {

@@ -10,7 +10,7 @@ use twinlog_state_machine::Command;
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Catalog, format_logical_time, format_time_ranges};
 use crate::item::Payload;
-use crate::manifest::{ChainKind, Manifest, Series};
+use crate::manifest::{ChainKind, GroupManifest, Manifest, Series};
 use crate::plan::search_files;
 
 impl Backup {
@@ -26,14 +26,23 @@ impl Backup {
     /// times, at which a change can have got an earlier logical time.
     async fn read_idle_times(&self, catalog: &Catalog) -> Result<Option<RangeInclusive<u64>>> {
         let latest_time = catalog.get_restorable_times().last().map(|range| *range.end());
-        let has_all_changes = |time: &u64| *time >= catalog.get_required_time() && catalog.problems.is_empty();
-        let Some(latest_time) = latest_time.filter(has_all_changes) else { return Ok(None) };
+        let follows_all_gaps = |time: &u64| {
+            *time >= catalog.get_min_latest_time()
+                && catalog.iterate_last_series().all(|series| series.min_snapshot_time <= *time)
+                && catalog.problems.is_empty()
+        };
+        let Some(latest_time) = latest_time.filter(follows_all_gaps) else { return Ok(None) };
         let read_time = |partition: u32| async move {
             let last_file = catalog.partitions[partition as usize].log.get_file_number();
             self.get_chain(ChainKind::Log, partition).read_complete_time_ms(last_file).await
         };
         let reads = stream::iter(0..self.count_partitions()).map(read_time).buffered(CONCURRENT_FILE_COUNT);
-        let end_time = reads.try_collect::<Vec<_>>().await?.into_iter().min().unwrap_or(0);
+        let head_time = reads.try_collect::<Vec<_>>().await?.into_iter().min().unwrap_or(0);
+        let mut end_time = catalog.iterate_uncopied_recovery_times().fold(head_time, u64::min);
+        // While one group is unavailable, the others can have changes after the latest snapshot.
+        if let Some(change_time) = self.find_first_change_time(catalog, latest_time + 1..=end_time).await? {
+            end_time = change_time - 1;
+        }
         Ok((end_time > latest_time).then_some(latest_time..=end_time))
     }
 
@@ -70,38 +79,54 @@ impl Backup {
         if has_new_series || !catalog.get_selectable_times().iter().any(|range| range.contains(&end_time)) {
             return Ok(false);
         }
-        for partition in 0..self.count_partitions() {
-            if !times.is_empty() && self.has_stored_change(&catalog, partition, &times).await? {
-                return Ok(false);
-            }
-        }
-        Ok(end_time >= snapshot_time)
+        Ok(end_time >= snapshot_time && self.find_first_change_time(&catalog, times).await?.is_none())
     }
 
-    /// Returns whether the log files of `partition` have a command in `times` that changes what clients can read.
-    async fn has_stored_change(&self, catalog: &Catalog, partition: u32, times: &RangeInclusive<u64>) -> Result<bool> {
+    /// Returns the lowest of `times` that a stored command has which changes what clients can read.
+    async fn find_first_change_time(&self, catalog: &Catalog, mut times: RangeInclusive<u64>) -> Result<Option<u64>> {
+        let end_time = *times.end();
+        for partition in 0..self.count_partitions() {
+            self.exclude_changed_times(catalog, partition, &mut times).await?;
+        }
+        Ok((*times.end() < end_time).then(|| times.end() + 1))
+    }
+
+    /// Ends `times`, which start above 0, before the first change among them in the log files of `partition`.
+    async fn exclude_changed_times(
+        &self,
+        catalog: &Catalog,
+        partition: u32,
+        times: &mut RangeInclusive<u64>,
+    ) -> Result<()> {
+        let (start_time, log) = (*times.start(), &catalog.partitions[partition as usize].log);
         let chain = self.get_chain(ChainKind::Log, partition);
         let first_number = catalog.pruned.get_chain(&chain).first_needed_file;
-        let last_number = catalog.partitions[partition as usize].log.get_file_number();
+        let last_number = log.get_file_number();
         let has_later_change = |manifest: &Manifest| {
             let mut all_series = manifest.groups.iter().flat_map(|group| &group.series);
-            all_series.any(|series| series.changed_logical_time >= *times.start())
+            all_series.any(|series| series.changed_logical_time >= start_time)
         };
+        if times.is_empty() || !has_later_change(&log.manifest) {
+            return Ok(());
+        }
         for number in search_files(&chain, first_number..=last_number, has_later_change).await?..=last_number {
             let (file, items) = chain.read_items(number).await?;
-            for item in items.values().flatten().filter(|item| times.contains(&item.logical_time)) {
-                if let Payload::Command(bytes) = &item.payload
+            for item in items.values().flatten() {
+                if times.contains(&item.logical_time)
+                    && let Payload::Command(bytes) = &item.payload
                     && !matches!(Command::parse(bytes)?, Command::Seal { .. } | Command::TimeMark(_))
                 {
-                    return Ok(true);
+                    *times = start_time..=item.logical_time - 1;
                 }
             }
-            let mut last_series = file.manifest.groups.iter().map(|group| group.series.last());
-            if last_series.all(|series| series.is_some_and(|series| series.logical_time > *times.end())) {
+            let has_ended = |(own, last): (&GroupManifest, &GroupManifest)| {
+                own.series == last.series || own.series.last().is_some_and(|series| series.logical_time > *times.end())
+            };
+            if times.is_empty() || file.manifest.groups.iter().zip(&log.manifest.groups).all(has_ended) {
                 break;
             }
         }
-        Ok(false)
+        Ok(())
     }
 }
 
@@ -113,8 +138,21 @@ impl Catalog {
 
     /// Returns the time of the earliest snapshot that has every stored change.
     pub(crate) fn get_changed_time(&self) -> u64 {
+        self.iterate_last_series().map(Series::get_required_time).fold(0, u64::max)
+    }
+
+    fn iterate_last_series(&self) -> impl Iterator<Item = &Series> {
         let groups = self.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
-        groups.filter_map(|group| group.series.last()).map(Series::get_required_time).fold(0, u64::max)
+        groups.filter_map(|group| group.series.last())
+    }
+
+    /// Iterates over the last times before the forced recoveries whose generations the log files lack.
+    fn iterate_uncopied_recovery_times(&self) -> impl Iterator<Item = u64> {
+        let recoveries = self.partitions.iter().flat_map(|partition| &partition.log.manifest.extension.recoveries);
+        recoveries.filter_map(|recovery| {
+            let series = self.find_log_group(recovery.group)?.series.last()?;
+            (series.generation < recovery.generation).then(|| recovery.generation - 1)
+        })
     }
 
     /// Returns the time of the earliest snapshot that allows the latest bases, and follows all lost times and settings.

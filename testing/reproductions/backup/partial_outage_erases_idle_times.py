@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/partial-outage-erases-idle-times.md.
+# Covered by: idle_times_stay_selectable_while_one_group_is_down_and_another_changes
 """A backup forgets the idle times that it has offered once one group fails and another takes a write.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

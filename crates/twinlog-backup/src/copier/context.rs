@@ -54,14 +54,15 @@ impl CopierContext {
         let cached = self.progress.borrow().get_chain_state(chain.kind, chain.partition).clone();
         let (state, is_head_current) = chain.load_state(Some(cached)).await?;
         if !is_head_current {
-            chain.write_head(&state, 0).await?;
+            chain.write_head(&state, state.complete_until_ms).await?;
         }
         self.progress.send_modify(|progress| progress.set_chain_state(state.clone()));
         Ok(state)
     }
 
-    /// Stores the file after `previous`, unless it would add nothing. Returns false if another request has taken its number.
-    /// Unless it is 0, the chain then has every entry that was committed before `complete_until_ms`.
+    /// Stores the file after `previous`, unless it would add nothing to a chain that release 0.5 cannot continue.
+    /// Returns false if another request has taken its number. Unless it is 0, the chain then has every entry that was
+    /// committed before `complete_until_ms`.
     pub async fn append_file(
         &self,
         chain: &Chain,
@@ -70,8 +71,8 @@ impl CopierContext {
         items: GroupItems,
         complete_until_ms: u64,
     ) -> Result<bool> {
-        if manifest == previous.create_next_manifest() {
-            if complete_until_ms > 0 {
+        if manifest == previous.create_next_manifest() && !previous.has_first_version {
+            if complete_until_ms != previous.complete_until_ms {
                 chain.write_head(previous, complete_until_ms).await?;
             }
             return Ok(true);

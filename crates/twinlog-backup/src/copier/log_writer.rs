@@ -109,7 +109,12 @@ impl LogWriter {
         }
         record_metadata(context, &previous.manifest, &mut manifest, &groups, start_time).await?;
         // The copier's clock bounds those of the leaders, so that one fast clock claims no later time.
-        let complete_until_ms = groups.iter().map(GroupRound::get_complete_time_ms).fold(start_unix_ms, u64::min);
+        let complete_until_ms = match groups.iter().map(GroupRound::get_complete_time_ms).fold(start_unix_ms, u64::min)
+        {
+            // A group that is not current leaves the earlier time valid, unless the copier's clock contradicts that.
+            0 if previous.complete_until_ms <= start_unix_ms => previous.complete_until_ms,
+            time_ms => time_ms,
+        };
         if !context.append_file(chain, &previous, manifest, items, complete_until_ms).await? {
             return Ok(RoundResult::create_for_conflict());
         }

@@ -22,7 +22,9 @@ use crate::checksum::{CHECKSUM_PLACEHOLDER, compute_checksum, set_checksum, veri
 use crate::item::{GroupItems, Item};
 use crate::manifest::{GroupManifest, Manifest};
 
-const MANIFEST_KEY: &str = "twinlog.manifest";
+/// Release 0.5 does not find this key, so it can add no file after one that has an extension.
+const MANIFEST_KEY: &str = "twinlog.manifest_2";
+const FIRST_VERSION_MANIFEST_KEY: &str = "twinlog.manifest";
 const EXTENSION_KEY: &str = "twinlog.manifest_extension";
 const CHECKSUM_KEY: &str = "twinlog.checksum";
 /// A row group ends after this many bytes of items. A query for one group skips those of other groups.
@@ -35,6 +37,7 @@ pub(crate) struct DataFile {
     pub manifest: Manifest,
     pub checksum: String,
     pub byte_count: u64,
+    pub has_first_version: bool,
     reader: SerializedFileReader<Bytes>,
 }
 
@@ -47,11 +50,14 @@ impl DataFile {
             let text = pairs.find(|pair| pair.key == key).and_then(|pair| pair.value.as_ref());
             text.map(|text| BASE64_STANDARD.decode(text)).transpose()
         };
+        let first_version_bytes = read_value(FIRST_VERSION_MANIFEST_KEY)?;
+        let has_first_version = first_version_bytes.is_some();
+        let bytes = first_version_bytes.or(read_value(MANIFEST_KEY)?).context("its footer has no manifest")?;
         let manifest = Manifest {
             extension: Message::decode(&read_value(EXTENSION_KEY)?.unwrap_or_default()[..])?,
-            ..postcard::from_bytes(&read_value(MANIFEST_KEY)?.context("its footer has no manifest")?)?
+            ..postcard::from_bytes(&bytes)?
         };
-        Ok(Self { manifest, checksum, byte_count, reader })
+        Ok(Self { manifest, checksum, byte_count, has_first_version, reader })
     }
 
     pub fn decode_items(&self) -> Result<GroupItems> {

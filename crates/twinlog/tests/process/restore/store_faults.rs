@@ -115,14 +115,23 @@ async fn corrupt_file_costs_only_the_snapshots_that_need_it() {
 
 #[tokio::test]
 async fn corrupt_descriptor_and_prune_marker_are_replaced_by_their_copies() {
+    check_replacement_by_copies(flip_bit, "is corrupt").await;
+}
+
+#[tokio::test]
+async fn missing_descriptor_and_prune_marker_are_replaced_by_their_copies() {
+    check_replacement_by_copies(|path| fs::remove_file(path).unwrap(), "is missing").await;
+}
+
+async fn check_replacement_by_copies(damage_file: fn(&Path), expected_problem: &str) {
     let mut history = BackupHistory::create(3).await;
     history.prune_files();
     let url = history.backup.url.clone();
     let verify_backup = || run_program(&["backup", "verify", "--from", &url]);
     for name in ["pruned.json", "backup.json"] {
-        flip_bit(&history.directory.path().join(name));
+        damage_file(&history.directory.path().join(name));
         let output = verify_backup();
-        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{name} is corrupt")), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{name} {expected_problem}")), "{output:?}");
     }
     let cluster = start_locked_cluster(1).await;
     let report = wait_for_report(history.backup.start_restore(&cluster, &[])).await;

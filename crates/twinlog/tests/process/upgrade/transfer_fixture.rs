@@ -265,3 +265,25 @@ async fn transfers_of_format_5_are_recovered_from_their_tails_and_restored_from_
     verify_history(&fixture, &client, BACKUP_ROUND_COUNT).await;
     verify_balances(&client, BACKUP_ROUND_COUNT).await;
 }
+
+/// A running copier of release 0.5.0 reads the last file of a chain before it adds one, which would have no extension.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn continued_backup_of_release_0_5_ends_in_files_that_it_cannot_read() {
+    let mut fixture = reserve_fixture().await;
+    fixture.unpack_archive();
+    fixture.start_processes().await;
+    fixture.cluster.wait_until_paired("").await;
+    let backup_path = get_path(&fixture, "backup");
+    let has_first_version = |directory_name: &str| {
+        let paths = fs::read_dir(backup_path.join(directory_name)).unwrap().map(|entry| entry.unwrap().path());
+        let last_path = paths.filter(|path| path.extension().is_some_and(|extension| extension == "parquet")).max();
+        // The footer has the length of each key before it.
+        let key = b"\x10twinlog.manifest";
+        fs::read(last_path.unwrap()).unwrap().windows(key.len()).any(|bytes| bytes == key)
+    };
+    assert_eq!(["log/0000", "base/0000"].map(has_first_version), [true, true]);
+    for command in ["backup run --once --timeout 2m --to", "backup verify --from"] {
+        fixture.cluster.require_success(Release::Current, &format!("{command} {}", backup_path.display())).await;
+    }
+    assert_eq!(["log/0000", "base/0000"].map(has_first_version), [false, false]);
+}

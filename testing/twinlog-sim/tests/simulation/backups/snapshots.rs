@@ -404,6 +404,28 @@ fn idle_time_during_a_backward_clock_jump_cannot_be_selected() -> TestResult {
 }
 
 #[test]
+fn idle_times_stay_selectable_while_one_group_is_down_and_another_changes() -> TestResult {
+    let config = SimulationConfig { has_client_trims: false, request_rate: 0.0, ..SimulationConfig::new(1, 4, 2) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND * 7)?;
+    (0..3).try_for_each(|_| simulation.run_backup_once())?;
+    let idle_time = take_quiet_time(&mut simulation)?;
+    simulation.run_backup_once()?;
+    let snapshot_time = simulation.resolve_restore_time(idle_time)?;
+    assert!(snapshot_time < idle_time);
+    for node_id in [NODE_A, NODE_B] {
+        simulation.start_fault(Fault::Kill { node_id });
+    }
+    let outage_time = take_quiet_time(&mut simulation)?;
+    let request = AppendRequest { group: Some(1), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+    assert!(matches!(simulation.execute_request(1, request.into())?, Some(CallResult::Append(_))));
+    simulation.run_backup_once().expect_err("group 0 is down");
+    assert_eq!(simulation.resolve_restore_time(idle_time)?, snapshot_time);
+    assert!(!is_restorable(&simulation, simulation.resolve_restore_time(outage_time)?)?);
+    Ok(())
+}
+
+#[test]
 fn idle_time_selects_the_same_snapshot_after_the_backup_has_grown() -> TestResult {
     let mut simulation = start_idle_cluster()?;
     (0..3).try_for_each(|_| simulation.run_backup_once())?;
