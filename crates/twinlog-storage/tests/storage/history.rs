@@ -162,6 +162,27 @@ fn search_by_time_passes_appends_without_records_in_memory() {
 }
 
 #[test]
+fn history_has_the_records_that_a_repair_restores_during_its_search_by_time() {
+    let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
+    pair.transfer_snapshot();
+    pair.damage_record(0, 50);
+    let node = &mut pair.nodes[0];
+    (0..2).for_each(|_| node.run_for(std::time::Duration::from_secs(200)));
+    assert!(node.storage.list_lost_offsets(GROUP)[0].contains(&50));
+    let query = HistoryQuery { key: format_key(50).into(), timestamps_ms: 0..51, offsets: None, max_change_count: 7 };
+    let lookup = node.storage.read_history(GROUP, query).unwrap();
+    node.storage.poll_jobs(node.now, &mut node.jobs);
+    let results = Vec::from_iter(node.jobs.drain(..).map(|job| job.run()));
+    pair.run_until(|pair| pair.nodes[0].storage.list_lost_offsets(GROUP).is_empty());
+    let node = &mut pair.nodes[0];
+    results.into_iter().for_each(|result| node.storage.complete_job(result));
+    let extract =
+        |event: &Event| if let Event::HistoryRead { result, .. } = event { Some(result.clone()) } else { None };
+    let changes = node.wait_for_read(lookup, extract).unwrap().into_reply(Default::default()).changes;
+    assert_eq!(Vec::from_iter(changes.iter().map(|change| change.record.as_ref().unwrap().offset)), [50]);
+}
+
+#[test]
 fn corrupt_byte_of_the_only_copy_never_shortens_a_statement_silently() {
     let (mut lossless_count, mut lossy_count) = (0, 0);
     for position in (0..).step_by(7) {

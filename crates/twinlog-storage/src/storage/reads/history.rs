@@ -13,6 +13,7 @@ use crate::disk::history_search::HistorySearch;
 use crate::disk::key_directory::DirectoryKey;
 use crate::disk::key_run::{KeyHash, KeyHasher, find_versions};
 use crate::disk::layout::Layout;
+use crate::disk::layout::losses::LostRange;
 use crate::disk::{Disk, ReadFailure};
 use crate::{GroupLog, HistoryQuery};
 
@@ -27,6 +28,8 @@ pub(super) struct HistoryRead {
     query: HistoryQuery,
     start_search: TimeSearch,
     end_search: TimeSearch,
+    /// The lost ranges at the last job of those searches.
+    searched_losses: Option<Vec<LostRange>>,
     /// Set once the offsets are known.
     history: Option<KeyHistory>,
     /// Set while the key runs have yet to name the key's latest record.
@@ -42,6 +45,7 @@ impl HistoryRead {
             start_search: TimeSearch::new(query.timestamps_ms.start),
             end_search: TimeSearch::new(query.timestamps_ms.end),
             query,
+            searched_losses: None,
             history: None,
             unresolved_hash: None,
             memtable_entries: Vec::new(),
@@ -56,6 +60,10 @@ impl HistoryRead {
 
     /// Returns the page, or `None` after it has prepared the next job.
     pub fn advance_search(&mut self, log: &mut GroupLog, key_hasher: &KeyHasher) -> Option<KeyHistory> {
+        // A search ends before lost records. If a repair has restored those since, no loss extends its result.
+        if self.searched_losses.take().is_some_and(|ranges| ranges != log.stored.layout.losses.get_ranges()) {
+            self.restart_search();
+        }
         if self.history.is_none() {
             self.history = self.start_history(log, key_hasher);
         }
@@ -119,6 +127,7 @@ impl HistoryRead {
     /// Runs the prepared job. `layout` must be that of the time of its preparation.
     pub fn read_disk(&mut self, disk: &Disk, layout: &Layout) -> Result<(), ReadFailure> {
         let Some(history) = &mut self.history else {
+            self.searched_losses = Some(layout.losses.get_ranges().to_vec());
             self.start_search.read_disk(disk, layout)?;
             return Ok(self.end_search.read_disk(disk, layout)?);
         };
