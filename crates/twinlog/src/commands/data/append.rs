@@ -161,7 +161,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if is_regular_file {
             import::check_open_amounts(&input)?;
         }
-        let may_have_scan = !is_regular_file || import::has_scan_end(&input)?;
+        let scan_ends = is_regular_file.then(|| import::list_scan_ends(&input)).transpose()?;
         let resumption = arguments.select_resumption(is_regular_file);
         // This also resolves a redirected standard input. A deleted file has no path.
         let canonical_path = std::fs::canonicalize(format!("/proc/self/fd/{}", input.as_raw_fd())).ok();
@@ -174,8 +174,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 metadata: client.get_metadata(),
                 source_group_count,
             });
-            let options =
-                InputOptions { is_regular_file, may_have_scan, path_hash, destination, allow_partial_appends };
+            let options = InputOptions { is_regular_file, scan_ends, path_hash, destination, allow_partial_appends };
             import::append_records(client, InputReader::new(input, options), request, resumption, is_json).await
         });
     }

@@ -216,11 +216,35 @@ async fn scan_that_lacks_a_key_is_refused() {
 #[tokio::test]
 async fn export_of_release_0_3_that_lacks_a_line_of_its_first_append_is_refused() {
     let shell = Shell::start().await;
-    let mut lines = export_transfers(&shell, &shell.cluster.connect_client().await).await;
-    lines.remove(1);
-    let text = lines.concat().replace(",\"first_in_append\":true", "").replace(",\"first_in_append\":false", "");
-    write_records_file(&shell, &text);
+    write_records_file(&shell, &create_incomplete_export_of_release_0_3(&shell).await);
     shell.assert_fails(&format!("{IMPORT_FILE} 1"), "is missing");
+    assert_eq!(shell.get_text("read --group 1"), "");
+}
+
+async fn create_incomplete_export_of_release_0_3(shell: &Shell) -> String {
+    let mut lines = export_transfers(shell, &shell.cluster.connect_client().await).await;
+    lines.remove(1);
+    lines.concat().replace(",\"first_in_append\":true", "").replace(",\"first_in_append\":false", "")
+}
+
+#[tokio::test]
+async fn scan_explains_no_gap_of_the_export_before_it() {
+    let shell = Shell::start().await;
+    let text = create_incomplete_export_of_release_0_3(&shell).await + &shell.get_text("scan --group 0 --json");
+    write_records_file(&shell, &text);
+    shell.assert_fails(&format!("{IMPORT_FILE} 1"), "the record after offset 0 is missing");
+    assert_eq!(shell.get_text("read --group 1"), "");
+    let output = shell.run_with_input(&format!("{IMPORT_FILE} 2").replace("records.jsonl", "-"), text.as_bytes());
+    assert_failure(&output, "the record after offset 0 is missing");
+}
+
+#[tokio::test]
+#[ignore = "expected failure: only the end of a pipe tells an export of 0.3.0 with a gap from a scan"]
+async fn piped_export_of_release_0_3_that_lacks_a_line_appends_nothing() {
+    let shell = Shell::start().await;
+    let text = create_incomplete_export_of_release_0_3(&shell).await;
+    let output = shell.run_with_input(&format!("{IMPORT_FILE} 1").replace("records.jsonl", "-"), text.as_bytes());
+    assert_failure(&output, "is missing");
     assert_eq!(shell.get_text("read --group 1"), "");
 }
 

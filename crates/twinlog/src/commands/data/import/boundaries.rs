@@ -38,8 +38,8 @@ pub struct BoundaryDetector {
     is_log_range: bool,
     /// The keys since the last gap.
     key_hashes: HashSet<u64>,
-    /// The offset before the first gap inside an append that only the closing line of a scan would explain.
-    unexplained_gap_offset: Option<u64>,
+    /// The number of records and the offset before the first gap inside an append that only a scan would explain.
+    unexplained_gap: Option<(u64, u64)>,
 }
 
 impl BoundaryDetector {
@@ -51,13 +51,15 @@ impl BoundaryDetector {
         self.is_after_unmarked_line
     }
 
-    /// Fails if the lines so far are complete only as a scan. Call it if no closing line of a scan follows.
-    pub fn check_gaps(&self) -> anyhow::Result<()> {
-        self.unexplained_gap_offset.map_or(Ok(()), |offset| Err(create_gap_error(offset)))
+    /// Fails if the first `unscanned_count` records, which belong to no scan, are complete only as one.
+    pub fn check_gaps(&self, unscanned_count: u64) -> anyhow::Result<()> {
+        let gap = self.unexplained_gap.filter(|(record_count, _)| *record_count <= unscanned_count);
+        gap.map_or(Ok(()), |(_, offset)| Err(create_gap_error(offset)))
     }
 
     /// Fails if the lines before `line` lack a record of their append.
     pub fn classify_line(&mut self, line: &RecordLine) -> anyhow::Result<Boundaries> {
+        let previous_count = self.record_count;
         self.record_count += u64::from(line.system.is_none());
         let was_after_unmarked_line = self.is_after_unmarked_line;
         // The trimmed keys hold all that is left of the start of an append that a trim has split.
@@ -73,7 +75,7 @@ impl BoundaryDetector {
                 record_count: self.record_count,
                 previous_offset: line.offset,
                 has_manual_markers: self.has_manual_markers,
-                unexplained_gap_offset: self.unexplained_gap_offset.or(is_unexplained.then_some(previous_offset)),
+                unexplained_gap: self.unexplained_gap.or(is_unexplained.then_some((previous_count, previous_offset))),
                 ..Self::default()
             };
         }

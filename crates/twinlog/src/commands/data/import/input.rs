@@ -30,8 +30,8 @@ pub struct InputOptions {
     /// Treats each line as an append of its own.
     pub allow_partial_appends: bool,
     pub is_regular_file: bool,
-    /// False for a regular file without the closing line of a scan.
-    pub may_have_scan: bool,
+    /// Known only for a regular file.
+    pub scan_ends: Option<Vec<ScanEnd>>,
     /// Covers the canonical path of a regular file.
     pub path_hash: Option<u64>,
 }
@@ -71,17 +71,32 @@ fn is_within_append_limits(record_count: usize, byte_count: usize) -> bool {
     record_count <= MAX_APPEND_RECORDS && byte_count <= MAX_APPEND_BYTES
 }
 
-/// Returns whether the regular file `input` has the closing line of a scan. Keeps the position of the file.
-pub fn has_scan_end(mut input: &File) -> anyhow::Result<bool> {
+/// The closing line of a scan.
+pub struct ScanEnd {
+    line_number: u64,
+    /// The records since the previous closing line that precede those of the scan.
+    unscanned_count: u64,
+}
+
+/// Returns the closing lines in the regular file `input`. Keeps the position of the file.
+pub fn list_scan_ends(mut input: &File) -> anyhow::Result<Vec<ScanEnd>> {
     let start_position = input.stream_position()?;
-    let (mut lines, finder, mut is_found) =
-        (LineReader::new(input.try_clone()?), Finder::new(br#""key_count""#), false);
-    while !is_found && lines.peek_line()?.is_some() {
+    let (mut lines, mut scan_ends, mut record_count) = (LineReader::new(input.try_clone()?), Vec::new(), 0_u64);
+    let finders = [Finder::new(br#""key_count""#), Finder::new(br#""system""#)];
+    while lines.peek_line()?.is_some() {
+        let line_number = lines.get_line_count() + 1;
         let text = lines.consume_line();
-        is_found = finder.find(text).is_some() && matches!(parse_json_line(text), Ok(InputLine::ScanEnd { .. }));
+        match finders.iter().any(|finder| finder.find(text).is_some()).then(|| parse_json_line(text)) {
+            Some(Ok(InputLine::ScanEnd { key_count })) => {
+                let unscanned_count = mem::take(&mut record_count).saturating_sub(key_count);
+                scan_ends.push(ScanEnd { line_number, unscanned_count });
+            }
+            Some(Ok(InputLine::Record(line))) if line.system.is_some() => {}
+            _ => record_count += u64::from(!text.is_empty()),
+        }
     }
     input.seek(SeekFrom::Start(start_position))?;
-    Ok(is_found)
+    Ok(scan_ends)
 }
 
 /// Reads an input from its start. Every method blocks.
@@ -165,7 +180,7 @@ impl InputReader {
                     "the input ends inside the append that starts at line {}: {PARTIAL_APPEND_ADVICE}",
                     self.open_append_line_number
                 );
-                let result = self.detector.check_gaps();
+                let result = self.detector.check_gaps(u64::MAX);
                 result
                     .map_err(|error| anyhow!("the input is no complete scan, and {error}: {PARTIAL_APPEND_ADVICE}"))?;
                 if batch.records.is_empty() {
@@ -234,7 +249,11 @@ impl InputReader {
         let line = match line {
             InputLine::Record(line) => line,
             InputLine::ScanEnd { key_count } => {
-                let record_count = mem::take(&mut self.detector).get_record_count();
+                let detector = mem::take(&mut self.detector);
+                let record_count = detector.get_record_count();
+                detector.check_gaps(record_count.saturating_sub(key_count)).map_err(|error| {
+                    anyhow!("before the scan that ends at line {line_number}, {error}: {PARTIAL_APPEND_ADVICE}")
+                })?;
                 ensure!(
                     record_count >= key_count || self.options.allow_partial_appends,
                     "line {line_number} has key_count {key_count}, but follows only {record_count} records: correct the \
@@ -249,8 +268,9 @@ impl InputReader {
             Boundaries { starts_append: true, ends_append: true, continues_unmarked_lines: false }
         } else {
             let mut result = self.detector.classify_line(&line);
-            if !self.options.may_have_scan {
-                result = self.detector.check_gaps().and(result);
+            if let Some(scan_ends) = &self.options.scan_ends {
+                let next_end = scan_ends.get(scan_ends.partition_point(|end| end.line_number < line_number));
+                result = self.detector.check_gaps(next_end.map_or(u64::MAX, |end| end.unscanned_count)).and(result);
             }
             result.map_err(|error| anyhow!("before line {line_number}, {error}: {PARTIAL_APPEND_ADVICE}"))?
         };

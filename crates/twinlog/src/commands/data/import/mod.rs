@@ -21,7 +21,7 @@ use twinlog_net::listen_for_termination;
 use self::appender::{AppendedRecords, BatchAppender, LogEnd, get_log_end};
 pub use self::destination::Destination;
 use self::input::Batch;
-pub use self::input::has_scan_end;
+pub use self::input::list_scan_ends;
 pub use self::input::{InputOptions, InputReader};
 use self::lines::InputPosition;
 use self::open_amounts::OpenAmountsError;
