@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Generation, MonotonicTime};
 use twinlog_core::ClusterVersion;
+use twinlog_state_machine::AppliedState;
 
 use super::Shard;
 use crate::interface::Output;
@@ -28,8 +29,15 @@ impl GenerationCheck {
     }
 }
 
+/// Returns whether a restore has opened the group with `state`, and the repair that may follow has released its cursor.
+fn is_restored_and_repaired(state: &AppliedState) -> bool {
+    state
+        .get_restored_source()
+        .is_some_and(|source| !source.had_recovery || state.get_cursors().find_repair_offset().is_none())
+}
+
 impl Shard {
-    /// Returns whether a restore has opened its last group, which the node leads, while the metadata has `created_for_restore`.
+    /// Returns whether a restore has opened and repaired its last group, which the node leads, while the metadata has `created_for_restore`.
     /// The driver then clears that flag at an [`Output::RefreshMetadata`].
     pub fn has_unrecorded_restore(&self) -> bool {
         self.generation_check.has_opened_group
@@ -54,7 +62,7 @@ impl Shard {
             // A restore opens group 0 last. One before format version 6 has ended with the flag set.
             check.has_opened_group |= context.metadata.created_for_restore
                 && (group.id.0 == 0 || context.get_format_version() < ClusterVersion::V6)
-                && context.get_log(group.id).get_state().get_restored_source().is_some();
+                && is_restored_and_repaired(context.get_log(group.id).get_state());
             has_solo_leader |= commit_mode == CommitMode::Solo;
             let (generation, recorded) =
                 (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));

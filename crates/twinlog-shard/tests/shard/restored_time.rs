@@ -62,11 +62,29 @@ fn restored_hold_keeps_its_remaining_time_until_all_groups_are_open() {
     check_remaining_time(|source| {
         let mut target = restore_into(source, start_pair_with_flag(OUTAGE_MS, true));
         target.run_for(Duration::from_secs(15));
-        let metadata = target.runtime.block_on(target.witness.get_metadata()).unwrap().unwrap().metadata;
-        let metadata = api::ClusterMetadata { version: 2, created_for_restore: false, ..metadata };
-        target.nodes.iter_mut().for_each(|node| node.inputs.push(Input::Metadata(metadata.clone().into())));
+        record_end_of_restore(&mut target);
         target
     });
+}
+
+fn record_end_of_restore(target: &mut ShardPair) {
+    let metadata = target.runtime.block_on(target.witness.get_metadata()).unwrap().unwrap().metadata;
+    let metadata = api::ClusterMetadata { version: 2, created_for_restore: false, ..metadata };
+    target.nodes.iter_mut().for_each(|node| node.inputs.push(Input::Metadata(metadata.clone().into())));
+}
+
+#[test]
+fn new_hold_waits_until_the_time_of_a_restored_group_runs() {
+    let mut source = start_pair(0);
+    source.start_call(LEADER, create_payment("payment", 1));
+    let mut target = restore_into(&mut source, start_pair_with_flag(OUTAGE_MS, true));
+    let hold = AppendRequest::new_hold(Payer::new_external("bob"), NewHold::new("order", 1, Duration::from_secs(2)));
+    assert_eq!(append_with_retries(&mut target, "hold", hold.clone()), Err(api::ErrorCode::Overloaded));
+    record_end_of_restore(&mut target);
+    assert_eq!(append_with_retries(&mut target, "hold", hold), Ok(()));
+    target.run_for(Duration::from_secs(3));
+    let capture = AppendRequest::new_capture(0, "order", [Credit::new("shop", 1)]);
+    assert_eq!(append_with_retries(&mut target, "capture", capture), Err(api::ErrorCode::HoldNotOpen));
 }
 
 fn check_remaining_time(restore_group: impl FnOnce(&mut ShardPair) -> ShardPair) {

@@ -109,6 +109,9 @@ impl Group {
         if let Some((transfer, rows)) = &transfer {
             transfer.check_hold_key(rows).map_err(|error| self.answer_with_error(context, error))?;
             self.check_outbox_capacity(context, transfer).map_err(EarlyExit::Refuse)?;
+            if request.transfer.as_ref().is_some_and(|transfer| transfer.new_hold.is_some()) {
+                self.check_time_runs(context).map_err(EarlyExit::Refuse)?;
+            }
         }
 
         let first_offset = self.get_leader_state().get_next_offset();

@@ -53,6 +53,15 @@ impl Group {
         Ok(())
     }
 
+    /// Fails with a retryable error while the time of a restored group stands still, because a new hold would outlast its timeout.
+    pub(super) fn check_time_runs(&self, context: &ShardContext) -> Result<(), api::Error> {
+        if !self.is_time_stopped(context) {
+            return Ok(());
+        }
+        let message = format!("group {} accepts no new hold until `twinlog backup restore` has finished", self.id);
+        Err(api::Error::not_applied(ErrorCode::Overloaded, message).with_header(self.create_header(context)))
+    }
+
     pub(super) fn reject_during_restore(&self, context: &mut ShardContext, caller: Caller) {
         let message = format!("group {} is being restored: `twinlog backup restore` must finish first", self.id);
         let error = api::Error::not_applied(ErrorCode::RestoreInProgress, message);
@@ -121,8 +130,9 @@ impl Group {
                 self.log_restore_command(context, command)?;
             }
             // The restored records are due for retention at once, but the repair after the restore may need any (X20).
+            // The time of all groups stands still until group 0 has released this cursor.
             if let Some(source) = state.source.filter(|source| source.had_recovery)
-                && self.get_leader_state().has_ledger()
+                && (self.get_leader_state().has_ledger() || self.id.0 == 0)
                 && context.get_format_version() >= ClusterVersion::V6
             {
                 let offset = self.get_leader_state().get_start_offset();

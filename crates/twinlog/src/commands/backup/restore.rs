@@ -99,7 +99,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         print_json(&Report { summary, duration_s, channels })?;
     }
     repair_result.context(
-        "the groups are restored, but the trial balance can be wrong until this command or `twinlog credits repair` succeeds",
+        "the groups are restored, but until this command or `twinlog credits repair` succeeds, the trial balance can be wrong, \
+         and with --for-restore no hold starts or expires",
     )?;
     let groups = stream::iter(0..summary.group_count as u32).map(Ok);
     let deadline = Instant::now() + timeout;
@@ -119,7 +120,8 @@ async fn wait_for_recorded_end(client: &Client, deadline: Instant) -> anyhow::Re
         ensure!(
             Instant::now() < deadline,
             "the groups are restored, but no hold expires until {subject} that in the witness store. Keep the applications \
-             stopped until `twinlog cluster status` shows that all nodes reach the store again"
+             stopped until `twinlog cluster status` shows that all nodes reach the store again. After a repair of credits, all \
+             groups must also be paired across the racks, or the cursor `credits-repair` of group 0 must be deleted"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
         Ok(())

@@ -77,6 +77,11 @@ async fn restore_has_only_the_surviving_history_and_continues_its_repair() {
     }
     let status = cluster.wait_for_status("unchecked groups", |status| status.transfers.unchecked_group_count == 2);
     assert_eq!(status.await.transfers.unrestored_group_count, 2);
+    // Without a repair, the nodes record the end of a restore within about a second, and its holds then run.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let has_stopped_time =
+        |status: &twinlog_cluster::ClusterStatus| status.transfers.stopped_time_group_count == u64::from(GROUP_COUNT);
+    cluster.wait_for_status("the time of all groups to stand still", has_stopped_time).await;
 
     let output = backup.start_restore(&cluster, &[]).wait_with_output().await.unwrap();
     let has_replay = |text: &[u8]| String::from_utf8_lossy(text).contains("\"replay\"");
