@@ -57,6 +57,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn state_keeps_the_first_lost_index_of_each_recovery() {
+        let mut state = crate::AppliedState::default();
+        // The first mark precedes format version 6, and a repair logs the second one again.
+        for (index, (generation, first_lost_index)) in (1..).zip([(5, 0), (7, 20), (7, 20), (8, 30), (9, 40)]) {
+            let mark = RecoveryMark { first_lost_index, ..create_recovery_mark(None, generation, 0) };
+            state.apply(twinlog_consensus::LogIndex(index), &crate::Command::RecoveryMark(mark));
+        }
+        let state = crate::AppliedState::decode(&state.encode()).unwrap();
+        assert_eq!(Vec::from_iter(state.iterate_first_lost_indexes()), [(7, 20), (8, 30), (9, 40)]);
+    }
+
+    #[test]
     fn restored_mark_is_unchecked_from_the_earliest_unrepaired_loss() {
         let unchecked = create_recovery_mark(None, 7, 50);
         let checked = RecoveryMark { checked: true, checked_logical_time: 60, ..unchecked };

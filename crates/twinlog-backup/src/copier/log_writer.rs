@@ -159,12 +159,8 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
                 generation = part.series.generation,
                 "after a forced recovery or a trim, the log does not continue the backup, so the group is copied again"
             );
-            let first_lost_index = part.status.first_lost_index;
-            if series.generation < part.series.generation
-                && (1..=part.series.compacted_index).contains(&first_lost_index)
-            {
-                manifest.extension.first_lost_indexes.insert(group, first_lost_index);
-            }
+            let first_lost_index = part.iterate_compacted_recoveries(series).map(|(_, index)| index).min();
+            manifest.extension.first_lost_indexes.extend(first_lost_index.map(|index| (group, index)));
         }
         stored.series.push(part.series);
         let groups_without_cursor = &mut manifest.extension.groups_without_cursor;

@@ -109,6 +109,14 @@ impl SeriesPart {
         self.leads.extend(find_lead(&self.series, unix_ms));
     }
 
+    /// Iterates over the generation and the first lost index of each forced recovery after the `previous` series whose
+    /// first entry this one lacks.
+    pub fn iterate_compacted_recoveries(&self, previous: &Series) -> impl Iterator<Item = (u64, u64)> {
+        let recoveries = self.status.first_lost_indexes.iter().map(|(generation, index)| (*generation, *index));
+        recoveries
+            .filter(|(generation, index)| *generation > previous.generation && *index <= self.series.compacted_index)
+    }
+
     /// Takes the times that no snapshot may be selected for, as far as the part shows them.
     pub fn take_skipped_times(&mut self) -> impl Iterator<Item = Range<u64>> {
         self.skipped_times.drain(..).chain(self.undated_commands.find_pending_times(&self.series))
@@ -182,9 +190,11 @@ impl SeriesReader {
         };
         let mut part = SeriesPart::new(series, status);
         // Compaction can have dropped the first entries after the recovery, whose generation is its Unix time.
-        if generation > previous.first_unix_ms && part.status.first_lost_index <= series.compacted_index {
-            part.generation_times.push((generation, generation));
-        }
+        let mut generations =
+            Vec::from_iter(part.iterate_compacted_recoveries(previous).map(|(generation, _)| generation));
+        generations.extend((!part.status.first_lost_indexes.contains_key(&generation)).then_some(generation));
+        generations.retain(|generation| *generation > previous.first_unix_ms);
+        part.generation_times.extend(generations.into_iter().map(|generation| (generation, generation)));
         Ok(part)
     }
 
@@ -267,6 +277,15 @@ mod tests {
             ReadEntriesReply { indexes: vec![6, 8, 9], commands, previous_epoch, last_epoch, ..Default::default() };
         part.add_page(page).unwrap();
         assert_eq!((part.lost_times, part.generation_times), (vec![Range { start: 150, end: 200 }], vec![(7, 200)]));
+    }
+
+    #[test]
+    fn each_recovery_between_two_series_has_its_first_lost_index() {
+        let first_lost_indexes = [(5, 10), (7, 20), (8, 30), (9, 40)].into();
+        let status = ReadEntriesReply { first_lost_indexes, ..Default::default() };
+        let part = SeriesPart::new(Series { generation: 9, compacted_index: 35, ..Series::default() }, status);
+        let previous = Series { generation: 5, ..Series::default() };
+        assert_eq!(Vec::from_iter(part.iterate_compacted_recoveries(&previous)), [(7, 20), (8, 30)]);
     }
 
     #[test]

@@ -18,6 +18,8 @@ const RECOVERY_MARKER: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0];
 const FENCE_MARKER: [u8; 6] = [0x80, 0x80, 0x80, 0x80, 0x80, 0];
 /// Precedes each accepted loss.
 const ACCEPTED_LOSS_MARKER: [u8; 7] = [0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0];
+/// Precedes each earlier forced recovery.
+const EARLIER_RECOVERY_MARKER: [u8; 8] = [0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0];
 /// Precedes the state of a restore, if there is one.
 const RESTORE_MARKER: [u8; 4] = [0x80, 0x80, 0x80, 0];
 
@@ -63,6 +65,11 @@ impl AppliedState {
             output.put_slice(&ACCEPTED_LOSS_MARKER);
             put_varint(&mut output, offsets.start);
             put_varint(&mut output, offsets.end);
+        }
+        for (generation, first_lost_index) in &self.earlier_recoveries {
+            output.put_slice(&EARLIER_RECOVERY_MARKER);
+            put_varint(&mut output, *generation);
+            put_varint(&mut output, *first_lost_index);
         }
         if let Some(restore) = &self.restore {
             output.put_slice(&RESTORE_MARKER);
@@ -115,6 +122,12 @@ impl AppliedState {
         {
             decoder.remaining = remaining;
             state.accepted_losses.push(decoder.read_varint()?..decoder.read_varint()?);
+        }
+        while state.format_version >= StoredVersion::V6
+            && let Some(remaining) = decoder.remaining.strip_prefix(&EARLIER_RECOVERY_MARKER)
+        {
+            decoder.remaining = remaining;
+            state.earlier_recoveries.push((decoder.read_varint()?, decoder.read_varint()?));
         }
         if state.format_version >= StoredVersion::V5
             && let Some(remaining) = decoder.remaining.strip_prefix(&RESTORE_MARKER)

@@ -43,6 +43,8 @@ pub struct AppliedState {
     /// `None` until the group logs a system record.
     ledger: Option<Box<LedgerState>>,
     recovery_mark: Option<Box<RecoveryMark>>,
+    /// The generation and the `first_lost_index` of each mark with one that a later generation has replaced.
+    earlier_recoveries: Vec<(u64, u64)>,
     min_generation_sum: u64,
     /// The offsets of each [`Command::AcceptLoss`].
     accepted_losses: Vec<Range<u64>>,
@@ -67,6 +69,7 @@ impl Default for AppliedState {
             logical_time: 0,
             ledger: None,
             recovery_mark: None,
+            earlier_recoveries: Vec::new(),
             min_generation_sum: 0,
             accepted_losses: Vec::new(),
             time_marks: TimeMarks::default(),
@@ -113,7 +116,12 @@ impl AppliedState {
                 } else {
                     StoredVersion::V5
                 });
-                self.recovery_mark = Some(Box::new(*mark));
+                if let Some(previous) = self.recovery_mark.replace(Box::new(*mark))
+                    && previous.generation < mark.generation
+                    && previous.first_lost_index > 0
+                {
+                    self.earlier_recoveries.push((previous.generation, previous.first_lost_index));
+                }
             }
             Command::GenerationFence { min_generation_sum } => {
                 self.raise_format_version(StoredVersion::V6);
@@ -274,6 +282,12 @@ impl AppliedState {
     /// Returns the last mark that a leader has logged after a forced recovery.
     pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
         self.recovery_mark.as_deref().copied()
+    }
+
+    /// Iterates over the generation and the first lost index of each forced recovery from format version 6 on.
+    pub fn iterate_first_lost_indexes(&self) -> impl Iterator<Item = (u64, u64)> {
+        let last = self.recovery_mark.iter().map(|mark| (mark.generation, mark.first_lost_index));
+        self.earlier_recoveries.iter().copied().chain(last.filter(|(_, index)| *index > 0))
     }
 
     pub fn get_accepted_losses(&self) -> &[Range<u64>] {

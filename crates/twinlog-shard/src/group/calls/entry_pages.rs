@@ -59,7 +59,6 @@ impl Group {
         let [tombstone_index, full_compaction_offset] = log.get_tombstone_compaction_state();
         let compaction_fields = [header.leader_node_id.into(), header.term, tombstone_index, full_compaction_offset];
         let compacted_index = log.get_last_sparse_index();
-        let mark = log.get_state().get_recovery_mark().filter(|mark| mark.generation == header.generation);
         Box::new(api::ReadEntriesReply {
             header: Some(header),
             last_index: after_index.0,
@@ -76,7 +75,7 @@ impl Group {
             logical_time: log.get_state().get_logical_time(),
             min_snapshot_time: self.leader_state.as_ref().map_or(0, |leader| leader.state.get_min_snapshot_time()),
             unix_ms: context.clock.estimate_unix_ms(context.now),
-            first_lost_index: mark.map_or(0, |mark| mark.first_lost_index),
+            first_lost_indexes: log.get_state().iterate_first_lost_indexes().collect(),
             has_lost_keys: context.storage.has_lost_keys(self.id),
             has_corrupt_copy: self.has_corrupt_copy(context),
             ..Default::default()
