@@ -10,7 +10,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::checksum::encode_document;
+use crate::checksum::{encode_document, verify_checksum};
 use crate::data_file::{DataFile, encode_data_file};
 use crate::documents::{read_document, read_mirrored_document};
 use crate::item::{GroupItems, Item};
@@ -34,6 +34,12 @@ struct Head {
     /// The log files up to `last_file` have every entry that was committed before this Unix time. 0 if that is unknown.
     #[serde(default)]
     complete_until_ms: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{url} is corrupt")]
+pub(crate) struct CorruptFileError {
+    url: String,
 }
 
 /// The part of `backup.json` that a chain needs.
@@ -245,6 +251,16 @@ impl Chain {
         Ok((state, Some(error)))
     }
 
+    /// Returns the number and the original checksum of the file that the head names, if that no longer matches its contents.
+    pub async fn find_corrupt_head_file(&self) -> Result<Option<(u64, String)>> {
+        let head = self.read_head().await?;
+        let Some(contents) = self.store.read_object(&self.get_file_name(head.last_file)).await? else {
+            return Ok(None);
+        };
+        let is_corrupt = run_computation(contents.len(), move || verify_checksum(&contents).is_err()).await?;
+        Ok(is_corrupt.then_some((head.last_file, head.last_file_checksum)))
+    }
+
     /// Returns the numbers up to that in the head whose files are neither stored nor pruned.
     pub async fn list_missing_files(&self) -> Result<BTreeSet<u64>> {
         let last_file = self.read_head().await?.last_file;
@@ -280,7 +296,7 @@ impl Chain {
         let url = self.get_file_url(number);
         let file = run_computation(contents.len(), || DataFile::open(contents))
             .await?
-            .with_context(|| format!("{url} is corrupt"))?;
+            .with_context(|| CorruptFileError { url: url.clone() })?;
         let Manifest { backup_id, file_id, first_group, groups, .. } = &file.manifest;
         ensure!(*backup_id == self.backup_id, "{url} belongs to backup {backup_id}, not to {}", self.backup_id);
         if *file_id != (FileId { kind: self.kind, partition: self.partition, number }) {

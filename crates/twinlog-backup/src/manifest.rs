@@ -209,6 +209,17 @@ impl Series {
             .filter(|times| ends_loss && !times.is_empty()))
     }
 
+    /// Returns a series without entries or snapshots that follows this one, and that no log continues. It skips the number
+    /// that a corrupt file in between may have used.
+    pub fn create_placeholder(self) -> Self {
+        let min_snapshot_time = self.min_snapshot_time.max(self.logical_time);
+        Self { number: self.number + 2, last_index: u64::MAX, min_snapshot_time, ..self }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.last_index == u64::MAX
+    }
+
     /// Returns the time of the earliest snapshot that has every change of the series.
     pub fn get_required_time(&self) -> u64 {
         self.changed_logical_time.max(self.min_snapshot_time)

@@ -36,6 +36,9 @@ pub(crate) struct ManifestExtension {
     /// The groups whose copied entries end between the deletion of a backup's cursor and its next commit.
     #[prost(uint32, repeated, tag = "7")]
     pub groups_without_cursor: Vec<u32>,
+    /// By group, the last step that a restart can explain. It counts as a jump only if the copier's clock contradicts it.
+    #[prost(btree_map = "uint32, message", tag = "8")]
+    small_clock_steps: BTreeMap<u32, ClockStep>,
 }
 
 /// A forced recovery. Its generation is its Unix time.
@@ -127,9 +130,12 @@ impl ManifestExtension {
             && !reading.follows_restore
             && size_ms > MAX_LOGICAL_LEAD_MS
             && !self.add_partial_correction(step)
-            && size_ms > reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS)
         {
-            self.add_clock_step(step);
+            if size_ms > reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS) {
+                self.add_clock_step(step);
+            } else {
+                self.small_clock_steps.insert(group, step);
+            }
         }
     }
 
@@ -177,6 +183,14 @@ impl ManifestExtension {
     /// to that offset, two clocks contradict them. No time can then be selected until the offset has ended.
     pub fn compare_clocks(&mut self, group: u32, time_ms: u64, offset_ms: i64) {
         let (has_offset, mut sum_ms) = (offset_ms.unsigned_abs() > MAX_LOGICAL_LEAD_MS, 0_i64);
+        if let Some(step) = self.small_clock_steps.remove(&group) {
+            if has_offset && step.get_size_ms().abs_diff(offset_ms) <= MAX_LOGICAL_LEAD_MS {
+                self.add_clock_step(step);
+            } else if time_ms <= step.from_ms.max(step.to_ms) {
+                // The offset may be from before the step.
+                self.small_clock_steps.insert(group, step);
+            }
+        }
         for step in self.clock_steps.iter_mut().rev().filter(|step| step.group == group) {
             sum_ms = sum_ms.saturating_add(step.get_size_ms());
             step.is_contradicted |= has_offset && sum_ms.abs_diff(offset_ms) <= MAX_LOGICAL_LEAD_MS;

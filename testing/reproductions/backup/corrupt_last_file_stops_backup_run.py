@@ -1,4 +1,4 @@
-# Expected failure: only the last file of a chain has the state from which the next one continues.
+# Covered by: backup_continues_after_a_corrupt_last_log_file
 """After the corruption of its last file, a backup stores nothing more until that file is repaired.
 
 Steps:

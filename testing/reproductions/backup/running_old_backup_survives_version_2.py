@@ -1,4 +1,4 @@
-# Covered by: continued_backup_of_release_0_5_ends_in_files_that_it_cannot_read
+# Covered by: continued_backup_of_release_0_5_ends_in_a_file_that_it_cannot_read
 """A running `backup run` of 0.5.0 can overwrite the head that should stop it, and goes on with a backup of version 2.
 
 Steps, up to 15 times, on a cluster of $TWINLOG_0_5 that gets a payment every 10 ms:

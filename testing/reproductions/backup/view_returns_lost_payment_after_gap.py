@@ -4,6 +4,7 @@
 Steps, on 4 nodes with 1 group. `storage.checkpoint_mb` only shortens the setup:
 1. Add 100 to alice. Kill the follower, and add 3. Run the backup for the first time, so the follower lacks its cursor.
 2. Wipe the leader and its holder, and force a recovery, which loses that payment and the cursor.
+   --twice then loses a payment of 5 on the other replica in the same way.
 3. Append other records, and trim them, as retention would. --control omits the trim. Add 4, and run the backup.
 4. Select alice's rows from the view of docs/backup.md.
 
@@ -12,6 +13,7 @@ Expected: the deltas 100 and 4, which explain her balance of 104. Duration: abou
 
 import os
 import re
+import sys
 import time
 from pathlib import Path
 
@@ -31,28 +33,40 @@ def append_filler(record_count):
         cluster.run_command("append", "--key", "filler", "--value-file", cluster.directory / "value")
 
 
+def add_without_follower(follower_id, delta):
+    cluster.inject_fault("kill", "--target", f"node:{follower_id}")
+    assert wait_until(lambda: "protected by a tail" in add_to_balance(delta), 20), f"no tail protects {delta}"
+
+
+def recover_group(kept_node_id, wiped_node_ids):
+    for node_id in wiped_node_ids:
+        cluster.inject_fault("wipe", "--target", f"node:{node_id}")
+    cluster.run_command("local", "heal")
+    recovery = ["cluster", "recover", "--group", 0, "--keep-node", kept_node_id, "--accept-data-loss"]
+    assert wait_until(lambda: run_twinlog(*recovery, cluster=cluster).returncode == 0, 40, 2), "the recovery failed"
+    cluster.wait_until_paired()
+
+
 with LocalCluster(4, 1, ["storage.checkpoint_mb=2"]) as cluster:
     backup_directory = cluster.directory / "backup"
     (cluster.directory / "value").write_bytes(os.urandom(1 << 20))
     add_to_balance(100)
     append_filler(5)
-    cluster.inject_fault("kill", "--target", "node:1")
-    assert wait_until(lambda: "protected by a tail" in add_to_balance(3), 20), "no tail protects the payment of 3"
+    add_without_follower(1, 3)
     cluster.run_command("backup", "run", "--to", backup_directory, "--once")
-    for node_id in (0, 2):
-        cluster.inject_fault("wipe", "--target", f"node:{node_id}")
-    cluster.run_command("local", "heal")
-    recovery = ["cluster", "recover", "--group", 0, "--keep-node", 1, "--accept-data-loss"]
-    assert wait_until(lambda: run_twinlog(*recovery, cluster=cluster).returncode == 0, 40, 2), "the recovery failed"
-    cluster.wait_until_paired()
+    recover_group(1, (0, 2))
+    if "--twice" in sys.argv:
+        append_filler(1)
+        add_without_follower(0, 5)
+        recover_group(0, (1, 2, 3))
     append_filler(8)
     if not IS_CONTROL:
-        stub = create_stub(cluster.endpoints[1])
+        stub = create_stub(cluster.endpoints[0 if "--twice" in sys.argv else 1])
         state = stub.ListCursors(log_pb2.ListCursorsRequest(group=0), timeout=5)
         request = log_pb2.TrimRequest(group=0, before_offset=state.end_offset, generation=state.header.generation)
         stub.Trim(request, timeout=5)
     append_filler(5)
-    time.sleep(12)  # Compaction removes the trimmed entries from the disk.
+    time.sleep(40 if "--twice" in sys.argv else 12)  # Compaction removes the trimmed entries from the disk.
     add_to_balance(4)
     balance = int(cluster.run_command("get", "alice"))
     assert balance == 104, f"alice has {balance}, expected 104"

@@ -62,7 +62,7 @@ impl BaseWriter {
         for (((group, log), manifest), skipped_time) in
             log.iterate_groups().zip(&mut manifest.groups).zip(skipped_times)
         {
-            let Some(&series) = log.series.last() else { continue };
+            let Some(&series) = log.series.last().filter(|series| !series.is_placeholder()) else { continue };
             let is_incomplete = |base: Base| previous.manifest.extension.is_base_incomplete(group, base.first_file);
             let is_base_incomplete = series.select_bases(&manifest.bases).next_back().is_some_and(is_incomplete);
             groups.push(GroupRound {

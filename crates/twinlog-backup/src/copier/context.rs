@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tokio::sync::{Semaphore, watch};
 
 use super::cluster::{Cluster, GroupClient};
+use super::corrupt_file::skip_corrupt_file;
 use super::progress::Progress;
-use crate::chain::{Chain, ChainState};
+use crate::chain::{Chain, ChainState, CorruptFileError};
 use crate::item::GroupItems;
-use crate::manifest::Manifest;
+use crate::manifest::{ChainKind, Manifest};
 
 /// The settings of a [`crate::Copier`].
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +53,15 @@ impl CopierContext {
     /// Returns the state of `chain` in the store. Its last file is then durable, and the head names it.
     pub async fn load_chain(&self, chain: &Chain) -> Result<ChainState> {
         let cached = self.progress.borrow().get_chain_state(chain.kind, chain.partition).clone();
-        let (state, is_head_current) = chain.load_state(Some(cached)).await?;
+        let (state, is_head_current) = match chain.load_state(Some(cached)).await {
+            // `prune` can have relied on the bases of a corrupt base file, so that chain waits for its repair.
+            Err(error) if chain.kind == ChainKind::Log && error.is::<CorruptFileError>() => {
+                let is_skipped = skip_corrupt_file(chain).await.with_context(|| format!("{error:#}"))?;
+                ensure!(is_skipped, error);
+                chain.load_state(None).await?
+            }
+            result => result?,
+        };
         if !is_head_current {
             chain.write_head(&state, state.complete_until_ms).await?;
         }

@@ -4,6 +4,7 @@ mod base_reader;
 mod base_writer;
 mod cluster;
 mod context;
+mod corrupt_file;
 mod file_budget;
 mod log_writer;
 mod progress;

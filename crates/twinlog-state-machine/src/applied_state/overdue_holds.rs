@@ -219,6 +219,15 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "expected failure: the index is part of the group's state, whose size is bounded"]
+    fn payment_can_spend_more_overdue_holds_than_the_index_keeps() {
+        let hold_count = 2 * MIN_INDEXED_HOLD_COUNT;
+        let mut index = index_holds(1..=hold_count as u64);
+        index.remove_timer(7, 1);
+        assert_eq!(select_deadlines(&index, hold_count).map(|deadlines| deadlines.len()), Some(hold_count));
+    }
+
+    #[test]
     fn full_index_keeps_the_earliest_deadlines_without_a_gap() {
         let hold_count = 5 * MIN_INDEXED_HOLD_COUNT as u64;
         let mut index = index_holds((0..hold_count).map(|number| 1 + number * 7919 % hold_count));

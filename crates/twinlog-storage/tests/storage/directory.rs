@@ -193,7 +193,17 @@ fn fixture_of_format_version_4_opens() {
 
 #[test]
 fn fixture_of_format_version_5_opens() {
-    let directory = copy_fixture(StoredVersion::V5);
+    verify_fixture_with_tail(StoredVersion::V5);
+}
+
+#[test]
+fn fixture_of_format_version_6_opens() {
+    verify_fixture_with_tail(StoredVersion::V6);
+}
+
+/// Like [`verify_fixture`], from format version 5 on.
+fn verify_fixture_with_tail(version: StoredVersion) {
+    let directory = copy_fixture(version);
     let mut node = verify_fixture_with_generations(directory.path());
     assert_eq!(read_tail(&mut node, TAIL_KEY), Ok(11..=60));
     let tail = find_tail(&node, TAIL_KEY).unwrap();

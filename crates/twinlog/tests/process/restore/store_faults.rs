@@ -114,6 +114,30 @@ async fn corrupt_file_costs_only_the_snapshots_that_need_it() {
 }
 
 #[tokio::test]
+async fn backup_continues_after_a_corrupt_last_log_file() {
+    let mut history = BackupHistory::create(3).await;
+    let (corrupt_path, url) = (history.list_files("log").pop().unwrap(), history.backup.url.clone());
+    let is_intact = || run_program(&["backup", "verify", "--from", &url]).status.success();
+    flip_bit(&corrupt_path);
+    for _ in 0..2 {
+        history.add_snapshot("7d").await;
+    }
+    for (options, expected_count) in
+        [(&[][..], history.snapshot_times.len()), (&["--until", &history.snapshot_times[1]], 2)]
+    {
+        let cluster = start_locked_cluster(1).await;
+        let report = wait_for_report(history.backup.start_restore(&cluster, options)).await;
+        assert_eq!(report["record_count"], expected_count);
+    }
+    assert!(!is_intact());
+    flip_bit(&corrupt_path);
+    assert!(is_intact());
+    flip_bit(&corrupt_path);
+    history.prune_files();
+    assert!(is_intact());
+}
+
+#[tokio::test]
 async fn corrupt_descriptor_and_prune_marker_are_replaced_by_their_copies() {
     check_replacement_by_copies(flip_bit, "is corrupt").await;
 }

@@ -39,7 +39,7 @@ const ADDRESS_TIMEOUT: Duration = CONDITION_TIMEOUT.saturating_mul(5);
 /// The cluster of one fixture. Its metadata has fixed addresses, so only one test at a time can run it.
 pub struct Fixture {
     pub cluster: MixedCluster,
-    format_version: u32,
+    pub format_version: u32,
     archive_path: PathBuf,
     _address_lock: TcpListener,
 }
@@ -278,6 +278,11 @@ async fn cluster_of_format_4_opens_whole_and_accepts_writes() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cluster_of_format_5_opens_whole_and_accepts_writes() {
     check_ledger_fixture(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_of_format_6_opens_whole_and_accepts_writes() {
+    check_ledger_fixture(6).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,4 +1,4 @@
-//! A stopped cluster with what format version 5 has added: transfers, holds, cursors, retained tails and access lists.
+//! A stopped cluster of each release with what format version 5 has added: transfers, holds, cursors, retained tails and access lists.
 //! Its archive also has a backup, and the replies that the cluster gave before it stopped.
 
 use std::collections::BTreeMap;
@@ -23,7 +23,6 @@ use crate::support::{CONDITION_TIMEOUT, TestCluster, read_retained_records};
 use crate::upgrade::cluster::{FIXTURE_WRITER_VARIABLE, Release};
 use crate::upgrade::fixtures::Fixture;
 
-const WRITER: Release = Release::FixtureWriter { format_version: 5 };
 const GROUP_COUNT: u32 = 4;
 const GROUPS_OF_NODE_0: [u32; 2] = [0, 1];
 /// Each round sends the same requests to every group. The backup has the first two rounds, and the third is on tails.
@@ -70,8 +69,8 @@ fn create_small_transfer(group: u32, idempotency_key: &'static str) -> AppendReq
     AppendRequest { group: Some(group), ..request }.with_idempotency_key(idempotency_key)
 }
 
-async fn reserve_fixture() -> Fixture {
-    Fixture::reserve("format-5-transfers", 5, 105, 4, &[]).await
+async fn reserve_fixture(format_version: u32) -> Fixture {
+    Fixture::reserve(&format!("format-{format_version}-transfers"), format_version, 100 + format_version, 4, &[]).await
 }
 
 fn get_path(fixture: &Fixture, name: &str) -> PathBuf {
@@ -134,7 +133,7 @@ async fn write_fixture(mut fixture: Fixture) {
     }
     write_round(&fixture, &client, 1).await;
     let command = format!("backup run --once --timeout 2m --to {}", get_path(&fixture, "backup").display());
-    fixture.cluster.require_success(WRITER, &command).await;
+    fixture.cluster.require_success(Release::FixtureWriter { format_version: fixture.format_version }, &command).await;
 
     fixture.cluster.wait_until_paired("").await;
     for node_id in [1, 3] {
@@ -232,10 +231,19 @@ async fn verify_balances(client: &Client, round_count: u32) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transfers_of_format_5_are_recovered_from_their_tails_and_restored_from_their_backup() {
+    check_transfer_fixture(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transfers_of_format_6_are_recovered_from_their_tails_and_restored_from_their_backup() {
+    check_transfer_fixture(6).await;
+}
+
+async fn check_transfer_fixture(format_version: u32) {
     if env::var_os(FIXTURE_WRITER_VARIABLE).is_some() {
-        write_fixture(reserve_fixture().await).await;
+        write_fixture(reserve_fixture(format_version).await).await;
     }
-    let mut fixture = reserve_fixture().await;
+    let mut fixture = reserve_fixture(format_version).await;
     fixture.unpack_archive();
     // The last round of the groups of node 2 then exists only in the tails on node 0.
     fs::remove_dir_all(&fixture.cluster.nodes[2].data_directory).unwrap();
@@ -268,22 +276,22 @@ async fn transfers_of_format_5_are_recovered_from_their_tails_and_restored_from_
 
 /// A running copier of release 0.5.0 reads the last file of a chain before it adds one, which would have no extension.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn continued_backup_of_release_0_5_ends_in_files_that_it_cannot_read() {
-    let mut fixture = reserve_fixture().await;
+async fn continued_backup_of_release_0_5_ends_in_a_file_that_it_cannot_read() {
+    let mut fixture = reserve_fixture(5).await;
     fixture.unpack_archive();
     fixture.start_processes().await;
     fixture.cluster.wait_until_paired("").await;
     let backup_path = get_path(&fixture, "backup");
-    let has_first_version = |directory_name: &str| {
-        let paths = fs::read_dir(backup_path.join(directory_name)).unwrap().map(|entry| entry.unwrap().path());
+    let has_first_version = || {
+        let paths = fs::read_dir(backup_path.join("log/0000")).unwrap().map(|entry| entry.unwrap().path());
         let last_path = paths.filter(|path| path.extension().is_some_and(|extension| extension == "parquet")).max();
         // The footer has the length of each key before it.
         let key = b"\x10twinlog.manifest";
         fs::read(last_path.unwrap()).unwrap().windows(key.len()).any(|bytes| bytes == key)
     };
-    assert_eq!(["log/0000", "base/0000"].map(has_first_version), [true, true]);
+    assert!(has_first_version());
     for command in ["backup run --once --timeout 2m --to", "backup verify --from"] {
         fixture.cluster.require_success(Release::Current, &format!("{command} {}", backup_path.display())).await;
     }
-    assert_eq!(["log/0000", "base/0000"].map(has_first_version), [false, false]);
+    assert!(!has_first_version());
 }

@@ -307,6 +307,43 @@ fn times_between_a_clock_jump_and_its_correction_cannot_be_selected() -> TestRes
 }
 
 #[test]
+fn times_of_a_small_clock_jump_that_the_copier_contradicts_cannot_be_selected() -> TestResult {
+    check_small_clock_jump(true)
+}
+
+#[test]
+#[ignore = "expected failure: without a copier's clock, a jump of up to 2.5 s equals the step of a restart"]
+fn times_of_a_small_clock_jump_between_two_runs_cannot_be_selected() -> TestResult {
+    check_small_clock_jump(false)
+}
+
+fn check_small_clock_jump(runs_during_jump: bool) -> TestResult {
+    let mut simulation = start_idle_cluster()?;
+    simulation.run_backup_once()?;
+    let earlier_time = take_quiet_time(&mut simulation)?;
+    append_record(&mut simulation)?;
+    simulation.run_for(SECOND * 6)?;
+    for node_id in [NODE_A, NODE_B] {
+        simulation.start_fault(Fault::WrongClock { node_id, error_ms: 2000 });
+    }
+    simulation.run_for(SECOND * 4)?;
+    append_record(&mut simulation)?;
+    // The record has a later logical time than this.
+    let jump_time = take_quiet_time(&mut simulation)?;
+    if runs_during_jump {
+        simulation.run_backup_once()?;
+    }
+    simulation.run_for(SECOND * 10)?;
+    simulation.end_all_faults();
+    simulation.run_for(SECOND * 10)?;
+    simulation.run_backup_once()?;
+    simulation.run_for(SECOND * 2)?;
+    let times = [earlier_time, jump_time, take_quiet_time(&mut simulation)?];
+    assert_eq!(list_selectable(&mut simulation, times)?, [true, false, true]);
+    Ok(())
+}
+
+#[test]
 fn times_before_a_correction_in_steps_or_during_downtime_cannot_be_selected() -> TestResult {
     // Only the copier's clock shows a correction that is shorter than the downtime.
     for (errors_ms, downtime_s, runs_during_jump) in
