@@ -33,12 +33,15 @@ pub(crate) struct ManifestExtension {
     /// The file has a row for each, so that a query can omit the lost entries.
     #[prost(btree_map = "uint32, uint64", tag = "6")]
     pub first_lost_indexes: BTreeMap<u32, u64>,
-    /// The groups whose copied entries end between the deletion of a backup's cursor and its next commit.
+    /// The groups whose copied entries end between the deletion of the backup's cursor and its next commit.
     #[prost(uint32, repeated, tag = "7")]
     pub groups_without_cursor: Vec<u32>,
     /// By group, the last step that a restart can explain. It counts as a jump only if the copier's clock contradicts it.
     #[prost(btree_map = "uint32, message", tag = "8")]
     small_clock_steps: BTreeMap<u32, ClockStep>,
+    /// The groups whose last series has a command of format version 6.
+    #[prost(uint32, repeated, tag = "9")]
+    pub groups_with_version_6: Vec<u32>,
 }
 
 /// A forced recovery. Its generation is its Unix time.

@@ -126,11 +126,10 @@ impl LogWriter {
 
 async fn start_groups<'a>(readers: &'a mut [SeriesReader], manifest: &Manifest) -> Vec<GroupRound<'a>> {
     let mut starts = Vec::new();
-    for ((reader, (group, stored)), delay) in readers.iter_mut().zip(manifest.iterate_groups()).zip(iterate_delays()) {
-        let is_cursor_deleted = manifest.extension.groups_without_cursor.contains(&group);
+    for ((reader, stored), delay) in readers.iter_mut().zip(&manifest.groups).zip(iterate_delays()) {
         starts.push(async move {
             sleep(delay).await;
-            match reader.start_part(stored.series.last().copied().unwrap_or_default(), is_cursor_deleted).await {
+            match reader.start_part(stored.series.last().copied().unwrap_or_default(), &manifest.extension).await {
                 Ok(part) => GroupRound { reader, part: Some(part), failure: None },
                 Err(error) => GroupRound { reader, part: None, failure: Some(error) },
             }
@@ -163,10 +162,8 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
             manifest.extension.first_lost_indexes.extend(first_lost_index.map(|index| (group, index)));
         }
         stored.series.push(part.series);
-        let groups_without_cursor = &mut manifest.extension.groups_without_cursor;
-        groups_without_cursor.retain(|other_group| *other_group != group);
-        groups_without_cursor.extend(part.undated_commands.is_cursor_deleted.then_some(group));
-        groups_without_cursor.sort_unstable();
+        set_membership(&mut manifest.extension.groups_without_cursor, group, part.undated_commands.is_cursor_deleted);
+        set_membership(&mut manifest.extension.groups_with_version_6, group, part.undated_commands.has_version_6);
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));
         for (generation, time) in &part.generation_times {
             stored.exclude_reused_times(previous.manifest.describe_recovery(group, *generation), *time);
@@ -179,6 +176,15 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
         items.insert(group, std::mem::take(&mut part.items));
     }
     (manifest, items)
+}
+
+/// Adds `group` to the ascending `groups`, or removes it.
+fn set_membership(groups: &mut Vec<u32>, group: u32, is_member: bool) {
+    match groups.binary_search(&group) {
+        Ok(index) if !is_member => _ = groups.remove(index),
+        Err(index) if is_member => groups.insert(index, group),
+        _ => {}
+    }
 }
 
 /// Reads the metadata after the entries, so that no snapshot of the file follows a recovery or a setting that it lacks.

@@ -12,7 +12,7 @@ use super::file_budget::FileBudget;
 use super::undated_commands::UndatedCommands;
 use crate::item::{Item, Payload};
 use crate::manifest::{Series, get_logical_time};
-use crate::manifest_extension::MAX_LOGICAL_LEAD_MS;
+use crate::manifest_extension::{MAX_LOGICAL_LEAD_MS, ManifestExtension};
 
 /// What the next file adds to a series.
 pub(super) struct SeriesPart {
@@ -49,14 +49,14 @@ impl SeriesPart {
             skipped_times: Vec::new(),
             clock_steps: Vec::new(),
             clock_offset_ms: None,
-            undated_commands: UndatedCommands::new(&series, false),
+            undated_commands: UndatedCommands::new(&series),
             end_index: status.protected_index,
             status,
         }
     }
 
     /// Adds all entries of `page`, or none.
-    fn add_page(&mut self, page: ReadEntriesReply) -> Result<()> {
+    fn add_page(&mut self, page: ReadEntriesReply, cursor_name: &str) -> Result<()> {
         let (mut series, mut lost_times, mut leads, mut generation_time) = (self.series, Vec::new(), Vec::new(), None);
         // The first leader after a forced recovery can fail before it logs the mark.
         let [previous_generation, generation] =
@@ -74,7 +74,7 @@ impl SeriesPart {
             let parsed = Command::verify(&command)?;
             let (was_at_recovery, previous_change_time) = (series.is_at_recovery, series.changed_logical_time);
             lost_times.extend(series.add_command(index, &parsed)?);
-            skipped_times.extend(undated_commands.add_command(&series, &parsed, page.unix_ms));
+            skipped_times.extend(undated_commands.add_command(&series, &parsed, page.unix_ms, cursor_name));
             if was_at_recovery && get_logical_time(&parsed) > 0 {
                 generation_time.get_or_insert((generation, series.logical_time));
             }
@@ -145,8 +145,9 @@ impl SeriesReader {
         Self { client, cursor_name, cursor_position: None }
     }
 
-    /// Returns an empty part of the `stored` series, or of a new one if the log does not continue that.
-    pub async fn start_part(&mut self, stored: Series, is_cursor_deleted: bool) -> Result<SeriesPart> {
+    /// Returns an empty part of the `stored` series, or of a new one if the log does not continue that. `extension`
+    /// is from the manifest with `stored`.
+    pub async fn start_part(&mut self, stored: Series, extension: &ManifestExtension) -> Result<SeriesPart> {
         let call_start_ms = self.client.cluster.read_unix_ms();
         let status = self.client.read_status(stored.last_index).await?;
         let call_end_ms = self.client.cluster.read_unix_ms();
@@ -159,7 +160,8 @@ impl SeriesReader {
         self.cursor_position = None;
         self.commit_cursor(&series, false).await?;
         let mut part = SeriesPart::new(series, status);
-        part.undated_commands.is_cursor_deleted = is_cursor_deleted;
+        part.undated_commands.is_cursor_deleted = extension.groups_without_cursor.contains(&self.client.group);
+        part.undated_commands.has_version_6 = extension.groups_with_version_6.contains(&self.client.group);
         part.clock_offset_ms = Some(part.status.unix_ms.wrapping_sub(copier_unix_ms).cast_signed());
         part.record_lead(part.status.unix_ms.max(self.client.cluster.read_unix_ms()));
         Ok(part)
@@ -206,7 +208,7 @@ impl SeriesReader {
             ensure!(is_unchanged, "a forced recovery or a trim has interrupted the copy");
             part.end_index = part.end_index.min(page.protected_index);
             let (item_count, unix_ms) = (part.items.len(), page.unix_ms);
-            part.add_page(page)?;
+            part.add_page(page, &self.cursor_name)?;
             part.record_lead(unix_ms.max(self.client.cluster.read_unix_ms()));
             budget.charge_items(&part.items[item_count..]);
         }
@@ -275,7 +277,7 @@ mod tests {
         let commands = vec![encoder.encode_seal(150), encoder.encode_recovery_mark(&mark), encoder.encode_seal(200)];
         let page =
             ReadEntriesReply { indexes: vec![6, 8, 9], commands, previous_epoch, last_epoch, ..Default::default() };
-        part.add_page(page).unwrap();
+        part.add_page(page, "").unwrap();
         assert_eq!((part.lost_times, part.generation_times), (vec![Range { start: 150, end: 200 }], vec![(7, 200)]));
     }
 
@@ -297,7 +299,7 @@ mod tests {
                 generations.map(|generation| Some(EntryEpoch { generation, ..Default::default() }));
             let (indexes, commands) = (vec![index], vec![CommandEncoder::default().encode_seal(logical_time)]);
             let page = ReadEntriesReply { indexes, commands, previous_epoch, last_epoch, ..Default::default() };
-            part.add_page(ReadEntriesReply { last_index: index, ..page }).unwrap();
+            part.add_page(ReadEntriesReply { last_index: index, ..page }, "").unwrap();
         }
         assert_eq!(part.lost_times, [Range { start: 150, end: 200 }]);
     }

@@ -20,31 +20,41 @@ pub(super) struct UndatedCommands {
     follows_equal_seals: bool,
     /// Set if the commands show that the group has a cursor. Every release then seals a trim or a cursor commit.
     has_cursor: bool,
-    has_version_6: bool,
-    /// Set from the deletion of a backup's cursor to its next commit. Otherwise the group has one from the start of the series.
+    /// Set once a command of the series has shown format version 6.
+    pub has_version_6: bool,
+    /// Set from the deletion of this backup's cursor to its next commit. Otherwise the group has one from the start of the series.
     pub is_cursor_deleted: bool,
     /// The possible real times of an undated command that no later time has followed yet.
     pending_times: Option<(u64, u64)>,
 }
 
 impl UndatedCommands {
-    pub fn new(series: &Series, is_cursor_deleted: bool) -> Self {
+    pub fn new(series: &Series) -> Self {
         let seal_time = Some(series.logical_time).filter(|time| series.changed_logical_time < *time);
         Self {
             seal_time,
             follows_equal_seals: false,
             has_cursor: false,
             has_version_6: false,
-            is_cursor_deleted,
+            is_cursor_deleted: false,
             pending_times: None,
         }
     }
 
-    /// Returns the uncertain times that `command` ends. It is the last one of `series`, and was read at `unix_ms`.
-    pub fn add_command(&mut self, series: &Series, command: &Command<'_>, unix_ms: u64) -> Option<Range<u64>> {
+    /// Returns the uncertain times that `command` ends. It is the last one of `series`, and was read at `unix_ms`
+    /// by the backup with `cursor_name`.
+    pub fn add_command(
+        &mut self,
+        series: &Series,
+        command: &Command<'_>,
+        unix_ms: u64,
+        cursor_name: &str,
+    ) -> Option<Range<u64>> {
         let needs_seal = match command {
             Command::SetCursor { name, cursor } if name.starts_with(CURSOR_PREFIX) => {
-                self.is_cursor_deleted = cursor.is_none();
+                if *name == cursor_name {
+                    self.is_cursor_deleted = cursor.is_none();
+                }
                 false
             }
             command => matches!(command, Command::SetCursor { .. } | Command::Trim { .. }),
@@ -57,7 +67,7 @@ impl UndatedCommands {
         if let Command::SetCursor { cursor, .. } = command {
             self.has_cursor = cursor.is_some();
         }
-        self.has_version_6 |= matches!(command, Command::TimeMark(_))
+        self.has_version_6 |= matches!(command, Command::TimeMark(mark) if mark.clock_reading.is_some())
             || command.get_header().is_some_and(|header| header.format_version >= StoredVersion::V6);
         if needs_seal && !is_dated {
             let end_time = if self.is_cursor_deleted { unix_ms } else { series.first_unix_ms };
@@ -81,7 +91,7 @@ fn limit_times(series: &Series, times: Range<u64>) -> Option<Range<u64>> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use twinlog_state_machine::{CommandEncoder, CommandHeader, Cursor};
+    use twinlog_state_machine::{ClockReading, CommandEncoder, CommandHeader, Cursor, TimeMarkCommand};
 
     use super::*;
 
@@ -98,11 +108,11 @@ mod tests {
     /// Returns the uncertain times of a series that has started at 500, and whose `commands` are read at 1000.
     fn list_uncertain_times(commands: &[[Bytes; 2]]) -> Vec<Range<u64>> {
         let mut series = Series { first_unix_ms: 500, ..Series::default() };
-        let (mut undated_commands, mut ranges) = (UndatedCommands::new(&series, false), Vec::new());
+        let (mut undated_commands, mut ranges) = (UndatedCommands::new(&series), Vec::new());
         for (index, bytes) in (1..).zip(commands.as_flattened()) {
             let command = Command::parse(bytes).unwrap();
             series.add_command(index, &command).unwrap();
-            ranges.extend(undated_commands.add_command(&series, &command, 1000));
+            ranges.extend(undated_commands.add_command(&series, &command, 1000, "backup-0"));
         }
         ranges.extend(undated_commands.find_pending_times(&series));
         ranges
@@ -131,6 +141,30 @@ mod tests {
             [encode_seal(400), encode_trim()],
         ];
         assert_eq!(list_uncertain_times(&commands), [100..150, 300..400]);
+    }
+
+    #[test]
+    fn time_mark_shows_version_6_only_with_a_clock_reading() {
+        let encoder = &mut CommandEncoder::default();
+        for (clock_reading, expected_count) in [(None, 1), (Some(ClockReading::default()), 0)] {
+            let mark = TimeMarkCommand { timestamp_ms: 60, elapsed_ms: 0, confirmed_unix_ms: None, clock_reading };
+            let commands = [
+                [encode_append(50), encoder.encode_time_mark(mark)],
+                [encoder.encode_seal(100), encoder.encode_trim(0)],
+                [encode_append(150), encode_append(160)],
+            ];
+            assert_eq!(list_uncertain_times(&commands), vec![100..150; expected_count]);
+        }
+    }
+
+    #[test]
+    fn end_of_another_backup_withdraws_no_time() {
+        let encoder = &mut CommandEncoder::default();
+        let commands = [
+            [encode_append(600), encoder.encode_cursor_change("backup-1", None)],
+            [encoder.encode_seal(700), encoder.encode_trim(0)],
+        ];
+        assert_eq!(list_uncertain_times(&commands), []);
     }
 
     #[test]

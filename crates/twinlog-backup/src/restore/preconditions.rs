@@ -41,7 +41,8 @@ pub(super) fn check_requested_time(catalog: &Catalog, logical_time: u64) -> Resu
     let times = catalog.get_selectable_times();
     ensure!(
         times.iter().any(|range| range.contains(&logical_time)),
-        "the backup has no snapshot at {}: a wrong clock or a seal had moved the logical time ahead. It can restore {}",
+        "the backup has no snapshot at {}: a wrong clock or a seal had moved the logical time ahead, or release 0.5.0 \
+         has logged a trim or a cursor without a time. It can restore {}",
         format_logical_time(logical_time),
         format_time_ranges(&times)
     );
