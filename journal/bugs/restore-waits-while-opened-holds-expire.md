@@ -5,5 +5,5 @@
 - **Cause.** Each group's time started at its own `Open`, and no step is atomic across groups.
 - **Fix.** While the metadata has `created_for_restore`, the time marks of a restored group stop its time. The leader of group 0, which opens last, clears that flag with one write,
   and the next mark of each group logs the wait as a step. A check of all groups before `Open` would only narrow the window.
-- **Cost.** Each open hold is logged once more, and lasts about a second longer. It needs `--for-restore`. Holds do run during the repair of credits that can follow.
+- **Cost.** Each open hold is logged once more, and lasts about a second longer. It needs `--for-restore`. [A later fix](holds-run-during-repair-of-restore.md) covers the repair of credits.
 - **Test.** `restored_hold_keeps_its_remaining_time_until_all_groups_are_open`.

@@ -7,7 +7,6 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
-- A restore's groups accept calls before the witness has recorded its end, and no hold expires until then.
 - The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke.
   After a full disk, `tail --cursor >> FILE` may join a partial line to its next record.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
@@ -15,7 +14,7 @@ Most are from reading the code.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
 - `tail --cursor` can skip what the reader of its pipe has buffered. `last_records` counts from up to 250 ms after the call.
 - A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during a jump that the copier's clock shares,
-  and during one of up to 2.5 s.
+  and during one of up to 2.5 s between two runs.
 - A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.
   One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
@@ -49,7 +48,7 @@ Most are from reading the code.
 - Most Rust tests of restricted names and of memory reservations, and the unit tests of the claim and of the routes of credits, were never seen to fail. Their scripts were.
   `pauses_of_all_nodes_count_for_retention` passes without its fix.
 - At 150,000 payments/s, three runs had no false failover after the claim. The peak rate was not checked, and one of two overloaded runs of a debug build failed over.
-- The new and the moved mutations ran only with `--dry-run`. No stored cluster of format version 6 exists yet.
+- The new and the moved mutations ran only with `--dry-run`.
 - Never seen to fail without their fix: the unit tests of `reports/copies.rs` and `time_arguments.rs`, the scripted model test of tails, the etcd test of the node's clock,
   and Java's assertions on `withTimeout`.
 
@@ -59,9 +58,8 @@ Most are from reading the code.
   `--backup --seed 3102394` and `--consumers --seed 3100571`. `--backup --seed 3100533` and `--histories --seed 730345` hold a credit as in doubt, which the checker does not expect.
 - [Two storage tests](../bugs/storage-tests-share-boot-ids.md) of full disks fail with some boot IDs, which they no longer get.
 - `--backup --seed 1065` does not pair either: its follower has a full disk.
-- A 0.6.0 copier lost one round at `finalize-upgrade`, with a message that asks for release 0.6. A missing `backup.json` does not fall back to its copy. A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
-- By reading: a `History` may omit restored changes if a repair ends during its search for `to_time`.
-  `cluster recover` retires replicas without checking that the kept node reaches the remaining holders. It then times out, and deletes nothing.
+- A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
+- By reading: `cluster recover` retires replicas without checking that the kept node reaches the remaining holders. It then times out, and deletes nothing.
 - On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.

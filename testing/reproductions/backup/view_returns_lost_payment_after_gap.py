@@ -19,8 +19,9 @@ from pathlib import Path
 
 import duckdb
 from command_support import run_twinlog
-from support import IS_CONTROL, LocalCluster, create_stub, log_pb2, report_result, wait_until
+from support import IS_CONTROL, TWINLOG, LocalCluster, create_stub, find_binary, log_pb2, report_result, wait_until
 
+BINARY = find_binary("TWINLOG_0_5") if "--old-cluster" in sys.argv else TWINLOG
 view_statement = re.search(r"CREATE VIEW log .*?;", Path("docs/backup.md").read_text(), re.S)[0]
 
 
@@ -47,13 +48,13 @@ def recover_group(kept_node_id, wiped_node_ids):
     cluster.wait_until_paired()
 
 
-with LocalCluster(4, 1, ["storage.checkpoint_mb=2"]) as cluster:
+with LocalCluster(4, 1, ["storage.checkpoint_mb=2"], binary=BINARY) as cluster:
     backup_directory = cluster.directory / "backup"
     (cluster.directory / "value").write_bytes(os.urandom(1 << 20))
     add_to_balance(100)
     append_filler(5)
     add_without_follower(1, 3)
-    cluster.run_command("backup", "run", "--to", backup_directory, "--once")
+    run_twinlog("backup", "run", "--to", backup_directory, "--once", cluster=cluster, check=True)
     recover_group(1, (0, 2))
     if "--twice" in sys.argv:
         append_filler(1)
@@ -70,7 +71,7 @@ with LocalCluster(4, 1, ["storage.checkpoint_mb=2"]) as cluster:
     add_to_balance(4)
     balance = int(cluster.run_command("get", "alice"))
     assert balance == 104, f"alice has {balance}, expected 104"
-    cluster.run_command("backup", "run", "--to", backup_directory, "--once")
+    run_twinlog("backup", "run", "--to", backup_directory, "--once", cluster=cluster, check=True)
     duckdb.sql(view_statement.replace("s3://ledger-backup/payments", str(backup_directory)))
     rows = duckdb.sql("SELECT delta FROM log WHERE key = 'alice' ORDER BY record_offset").fetchall()
     deltas = [delta for (delta,) in rows]

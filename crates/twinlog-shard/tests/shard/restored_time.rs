@@ -67,6 +67,17 @@ fn restored_hold_keeps_its_remaining_time_until_all_groups_are_open() {
     });
 }
 
+#[test]
+#[ignore = "expected failure: without created_for_restore, nothing tells a group that others are still locked"]
+fn restored_hold_keeps_its_remaining_time_in_a_cluster_that_was_not_created_for_it() {
+    check_remaining_time(|source| {
+        let mut target = restore_after_outage(source);
+        target.run_for(Duration::from_secs(15));
+        record_end_of_restore(&mut target);
+        target
+    });
+}
+
 fn record_end_of_restore(target: &mut ShardPair) {
     let metadata = target.runtime.block_on(target.witness.get_metadata()).unwrap().unwrap().metadata;
     let metadata = api::ClusterMetadata { version: 2, created_for_restore: false, ..metadata };

@@ -138,6 +138,14 @@ async fn backup_continues_after_a_corrupt_last_log_file() {
 }
 
 #[tokio::test]
+#[ignore = "expected failure: `prune` can have relied on a base that only the corrupt file names"]
+async fn backup_continues_after_a_corrupt_last_base_file() {
+    let history = BackupHistory::create(3).await;
+    flip_bit(&history.list_files("base").pop().unwrap());
+    wait_for_report(history.backup.start_copy(&history.cluster, &["--once", "--timeout", "20s"])).await;
+}
+
+#[tokio::test]
 async fn corrupt_descriptor_and_prune_marker_are_replaced_by_their_copies() {
     check_replacement_by_copies(flip_bit, "is corrupt").await;
 }
