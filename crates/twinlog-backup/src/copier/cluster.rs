@@ -117,7 +117,7 @@ mod tests {
                 Request::ReadEntries(request) if request.max_format_version == 6 => {
                     CallResult::ReadEntries(Box::default())
                 }
-                _ => CallResult::Error(Error::invalid_argument("max_format_version is below 6").into()),
+                _ => CallResult::Error(Error::invalid_argument("max_format_version is below 6")),
             }))
         }
 
