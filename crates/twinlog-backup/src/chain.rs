@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 
 use crate::checksum::{encode_document, verify_checksum};
 use crate::data_file::{DataFile, encode_data_file};
-use crate::documents::{read_document, read_mirrored_document};
+use crate::documents::{read_document, read_existing_mirrored_document, read_mirrored_document};
 use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
 use crate::store::BackupStore;
@@ -269,8 +269,10 @@ impl Chain {
         Ok(numbers.filter(|number| !names.contains(&format_file_name(*number))).collect())
     }
 
+    /// Each round calls this, and most backups have no marker, so it does not look for the copy of a missing one.
     pub async fn read_first_needed_file(&self) -> Result<u64> {
-        Ok(PruneMarker::read_from(&self.store).await?.get_chain(self).first_needed_file)
+        let marker: Option<PruneMarker> = read_existing_mirrored_document(&self.store, PRUNE_MARKER_NAME).await?;
+        Ok(marker.unwrap_or_default().get_chain(self).first_needed_file)
     }
 
     pub fn check_predecessor(&self, previous: &ChainState, manifest: &Manifest) -> Result<()> {

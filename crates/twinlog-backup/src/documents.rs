@@ -18,9 +18,18 @@ fn get_copy_name(name: &str) -> String {
 
 /// Returns the document `name`, or its copy if it is corrupt or missing. Returns `None` if neither exists.
 pub(crate) async fn read_mirrored_document<T: DeserializeOwned>(store: &BackupStore, name: &str) -> Result<Option<T>> {
-    let Some(contents) = store.read_object(name).await? else {
-        return read_document(store, &get_copy_name(name)).await;
-    };
+    match read_existing_mirrored_document(store, name).await? {
+        None => read_document(store, &get_copy_name(name)).await,
+        document => Ok(document),
+    }
+}
+
+/// Like [`read_mirrored_document`], but returns `None` after one request if `name` is missing.
+pub(crate) async fn read_existing_mirrored_document<T: DeserializeOwned>(
+    store: &BackupStore,
+    name: &str,
+) -> Result<Option<T>> {
+    let Some(contents) = store.read_object(name).await? else { return Ok(None) };
     let document = match decode_document(&contents) {
         Ok(document) => Ok(document),
         Err(error) => read_document(store, &get_copy_name(name)).await.ok().flatten().ok_or(error),
