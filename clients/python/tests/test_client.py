@@ -333,6 +333,9 @@ class ClientTest(unittest.TestCase):
         async def pass_reply_on(subscription: AsyncIterator[ReadReply]) -> object:
             return await asyncio.ensure_future(anext(subscription))
 
+        def gather_reply(subscription: AsyncIterator[ReadReply]) -> Awaitable[object]:
+            return asyncio.gather(anext(subscription), asyncio.sleep(0))
+
         async def check_subscription(receive_reply: Callable[[AsyncIterator[ReadReply]], Awaitable[object]]) -> None:
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
                 queued_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
@@ -350,7 +353,7 @@ class ClientTest(unittest.TestCase):
 
         self.addCleanup(gc.enable)
         gc.disable()
-        for receive_reply in wrap_reply, pass_reply_on:
+        for receive_reply in wrap_reply, pass_reply_on, gather_reply:
             with self.subTest(receive_reply.__name__):
                 asyncio.run(check_subscription(receive_reply))
 

@@ -193,9 +193,13 @@ def _is_runner_task(task: object) -> bool:
     return getattr(signal.getsignal(signal.SIGINT), "keywords", {}).get("main_task") is task
 
 
+def _has_failed(task: "asyncio.Task[object]") -> bool:
+    return task.cancelled() or getattr(task, "_exception", None) is not None
+
+
 def _list_unclaimed_replies(task: "asyncio.Task[object]") -> list[_Page]:
     """Returns the unread replies that are the result of the finished `task` or in it, and that have no other owner."""
-    if task.cancelled() or getattr(task, "_exception", None) is not None:
+    if _has_failed(task):
         return []
     replies, values = [], [task.result()]
     while values:
@@ -210,8 +214,8 @@ def _list_unclaimed_replies(task: "asyncio.Task[object]") -> list[_Page]:
     return replies
 
 
-def _has_task_with_reply(marker: object, sequence_number: int) -> bool:
-    """Returns whether the unread reply with `marker` has no other owner than a task that ended after it was taken."""
+def _has_recent_task(sequence_number: int, predicate: "Callable[[asyncio.Task[object]], bool]") -> bool:
+    """Returns whether a task satisfies `predicate` that may have ended after the reply with `sequence_number`."""
     # `asyncio.all_tasks` omits the finished tasks, and Python 3.14 has no set of them.
     all_tasks = getattr(asyncio.tasks, "_all_tasks", None) or getattr(asyncio.tasks, "_scheduled_tasks", ())
     try:
@@ -219,7 +223,7 @@ def _has_task_with_reply(marker: object, sequence_number: int) -> bool:
     except RuntimeError:  # The event loop of another thread has changed the set.
         return True
     tasks = [task for task in tasks if _finished_tasks.setdefault(task, next(_sequence_numbers)) > sequence_number]
-    return any(reply._get_unread_marker() is marker for task in tasks for reply in _list_unclaimed_replies(task))
+    return any(map(predicate, tasks))
 
 
 class _AsyncReplyIterator(AsyncIterator[Reply]):
@@ -236,9 +240,18 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
     def _may_have_unclaimed_reply(self) -> bool:
         """Returns whether the last reply is unread, and may belong only to tasks that have ended."""
         task = self._task_reference()
-        return self._unread_marker() is not None and (
-            task is None or (task.done() and bool(_list_unclaimed_replies(task)))
+        if self._unread_marker() is None or task is None:
+            return self._unread_marker() is not None
+        # The other owner can be the result of a `gather` that a timeout or an error has discarded too.
+        return task.done() and (
+            self._is_only_owner(task)
+            or _has_recent_task(
+                self._sequence_number, lambda other: other.get_loop() is task.get_loop() and _has_failed(other)
+            )
         )
+
+    def _is_only_owner(self, task: "asyncio.Task[object]") -> bool:
+        return any(reply._get_unread_marker() is self._unread_marker() for reply in _list_unclaimed_replies(task))
 
     def _recover_unclaimed_reply(self) -> None:
         """Repeats the last reply if Ctrl-C or a timeout has left it in a task that the program cannot reach."""
@@ -252,8 +265,8 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         # The traceback of the exception keeps the task in a reference cycle, which is usually young. A program that
         # stores its tasks pays for one full collection. If the task has passed the reply on, its owner is an
         # enclosing task, or else unknown and probably the program.
-        is_owner_unknown = self._task_reference() is None and not _has_task_with_reply(
-            self._unread_marker(), self._sequence_number
+        is_owner_unknown = self._task_reference() is None and not _has_recent_task(
+            self._sequence_number, self._is_only_owner
         )
         is_full = time.monotonic() >= self._next_full_collection_time if is_owner_unknown else not self._stores_tasks
         for generation in (1, 2) if is_full else (1,):
