@@ -8,8 +8,7 @@ Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke.
-  After a full disk, `tail --cursor >> FILE` may join a partial line to its next record.
-- A cursor change without a `cursor_version` is not protected against a delay on the client's link. A pending one whose reply was lost can apply again after a failover.
+- A cursor change without a `cursor_version` is not protected against a delay on the client's link.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - A proxy that holds a keyed append for a whole idempotency window repeats it.
 - `tail --cursor` can skip what the reader of its pipe has buffered. `last_records` counts from up to 250 ms after the call.
@@ -29,8 +28,6 @@ Most are from reading the code.
 | Test | To restore |
 |---|---|
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
-| `gaps_within_a_reply_*` | Each gap comes twice, since one pause no longer extends a consumer's timeouts. |
-| `waits_for_an_unavailable_group_*` | It no longer covers the client's retries. The cause of its one failure is known only from reading. |
 | `check_credits_of_trimmed_group_in_cut` | It no longer shows a trim without an operator. |
 | The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 
