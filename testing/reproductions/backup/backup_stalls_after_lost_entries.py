@@ -45,9 +45,10 @@ with tempfile.TemporaryDirectory() as url, StorageCluster(node_count=4) as clust
         )
         result = cluster.run_command("backup", "run", "--once", "--timeout", "3s", "--to", url)
         assert result.returncode != 0, "the backup has succeeded without the lost entries"
+        # The corrupt block also had the first record.
+        cluster.append_records(0, [{"key": b"first", "value": b"rewritten-first"}])
 
-    # The corrupt block also had the first record.
-    cluster.append_records(0, [{"key": b"first", "value": b"rewritten-first"}, *create_records(b"rewritten")])
+    cluster.append_records(0, create_records(b"rewritten"))
     with open(f"{url}/backup.json") as descriptor_file:
         cursor = "backup-" + json.load(descriptor_file)["backup_id"]
     cluster.run_command("cursor", "delete", cursor, "--holding").check_returncode()

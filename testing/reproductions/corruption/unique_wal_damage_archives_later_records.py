@@ -3,7 +3,7 @@
 
 Steps:
 1. Append 100 records, and kill both nodes.
-2. Corrupt record 20 in both WALs. With --control, corrupt record 40 on node 1 instead.
+2. Flip one bit of record 20 in each WAL. With --control, corrupt every copy of record 20 on node 0, and of record 40 on node 1.
 3. Start both nodes, force a recovery unless the group pairs by itself, and get the key of the last record.
 """
 
@@ -13,6 +13,7 @@ from rollback_support import flip_bit
 from support import log_pb2, report_result, wait_until
 
 RECORD_COUNT = 100
+corrupt_record = wal_support.flip_bit_of_copies if IS_CONTROL else flip_bit
 
 with Cluster() as cluster:
     cluster.start_cluster(1)
@@ -23,7 +24,7 @@ with Cluster() as cluster:
     for node_id in (0, 1):
         cluster.stop_process(f"node-{node_id}")
     for node_id, offset in enumerate((20, 40 if IS_CONTROL else 20)):
-        flip_bit(*wal_support.find_bytes(cluster.directory / f"node-{node_id}", b"<value-%04d>" % offset))
+        corrupt_record(*wal_support.find_bytes(cluster.directory / f"node-{node_id}", b"<value-%04d>" % offset))
         cluster.start_node(node_id)
     if not cluster.wait_until_paired(12):
         arguments = ["--group", 0, "--keep-node", 1, "--accept-data-loss"]

@@ -122,6 +122,15 @@ def lose_rack_while_node_is_down(run):
     run.check_repair()
 
 
+def lose_rack_without_cut(run):
+    """Node 0 reaches rack-b, so the tails of its groups can move there before the loss."""
+    run.run_step("local fault kill --target node:1", 4)
+    run.run_step("local fault wipe --target rack-a", 1)
+    run.run_step("local heal", 3)
+    run.recover_groups()
+    run.check_repair()
+
+
 def lose_rack_during_catch_up(run):
     run.run_step("local fault slow_disk --target node:1 --delay-ms 20000")
     run.run_step(f"{RACK_CUT} --duration-s 3", 5)
@@ -316,6 +325,7 @@ SCENARIOS = (
     reboot_rack_and_lose_survivor,
     lose_rack_during_cut,
     lose_rack_while_node_is_down,
+    lose_rack_without_cut,
     lose_rack_during_catch_up,
     lose_survivor_and_holder,
     lose_rack_twice,
