@@ -85,10 +85,12 @@ def trim_to_cursors(source):
         source.send_request("Trim", request, 1)
 
 
-def lose_rack(run):
+def lose_rack(run, has_cut=True):
     """Returns a time between the loss and its repair."""
-    run.run_step("local fault kill --target node:1", 1)
-    run.run_step("local fault cut --from node:0 --to rack-b", 3)
+    if has_cut:
+        run.confine_debits_to_rack_a()
+    else:
+        run.run_step("local fault kill --target node:1", 3)
     run.run_step("local fault wipe --target rack-a", 1)
     outage_time = get_unix_ms()
     run.run_step("local heal", 3)
@@ -108,6 +110,16 @@ def lose_backed_up_entries(source):
     source.check_condition(not is_offered, f"mixed snapshot: {outage_time} is between the loss and the recovery")
     for until in (times[0]["end"], times[-1]["start"], None, loss_time):
         check_restore(source, until, binding_time=loss_time)
+
+
+def lose_rack_without_cut(source):
+    """The tails in rack-b have every entry, so the time between the loss and the recovery is restorable too."""
+    with source.apply_load():
+        source.start_backup()
+        outage_time = lose_rack(source, has_cut=False)
+    source.finish_backup()
+    for until in (outage_time, None):
+        check_restore(source, until)
 
 
 def trim_after_repair(source):
@@ -199,6 +211,7 @@ SCENARIOS = (
     cut_racks_and_kill_backups,
     trim_and_prune,
     lose_backed_up_entries,
+    lose_rack_without_cut,
     trim_after_repair,
     lose_rack_after_restore,
     kill_and_double_restore,

@@ -108,14 +108,8 @@ def lose_rack_during_cut(run):
     run.recover_groups()
 
 
-def confine_tails_to_rack_a(run):
-    """The groups that node 0 leads then have no copy of their new debits in rack-b."""
-    run.run_step("local fault kill --target node:1", 1)
-    run.run_step("local fault cut --from node:0 --to rack-b", 4)
-
-
 def lose_rack_while_node_is_down(run):
-    confine_tails_to_rack_a(run)
+    run.confine_debits_to_rack_a()
     run.run_step("local fault wipe --target rack-a", 1)
     run.run_step("local heal", 3)
     run.recover_groups()
@@ -176,7 +170,7 @@ def lose_rack_after_corruption(run):
 
 
 def lose_rack_without_repair(run):
-    confine_tails_to_rack_a(run)
+    run.confine_debits_to_rack_a()
     run.run_step("local fault wipe --target rack-a", 1)
     run.run_step("local heal", 3)
     run.recover_groups("--accept-data-loss --skip-repair")

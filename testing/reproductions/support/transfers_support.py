@@ -1,5 +1,6 @@
 """Records transfers, holds and snapshots during a fault scenario, and checks the history."""
 
+import json
 import random
 import subprocess
 import threading
@@ -210,6 +211,27 @@ class ScenarioRun:
             self.compare_counts("credit", credit_counts, logged_credits)
             self.compare_counts("hold", hold_counts, logged_resolutions)
         self.violations += [f"trial balance: {total}" for total in self.snapshot_totals if total]
+
+    def confine_debits_to_rack_a(self):
+        """Leaves the new debits of node 0 only in rack-a, and their credits in both racks.
+
+        Such credits flow only while all of rack-b is unreachable. Nodes 3 and 5 then return and catch up.
+        """
+        self.run_step("local fault kill --target node:1", 1)
+        self.run_step("local fault cut --from node:0 --to rack-b")
+        faults = [self.cluster.inject_fault("kill", "--target", f"node:{node_id}", "--json") for node_id in (3, 5)]
+        time.sleep(4)
+        for fault in faults:
+            self.run_step(f"local heal --id {json.loads(fault)['id']}")
+        expected_count = GROUP_COUNT // 2  # The other groups have a replica on node 0 or 1.
+
+        def count_paired_groups():
+            status = json.loads(self.run_command("cluster status --json").stdout or "null")
+            return status["groups"]["paired"] if status else 0
+
+        assert wait_until(lambda: count_paired_groups() >= expected_count, 60, 0.5), (
+            f"fewer than {expected_count} groups are paired after 60 s"
+        )
 
     def recover_groups(self, flags="--accept-data-loss"):
         """Returns the standard output of all commands."""
