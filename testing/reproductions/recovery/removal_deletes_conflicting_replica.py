@@ -2,7 +2,7 @@
 
 Steps:
 1. Start 4 nodes with 1 group on nodes 0 and 1. Node 0 fences node 1, and its disk is copied.
-   Node 2 is paused meanwhile, because a tail on it would show the copy.
+   Nodes 2 and 3 are down until step 3, because a tail or a WAL position on them would show the copy.
 2. Both nodes lose the witness. Node 1 rejoins, and the pair acknowledges 3 payments.
 3. Both lose power. Node 0 starts on the copy, and acknowledges another payment. This is a documented window.
 4. Move the replica of node 1 to node 3. With --control, this step is left out.
@@ -20,7 +20,9 @@ from support import report_result
 with FaultCluster(4) as cluster:
     cluster.start_led_by_node_0()
     cluster.set_cuts(1, witness=True)
-    with cluster.pause_processes("node-1", "node-2"):
+    for node_id in (2, 3):
+        cluster.stop_process(f"node-{node_id}")
+    with cluster.pause_processes("node-1"):
         cluster.append_payment(0, 1)
         cluster.set_cuts(0, witness=True)
         time.sleep(0.3)
@@ -32,7 +34,8 @@ with FaultCluster(4) as cluster:
     cluster.restore_snapshots("node-0")
     for node_id in (0, 1):
         cluster.set_cuts(node_id)
-    cluster.start_node(0)
+    for node_id in (2, 3, 0):
+        cluster.start_node(node_id)
     cluster.append_payment(0, 7)
     if not IS_CONTROL:
         cluster.run_cluster_command("move-group", 0, "--to", 3)
