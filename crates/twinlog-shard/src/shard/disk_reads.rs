@@ -186,6 +186,9 @@ impl Shard {
     pub(crate) fn handle_keys_scanned(&mut self, read_id: ReadId, result: Result<ScanPage, StorageError>) {
         let context = &mut self.context;
         let Some((group_id, DiskRead::Scan { caller, header })) = context.calls.take_disk_read(read_id) else {
+            if let Some(group) = context.channels.take_lookup(read_id).and_then(|id| self.groups.get_mut(id)) {
+                group.handle_write_off_page(context, read_id, result);
+            }
             return;
         };
         let reply = get_unrecovered_group(&mut self.groups, context, header).and_then(|group| {
@@ -239,9 +242,10 @@ fn create_reply(header: api::ReplyHeader, page: ScanPage, two_copy_offset: u64, 
         end_offset: position.end_offset,
         catching_up: position.is_catching_up,
     });
+    let records = page.records.into_iter().filter(|record| log.get_state().find_written_off_hold(record).is_none());
     api::ScanReply {
         header: Some(header),
-        records: page.records.into_iter().map(api::Record::from).collect(),
+        records: records.map(api::Record::from).collect(),
         next_cursor,
         end_offset: page.end_offset,
         two_copy_offset: two_copy_offset.min(page.end_offset),

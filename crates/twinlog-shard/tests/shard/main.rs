@@ -1,5 +1,6 @@
 //! Tests of a leader and a follower through the inputs and outputs of their shards.
 
+mod accepted_loss;
 mod copies;
 mod deduplication;
 mod hold_expiry;

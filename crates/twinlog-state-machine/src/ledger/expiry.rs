@@ -7,13 +7,15 @@ use twinlog_proto::limits::MAX_APPEND_RECORDS;
 use super::rows::Rows;
 use super::transaction::Transaction;
 use crate::applied_state::TimerQueue;
-use crate::{HoldLocation, HoldRef, LedgerState, RowKey, SystemRecord, TimerRef};
+use crate::{AppliedState, HoldLocation, HoldRef, LedgerState, Record, RowKey, SystemRecord, TimerRef};
 
 /// A timer takes up to four records: its tombstone, that of its hold, and the balance, or else the tombstone of a closed
 /// account and a rejected credit.
 const MAX_BATCH_TIMER_COUNT: u64 = MAX_APPEND_RECORDS as u64 / 5;
 /// Each takes up to four records, which the timers leave free.
 const MAX_BATCH_RESTORED_HOLD_COUNT: usize = MAX_APPEND_RECORDS / 32;
+/// Each takes one record, which the others leave free.
+const MAX_BATCH_WRITE_OFF_COUNT: usize = MAX_APPEND_RECORDS / 32;
 /// The delay of the next attempt to read a hold that corruption has destroyed.
 const UNREADABLE_HOLD_DELAY_MS: u64 = 1 << 16;
 /// The delay of the next attempt to read a record that another replica may restore.
@@ -49,6 +51,21 @@ pub struct HoldExpiry {
     overdue_hold_id: Option<Box<[u8]>>,
     /// Restored holds that are past their original deadlines, and whose expiry a request waits for. Their IDs by offset.
     restored_holds: BTreeMap<u64, Box<[u8]>>,
+    /// Holds that have returned after an operator has accepted their loss. Their IDs by offset.
+    written_off_holds: BTreeMap<u64, Box<[u8]>>,
+}
+
+impl AppliedState {
+    /// Returns the location of `record` if it opens a hold whose loss an operator has accepted (X22).
+    pub fn find_written_off_hold(&self, record: &Record) -> Option<HoldLocation> {
+        if !record.attributes.is_system || !self.is_loss_accepted(&(record.offset..record.offset + 1)) {
+            return None;
+        }
+        match SystemRecord::parse(&record.key, &record.value, record.is_tombstone) {
+            Ok(SystemRecord::Hold { id, .. }) => Some(HoldLocation { id: id.into(), offset: record.offset }),
+            _ => None,
+        }
+    }
 }
 
 impl HoldExpiry {
@@ -62,6 +79,7 @@ impl HoldExpiry {
         let is_queue_due = |queue| has_stepped || self.get_hint(queue).min_due_ms <= hold_time_ms;
         self.overdue_hold_id.is_some()
             || !self.restored_holds.is_empty()
+            || !self.written_off_holds.is_empty()
             || ledger.get_timer_queues().iter().any(is_queue_due)
     }
 
@@ -73,6 +91,11 @@ impl HoldExpiry {
     /// Makes the next batches expire `holds`.
     pub fn request_expiry(&mut self, holds: Vec<HoldLocation>) {
         self.restored_holds.extend(holds.into_iter().map(|hold| (hold.offset, hold.id)));
+    }
+
+    /// Makes the next batches close `holds` without returning their amounts.
+    pub fn request_write_off(&mut self, holds: Vec<HoldLocation>) {
+        self.written_off_holds.extend(holds.into_iter().map(|hold| (hold.offset, hold.id)));
     }
 
     /// Selects timers that may be due at `hold_time_ms`.
@@ -106,6 +129,7 @@ impl HoldExpiry {
             visit(RowKey::for_hold(id));
             rows.find_hold(id).into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
         }
+        self.written_off_holds.values().take(MAX_BATCH_WRITE_OFF_COUNT).for_each(|id| visit(RowKey::for_hold(id)));
         for TimerQueue { delay_ms, numbers } in &self.batch {
             for number in numbers.clone() {
                 visit(RowKey::for_timer(*delay_ms, number));
@@ -153,7 +177,13 @@ impl HoldExpiry {
         {
             transaction.add_rounded_timer(&hold_id, hold_offset, 0);
         }
-        has_more
+        for (offset, id) in std::iter::from_fn(|| self.written_off_holds.pop_first()).take(MAX_BATCH_WRITE_OFF_COUNT) {
+            let rows = transaction.rows;
+            if let Some(row) = rows.find_hold_record(&RowKey::for_hold(&id)).filter(|row| row.0 == offset) {
+                transaction.write_off_hold(&id, row);
+            }
+        }
+        has_more || !self.written_off_holds.is_empty()
     }
 
     fn is_in_batch(&self, (offset, timer): &(u64, TimerRef<'_>)) -> bool {

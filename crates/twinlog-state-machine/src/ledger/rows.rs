@@ -42,6 +42,8 @@ enum RowValue {
         offset: u64,
         timestamp_ms: u64,
         value: Bytes,
+        /// Set if the record has returned after an operator has accepted its loss.
+        is_written_off: bool,
     },
     /// The replica has lost the record.
     Unreadable,
@@ -69,6 +71,7 @@ impl Rows {
                 RowValue::Present {
                     offset: record.offset,
                     timestamp_ms: record.attributes.timestamp_ms,
+                    is_written_off: leader.state.is_loss_accepted(&(record.offset..record.offset + 1)),
                     value: record.value,
                 }
             }
@@ -140,9 +143,17 @@ impl Rows {
         }
     }
 
-    /// Returns an open hold and the offset of its record.
+    /// Returns an open hold and the offset of its record. One that is written off may have been refunded, and does not count.
     pub(super) fn find_hold(&self, hold_id: &[u8]) -> Option<(u64, HoldRef<'_>)> {
-        match self.find_record(&RowKey::for_hold(hold_id))? {
+        let key = RowKey::for_hold(hold_id);
+        let is_written_off =
+            matches!(self.values[self.find_key(&key)?], RowValue::Present { is_written_off: true, .. });
+        self.find_hold_record(&key).filter(|_| !is_written_off)
+    }
+
+    /// Returns the hold of `key` and the offset of its record, even if it is written off.
+    pub(super) fn find_hold_record(&self, key: &RowKey) -> Option<(u64, HoldRef<'_>)> {
+        match self.find_record(key)? {
             (offset, SystemRecord::Hold { hold, .. }) => Some((offset, hold)),
             _ => None,
         }

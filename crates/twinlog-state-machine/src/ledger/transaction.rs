@@ -313,14 +313,24 @@ impl<'a> Transaction<'a> {
         self.closed_hold_offsets.contains(&hold_offset)
     }
 
-    /// Deletes the hold whose record is at `hold_offset`. With `origin`, that reverses a rejected credit.
-    pub(super) fn delete_hold(
+    /// Deletes the hold of `row`. With `origin`, that reverses a rejected credit.
+    pub(super) fn delete_hold(&mut self, id: &[u8], row: (u64, HoldRef<'_>), origin: Option<CreditOrigin>) {
+        self.add_closed_hold(id, row, row.1.has_expired(self.hold_time_ms), origin);
+    }
+
+    /// Deletes the hold of `row`, whose amount the operator returns (X22). That is no expiry.
+    pub(super) fn write_off_hold(&mut self, id: &[u8], row: (u64, HoldRef<'_>)) {
+        self.add_closed_hold(id, row, false, None);
+    }
+
+    fn add_closed_hold(
         &mut self,
         id: &[u8],
         (hold_offset, hold): (u64, HoldRef<'_>),
+        has_expired: bool,
         origin: Option<CreditOrigin>,
     ) {
-        let record = SystemRecord::ClosedHold { id, hold, has_expired: hold.has_expired(self.hold_time_ms) };
+        let record = SystemRecord::ClosedHold { id, hold, has_expired };
         let change = LoggedChange { delta: -hold.credit.amount, previous_offset: Some(hold_offset) };
         self.add_system_record_with(record, RecordRef { change: Some(change), origin, ..RecordRef::default() });
         self.closed_hold_offsets.push(hold_offset);

@@ -120,8 +120,6 @@ impl RestoreStream {
             Command::ExpireIdempotencyKeys { .. } | Command::Seal { .. } | Command::RestorePhase(_) => {}
             // It counts the generations of the original cluster.
             Command::GenerationFence { .. } => {}
-            // The backup may have those records, and a later loss of them must fail a scan.
-            Command::AcceptLoss { .. } => {}
             // Compaction can have dropped the first parts, and this base includes all of them.
             Command::RestoreBase { .. } if self.awaits_base_state || self.pending_base.is_some() => {}
             Command::Refusal { .. }
@@ -129,6 +127,8 @@ impl RestoreStream {
             | Command::ForgetProducers(_)
             | Command::TimeMark(_)
             | Command::RecoveryMark(_)
+            // The backup may have those records. The leader closes the holds among them, and withdraws the acceptance.
+            | Command::AcceptLoss { .. }
             | Command::RestoreBase { .. }
             | Command::SetCursor { .. } => self.push_parsed_command(bytes, &command),
         }

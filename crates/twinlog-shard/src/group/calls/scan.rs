@@ -61,19 +61,6 @@ impl Group {
         Some(Ok(self.create_reconcile_reply(context)))
     }
 
-    /// Withdraws one acceptance whose records are restored or replaced, so that it hides no later loss of those offsets.
-    pub(in crate::group) fn withdraw_obsolete_acceptance(&mut self, context: &mut ShardContext) {
-        let Some(leader) = &self.leader_state else { return };
-        let is_obsolete = |accepted: &&Range<u64>| {
-            let lost = [context.storage.list_lost_offsets(self.id), context.storage.list_lost_key_offsets(self.id)];
-            !lost.iter().flatten().any(|lost| lost.start < accepted.end && accepted.start < lost.end)
-        };
-        if let Some(offsets) = leader.state.get_accepted_losses().iter().find(is_obsolete) {
-            let command = context.encoder.encode_loss_acceptance(offsets, false);
-            self.append_untimed_command(context, command);
-        }
-    }
-
     /// Fails unless `offsets` are exactly those of a final loss. A wider range would hide a later loss from scans.
     fn check_final_loss(&self, context: &ShardContext, offsets: &Range<u64>) -> Result<(), String> {
         let (group_id, storage) = (self.id, &context.storage);

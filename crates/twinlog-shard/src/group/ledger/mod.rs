@@ -8,6 +8,7 @@ mod repair;
 mod row_lookup;
 mod sending;
 mod status;
+mod write_off;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use twinlog_storage::ReadId;
 
 use self::receiving::{Inbox, PendingAcknowledgement};
 use self::row_lookup::RowLookup;
+use self::write_off::WriteOffScan;
 use super::Group;
 use crate::calls::{Call, KeyLookupResult};
 use crate::channels::LedgerHandle;
@@ -65,6 +67,7 @@ pub(crate) struct LedgerLeader {
     /// The corrections of channels that wait for `correction_lookup`.
     corrections: VecDeque<Call<Box<ChannelCorrection>>>,
     correction_lookup: RowLookup,
+    write_off_scan: Option<Box<WriteOffScan>>,
 }
 
 impl Group {
@@ -103,6 +106,7 @@ impl Group {
             position_lookup: RowLookup::default(),
             corrections: VecDeque::new(),
             correction_lookup: RowLookup::default(),
+            write_off_scan: None,
         }));
         self.track_outbox(context);
     }

@@ -14,7 +14,7 @@ use crate::output::{print_json, print_line};
 
 /// Make scans and snapshots permanently omit the keys and holds that damage has destroyed at some offsets
 ///
-/// First put or delete each lost key that you know. A get of a lost key still fails, and the amount of a lost hold is not returned.
+/// First put or delete each lost key that you know. A get of a lost key still fails, and the amount of a lost hold is never returned.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The group
