@@ -5,5 +5,7 @@
 - **Cause:** A group that was fenced for a full follower kept the safe time 0, which it had stored before its next record existed. And it took no step, because a backlog in the memtable is offered as no snapshot, so no transfer had failed.
 - **Fix:** It reads the time only of an existing record. If it is furthest behind, it sends one round of entries from the memtable, and fences again.
 - **Cost:** One fence for each such step.
-- **What stays:** A quiet group with transfers that has no repair cursor itself still takes no step.
+- **What stays:** A quiet group with transfers that has no repair cursor itself still takes no step. An attempt let each such group set the cursor when it was probed. Busy groups then held their trims too,
+  and 2 of 1,000 seeds no longer paired in time, so it was removed. Its test also passed without it.
+  At a load of 100, the script failed 6 of 13 runs. In four, the follower's 80 MiB lacked a few MB for the last retained records. In two, the steps stalled earlier, for a cause that is not known.
 - **Test:** `quiet_groups_of_a_full_follower_do_not_stop_the_steps`.

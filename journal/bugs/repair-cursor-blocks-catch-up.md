@@ -20,5 +20,4 @@ Steps send entries to the peer. So the cycle remains if two or more groups lack 
 
 More space, or `cursor delete credits-repair --holding`, ends it. A fix for the first two needs snapshots of a prefix of the log, which is a new mechanism, and was not tried.
 
-Both scripts pair in every run, but some runs fail because 1 to 3 of the 160 appends after the pairing get `DISK_FULL`: 3 of 6 before the delay of compaction ended for every group with transfers, and 2 of 7 since. So both are marked as expected to fail in some runs.
-In one of those the segments took 56 of the disk's 200 MiB, so the held records were gone. The likely cause is the WAL, which is freed only when space is short. That is not shown.
+Both scripts used to fail in about a third of their runs, because 1 to 3 appends after the pairing got `DISK_FULL`. Since the node frees its WAL before that fills the disk, 12 of 12 runs have passed on a busy machine.

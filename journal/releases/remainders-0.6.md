@@ -18,7 +18,7 @@ Most are from reading the code.
   One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
 - Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim.
-- A timed hold that is made from a rejected credit drops its headers.
+- A base that a backup takes in the seconds between the return of a hold and its [write-off](../bugs/refund-of-lost-hold-counts-twice.md) has that hold, until the snapshots after the write-off.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
   the overload, so a change of the machine's load is the likely cause. That is not shown.
@@ -51,8 +51,8 @@ Most are from reading the code.
 
 ## Seeds and leads
 
-- Of 15,000 new seeds at beed5f8e, five still fail, and none is diagnosed. Four do not pair in time: `--transfers --seed 3100426` on a full disk whose WAL is not freed, `--histories --seed 3100729`,
-  `--backup --seed 3102394` and `--consumers --seed 3100571`. `--backup --seed 3100533` and `--histories --seed 730345` hold a credit as in doubt, which the checker does not expect.
+- Of 15,000 new seeds at beed5f8e, four do not pair in time: `--transfers --seed 3100426` on a full disk whose WAL is not freed, `--histories --seed 3100729`,
+  `--backup --seed 3102394` and `--consumers --seed 3100571`.
 - [Two storage tests](../bugs/storage-tests-share-boot-ids.md) of full disks fail with some boot IDs, which they no longer get.
 - `--backup --seed 1065` does not pair either: its follower has a full disk.
 - A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
@@ -63,9 +63,12 @@ Most are from reading the code.
 - At a load of 100 to 200, `forwarding_in_a_cut`, `cancelled_forwarded_reads` and those three failed once each on 80e3d96d, and passed their next run at a load of about 80.
 - Two replicas with corrupt pages at different positions of WAL files of version 5, and a torn write, once stayed unpaired. A node that restarts during a cut can skip the claim.
 - A survivor that rebooted without its peer extended holds by up to 32 s. A backfill sends 128 KiB per flush of its holder, and can take minutes under load.
-- If `credits-repair` is released and set again within 2 s, a trim may make a repair incomplete. The refund of a lost hold may count twice if a node later restores the hold.
+- If `credits-repair` is released and set again within 2 s, a trim may make a repair incomplete.
 - Two of 233 round trips of an export differed from a later scan in one or two accounts, probably by the expiry of a hold. That is not shown.
 - A paused leader that was attested with `--stopped-node` once accepted a trim before it learned of the recovery. The repair was then incomplete.
+  By reading, that equals a trim just before the recovery, which no cursor can prevent unless a credit has relied on a tail. The repair refuses, and its alert stays on.
+- `--histories --seed 4009549` at ffce2650: a repair is incomplete, which the checker does not expect. The destination had trimmed before `finalize-upgrade`, after the time in the source's recovery mark.
+  That time is the last applied one, and so can precede the first lost record, from which the checker counts. The refusal is safe, and the checker is unchanged.
 - A forced recovery skips the tail of a failed holder only if it was not retained at the plan, and so protected no write. A move from an outdated copy may let a node accept its old disk after a loss of the store.
 - `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
@@ -83,4 +86,3 @@ Most are from reading the code.
 - Not built: [a third flush in each paired commit](../protocol/wal-position-keepers.md); the bounds of each key run.
 - The model has neither [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md) nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
 - Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.
-- By reading: a name with `write` can put text into `ACCOUNT/suspense`, which fails the whole correction of a channel that needs that key.

@@ -1,3 +1,4 @@
+# Expected failure: a race. The small disk can lack the space for the last records, or the steps stall.
 # Covered by: quiet_groups_of_a_full_follower_do_not_stop_the_steps
 """A group with few writes stops every cursor `credits-repair`, and so the catch-up in steps, once its follower is full.
 

@@ -1,4 +1,3 @@
-# Expected failure: a race. The groups pair, but a nearly full disk can then refuse a few appends.
 # Covered by: small_replica_catches_up_beside_the_repair_cursor_under_continued_transfers
 """After one node's outage, the cursor `credits-repair` and a returned replica without space wait for each other permanently.
 
