@@ -8,6 +8,7 @@
 - **Cost:** One small file outside `data_dir`, only after a move. Moving the data back while the store is lost needs `--abandon-storage`.
 - **Tests:** `copy_below_the_mount_point_is_refused_without_the_store`, and the reproduction.
 - **What remains:** A node that may not write that directory only logs a warning. That is so under the shipped unit, whose `RequiresMountsFor` waits for the mount instead.
+  `late_mount_without_move_record` is expected to fail. A refusal to start without that file would close it, and would stop each node under that unit whose data has moved. It was not built.
 
 | Other place for the trace | Why not |
 |---|---|

@@ -43,6 +43,9 @@ with FaultCluster() as cluster:
         reply = cluster.append_payment(0, 10)
         cluster.cut_power("node-0", *WITNESS_NAMES)
         subprocess.check_call(["umount", data_directory])
+        if globals().get("LACKS_MOVE_RECORD"):
+            for path in cluster.directory.glob(".twinlog-*.mount"):
+                path.unlink()
         for index, name in enumerate(WITNESS_NAMES):
             shutil.rmtree(cluster.directory / name)
             cluster.start_witness(index)

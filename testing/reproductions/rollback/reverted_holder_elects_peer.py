@@ -31,6 +31,8 @@ with FaultCluster(4) as cluster:
             cluster.stop_process(name)
     assert reply.tail_protected, "the payment of 100 is not protected by the tail"
     cluster.restore_snapshots("node-2", with_marker=True)
+    if globals().get("IS_MEMORY_IMAGE"):
+        cluster.adopt_marker("node-2")
     for node_id in (2, 1, 3):
         cluster.start_node(node_id)
     time.sleep(5)
