@@ -9,4 +9,7 @@ Expected: the balance includes every acknowledged payment. Duration: about 30 s.
 import runpy
 from pathlib import Path
 
+from rollback_support import enter_mount_namespace
+
+enter_mount_namespace()
 runpy.run_path(str(Path(__file__).with_name("late_mount_after_outdated_rebuild.py")), {"LACKS_MOVE_RECORD": True})

@@ -9,4 +9,6 @@ Expected: the acknowledged balance, an error, or a new generation. Duration: abo
 import runpy
 from pathlib import Path
 
+import support  # noqa: F401  The result line takes its name from the script that imports this first.
+
 runpy.run_path(str(Path(__file__).with_name("reverted_holder_elects_peer.py")), {"IS_MEMORY_IMAGE": True})

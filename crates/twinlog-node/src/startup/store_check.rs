@@ -26,6 +26,7 @@ use crate::metadata::read_record_counters;
 
 /// The time between two steps of a node that has not been admitted, or has not recorded that.
 const STEP_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_DELAY: Duration = Duration::from_secs(15);
 /// The number of random other nodes whose attestations one step reads.
@@ -90,6 +91,7 @@ impl StoreCheck {
         let mut backoff = STEP_BACKOFF;
         loop {
             let current = metadata.borrow().clone();
+            let had_record = self.has_confirmed_record();
             let is_settled = match timeout(STEP_TIMEOUT, self.run_step(&current)).await {
                 Ok(Ok(None)) => return,
                 Ok(Ok(Some(is_settled))) => is_settled,
@@ -102,7 +104,23 @@ impl StoreCheck {
             }
             let is_urgent = !is_admitted || (!is_settled && start_time.elapsed() < WARNING_DELAY);
             backoff.record_failure();
-            sleep(if is_urgent { backoff.get_delay() } else { schedule.get_period(current.nodes.len()) }).await;
+            let delay = if is_urgent { backoff.get_delay() } else { schedule.get_period(current.nodes.len()) };
+            // A backup without the node's first attestation admits it, so that must not wait for the back-off.
+            if is_urgent && !had_record {
+                let _elapsed = timeout(delay, self.wait_for_confirmed_record()).await;
+            } else {
+                sleep(delay).await;
+            }
+        }
+    }
+
+    fn has_confirmed_record(&self) -> bool {
+        self.confirmed_counter.load(Ordering::Acquire) > 0
+    }
+
+    async fn wait_for_confirmed_record(&self) {
+        while !self.has_confirmed_record() {
+            sleep(RECORD_POLL_INTERVAL).await;
         }
     }
 
@@ -355,6 +373,24 @@ mod tests {
             cluster.write_record(&second, counter, counter - 1).await;
             cluster.is_admitted(&mut second).await;
             assert!(cluster.is_admitted(&mut first).await, "counter {counter}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn first_attestation_follows_a_late_first_record_at_once() {
+        for delay_ms in [2000, 2500] {
+            let cluster = TestCluster::create_after_store_restart().await;
+            let (check, mut writer) = (cluster.start_node(2, 0), cluster.start_node(2, 0));
+            writer.process_id = check.process_id;
+            let (confirmed_counter, (_sender, metadata)) =
+                (check.share_confirmed_counter(), watch::channel(Arc::new(cluster.metadata.clone())));
+            tokio::spawn(check.run_check(metadata, RecordSchedule::default()));
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.write_record(&writer, 1, 0).await;
+            confirmed_counter.store(1, Ordering::Release);
+            sleep(Duration::from_millis(50)).await;
+            let attestation = cluster.witness.read_attestations(STORE_ID, &[2]).await.unwrap()[0];
+            assert_eq!(attestation.unwrap_or_default().admitted_term, 2, "delay_ms {delay_ms}");
         }
     }
 
