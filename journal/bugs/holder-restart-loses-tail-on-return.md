@@ -1,11 +1,9 @@
-# A restart of the holder in the other rack can end the protection of a large tail
+# A restart of the holder in the other rack could end the protection of a large tail
 
-Open. Found by a model tester of the [prefill of a returned holder](holder-restart-ends-protection-at-half-budget.md). Beside a dead node, with a tail of 50 MB in a budget of 77 MiB, 4 of 10 runs ended without protection or credits.
-180 MB in a budget of 294 MiB passed. No write is lost, because the other holder keeps its tail. The build before that fix failed too.
-
-Cause, by reading: the tail moves back just as the leader lets that node delete its former one. A prefill ignores the parts that the former tail has, so the new one can lack its start.
-The adoption also counts the entries in memory twice, and above 7/8 of the budget the holder trims a tail that is not retained. A trimmed tail gets no backfill.
-
-No fix was tried. The leader should request and approve no deletion on the node that is due a prefill, and should leave a holder that has trimmed its tail once that has space again.
-
-Script, expected to fail in some runs: `holder_restart_loses_tail_on_return.py`.
+- **Found by:** A model tester of the [prefill of a returned holder](holder-restart-ends-protection-at-half-budget.md).
+- **Symptom:** Beside a dead node, with a tail of 50 MB in a budget of 77 MiB, 4 of 10 runs ended without protection or credits. No write was lost, because the other holder kept its tail.
+- **Cause:** By reading, there were two. The tail moved back just as the leader let that node delete its former one, on which the prefill relies. And each adoption counted the entries in memory again,
+  so the holder exceeded 7/8 of its budget and trimmed the new tail.
+- **Fix:** A leader keeps its former tails in the other rack while its current one is in its own, which its credits need too. The entries that copies of a tail share count once. The two changes were not run separately.
+- **What remains:** A checkpoint during the adoption writes the shared entries twice. A trimmed tail gets no backfill.
+- **Tests:** `entries_in_memory_count_once_for_all_copies_of_a_tail`, and the reproduction.

@@ -19,8 +19,8 @@
 
 ## What remains
 
-- A backup from before a node's first attestation admits it. That write follows its first record within a few round trips. It once waited for a back-off of up to 1 s, and
-  `store_and_survivor_restored_together` failed on a busy machine (`first_attestation_follows_a_late_first_record_at_once`). After `rebuild-store` it takes up to two periods.
+- A backup from before a node's first attestation admits it. That write follows its first record within a few round trips. It once waited for a back-off of up to 1 s (`first_attestation_follows_a_late_first_record_at_once`).
+  That is the probable cause of one failure of `store_and_survivor_restored_together` on a busy machine, which 68 further runs did not repeat. After `rebuild-store` it takes up to two periods.
 - A node that runs through the restore, paused or cut off, is admitted already.
 - The attesting node may have been down since the backup too, or [have had a full disk](full-node-never-attests-restarted-etcd.md).
 - A node with metadata from [before format version 6](upgraded-node-waits-for-old-nodes-after-etcd-restart.md) does not wait.

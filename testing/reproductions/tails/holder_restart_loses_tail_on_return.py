@@ -1,4 +1,4 @@
-# Expected failure: a race. The former tail can be deleted during the prefill that relies on it.
+# Covered by: entries_in_memory_count_once_for_all_copies_of_a_tail
 """Beside a dead node, one restart of the holder in the other rack ends the protection of a tail of over half the budget.
 
 The script runs in its own mount namespace, so it needs root or user namespaces.
