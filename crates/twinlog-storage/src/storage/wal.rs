@@ -271,12 +271,10 @@ impl Wal {
         }
     }
 
-    /// Returns whether the files that wait for a checkpoint take more space than the disk has left. Less than
-    /// `min_free_disk_bytes` of them is no backlog.
+    /// Returns whether the files that wait for a checkpoint take more space than the disk has left.
     pub fn exceeds_usable_space(&self, context: &Context) -> bool {
         let waiting_files = self.full_files.iter().filter(|file| file.number >= self.first_needed_file_number);
-        let usable_bytes = context.space.get_usable_bytes().max(0).unsigned_abs();
-        waiting_files.map(|file| file.size).sum::<u64>() > usable_bytes.max(context.disk.config.min_free_disk_bytes)
+        waiting_files.map(|file| file.size).sum::<u64>() > context.space.get_usable_bytes().max(0).unsigned_abs()
     }
 
     fn start_flush(&mut self, context: &mut Context, mut writer: WalWriter) {
