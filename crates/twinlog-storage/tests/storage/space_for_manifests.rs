@@ -246,3 +246,27 @@ fn checkpoint_without_a_trim_gets_space_of_the_reserve_file_only_if_it_ends_the_
         node.verify_group(GROUP, &log);
     }
 }
+
+#[test]
+fn checkpoint_is_not_paced_while_a_wal_below_min_free_disk_bytes_exceeds_the_usable_space() {
+    for (usable_bytes, is_expected_paced) in [(1 << 20, false), (16 << 20, true)] {
+        let disk = SimulatedFileSystem::default();
+        let config = StorageConfig {
+            min_free_disk_bytes: 8 << 20,
+            checkpoint_bytes: 2 << 20,
+            compaction_bytes_per_second: 64 << 10,
+            ..StorageConfig::new_for_simulation()
+        };
+        let mut node = TestNode::open_with_config(&disk, config, 0);
+        let mut log = node.create_group(GROUP);
+        // The WAL then has 2 MB, and a paced checkpoint takes 15 s.
+        for number in 0..1000 {
+            node.commit_entry(GROUP, log.push_records(&[(format_key(number), Some(vec![1; 1000]))], None));
+        }
+        node.run_for(Duration::from_secs(1));
+        set_free_bytes(&disk, (10 << 20) + usable_bytes);
+        node.run_checkpoint();
+        assert!(!node.storage.get_pressure().is_disk_full);
+        assert_eq!(node.get_metric("memtable_bytes") > 0, is_expected_paced, "usable_bytes {usable_bytes}");
+    }
+}
