@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Replica};
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{AppendRequest, GetRequest, NewRecord, call::Request};
 use twinlog_shard::UnreadyReason;
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
@@ -521,6 +522,31 @@ fn every_group_fails_over_if_only_some_nodes_are_busy() -> TestResult {
         let percentages = measure_solo_percentages(&simulation);
         assert!((99..=100).contains(&(percentages[0] + percentages[1])), "{busy_node_ids:?}: {percentages:?}");
         simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "expected failure: a node without a link to the writer of a claim does not know the error of its clock"]
+fn claim_stays_with_its_rack_if_its_writer_alone_has_a_wrong_clock() -> TestResult {
+    for (error_ms, seed) in [0, -7_200_000].into_iter().flat_map(|error_ms| (0..40).map(move |seed| (error_ms, seed))) {
+        // With two groups at this format version, node 2 has no link to node 1.
+        let config = SimulationConfig {
+            wrong_clock: Some((2, error_ms)),
+            has_rack_clocks: false,
+            group_count: 2,
+            format_version: ClusterVersion::V5,
+            ..create_config(seed, 4, 60.0)
+        };
+        let mut simulation = start_cluster(config)?;
+        simulation.start_fault(RACK_CUT);
+        simulation
+            .run_until("a rack has the claim", SECOND, |simulation| Ok(simulation.get_takeover_claim().is_some()))?;
+        let winner = simulation.get_takeover_claim().unwrap().rack.clone();
+        for _ in 0..100 {
+            simulation.run_for(SECOND / 100)?;
+            assert_eq!(simulation.get_takeover_claim().unwrap().rack, winner, "error_ms {error_ms}, seed {seed}");
+        }
     }
     Ok(())
 }

@@ -393,3 +393,12 @@ fn steps_that_are_smaller_than_the_load_end_once_the_follower_has_space() -> Tes
     assert!(unpaired_intervals.is_empty(), "{unpaired_intervals:?}");
     Ok(())
 }
+
+#[test]
+#[ignore = "expected failure: each step of a catch-up waits for a fence, a trim and a compaction"]
+fn small_followers_catch_up_in_steps_within_the_bound_of_the_simulator() {
+    let results = [4006451, 4006930].map(twinlog_sim::run_transfer_seed).into_iter();
+    let results = results.chain([3102394, 4006322, 4006864].map(twinlog_sim::run_backup_seed));
+    let violations = Vec::from_iter(results.filter_map(Result::err));
+    assert!(violations.is_empty(), "{} seeds fail: {violations:?}", violations.len());
+}
