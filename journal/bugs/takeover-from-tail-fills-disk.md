@@ -7,6 +7,6 @@
 - **Fix:** It drops a part that would leave less than a quarter of `min_free_disk_mb`, says so in its tail check, and continues
   once the part fits. A short last part is always stored, so an idle group still gets a leader for its trim.
 - **Cost:** The group stays unavailable until the disk has space or the survivor returns. The plan of `recover` does not predict
-  that.
+  that, because no report has the size of a single tail. The command names the cause at its timeout.
 - **Tests:** `takeover_from_a_tail_waits_for_space_and_keeps_the_wal_writable`, and the reproduction
   `takeover_from_tail_fills_disk`.

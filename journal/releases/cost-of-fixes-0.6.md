@@ -74,4 +74,7 @@ No run had a violation, or acknowledged a write on one copy outside its faults. 
 | Node CPU per payment, µs | 68.5, 68.1, 67.4 | 65.9, 60.0, 64.5 |
 
 The slow runs have fewer and larger flushes and less CPU time, which fits a saturated disk. Eight nodes share one here, and its latency was not measured.
+Of the failed calls, 56,135 were `OVERLOADED` and the rest timed out, and groups went back to one copy 3 s after the cut. Reading the code found no cause but load.
+Clients and key lookups shed calls that way once they have waited, and a flush of 500 ms makes a leader fence its peer.
+Each node gives transfers at least 32 MiB/s and three times its append rate, whatever the latency of its flushes, and eight nodes add that to about 450 MB/s on one disk. No run has confirmed this.
 The fix stays, because it prevents a loss. A flush has 4 to 5 pages at this rate, so one page of parity per flush would cost about a quarter as much. It needs frames that start on a page, and is not built.

@@ -29,7 +29,6 @@ Most are from reading the code.
 |---|---|
 | `replay_pays_in_doubt_credit_twice` | It deletes `credits-repair` to lose the records. Corruption would need no operator. |
 | `check_credits_of_trimmed_group_in_cut` | It no longer shows a trim without an operator. |
-| The simulator's estimate of untrimmable bytes | It now includes holds, timers and the keys of transfers. Nobody has checked those sizes. |
 
 [The tests that 0.5.0 had loosened](../checks/restored-tests.md) are listed separately.
 
@@ -51,13 +50,9 @@ Most are from reading the code.
 
 ## Seeds and leads
 
-- Of 15,000 new seeds at beed5f8e, four do not pair in time: `--transfers --seed 3100426` on a full disk whose WAL is not freed, `--histories --seed 3100729`,
-  `--backup --seed 3102394` and `--consumers --seed 3100571`.
-- [Two storage tests](../bugs/storage-tests-share-boot-ids.md) of full disks fail with some boot IDs, which they no longer get.
-- `--backup --seed 1065` does not pair either: its follower has a full disk.
+- [About ten seeds](../bugs/seeds-that-miss-a-time-bound.md) miss a time bound, most of them in the steps of a catch-up.
 - A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
 - By reading: `cluster recover` retires replicas without checking that the kept node reaches the remaining holders. It then times out, and deletes nothing.
-- On two nodes, a cursor commit fences a nearly full follower, which may stop all snapshots.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
   `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
 - At a load of 100 to 200, `forwarding_in_a_cut`, `cancelled_forwarded_reads` and those three failed once each on 80e3d96d, and passed their next run at a load of about 80.
@@ -70,7 +65,7 @@ Most are from reading the code.
 - `--histories --seed 4009549` at ffce2650: a repair is incomplete, which the checker does not expect. The destination had trimmed before `finalize-upgrade`, after the time in the source's recovery mark.
   That time is the last applied one, and so can precede the first lost record, from which the checker counts. The refusal is safe, and the checker is unchanged.
 - A forced recovery skips the tail of a failed holder only if it was not retained at the plan, and so protected no write. A move from an outdated copy may let a node accept its old disk after a loss of the store.
-- `--transfers --seed 10594`, just before 883229a5: a full follower keeps refusing snapshots. `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
+- `--backup --seed 7355` at b561ea11 lacked idempotency keys, probably
   by a read of a base that f4c64744 removed.
 - A leader ignores the tail budgets of the two candidates in its own rack, although `--safe-to-stop` needs only one of them to have space.
 - More than 16 clock steps share the largest shift.
