@@ -360,6 +360,20 @@ fn credit_waits_while_no_node_of_the_other_rack_holds_its_tail() -> TestResult {
 }
 
 #[test]
+fn credits_flow_beside_a_dead_node_whose_rack_has_only_a_drained_one() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: 3 }), MoveGoal::default());
+    simulation.run_until("group 1 has left node 3", SETTLE_TIMEOUT, |simulation| {
+        Ok(simulation.find_pair(1).is_some_and(|pair| pair.contains(&1)))
+    })?;
+    simulation.run_for(3 * SECOND)?;
+    simulation.start_fault(Fault::Kill { node_id: 1 });
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    simulation.finish()
+}
+
+#[test]
 fn debit_stays_in_the_other_rack_after_its_tail_has_left_that_rack() -> TestResult {
     let mut simulation = start_cluster_with_channel()?;
     fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;

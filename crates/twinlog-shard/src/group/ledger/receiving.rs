@@ -13,7 +13,6 @@ use crate::channels::message::{AttemptTag, DeliveryReply};
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::group::admission::WriteClass;
-use crate::peers::Peer;
 
 /// Deliveries are rejected while this many bytes of them wait for the disk.
 const MAX_INBOX_BYTES: usize = 2 << 20;
@@ -78,14 +77,6 @@ pub(super) struct PendingAcknowledgement {
 }
 
 impl ShardContext {
-    /// Returns whether a credit would have no rack but that of `sender`, and so none without its debit (X21).
-    fn is_confined_to_rack_of(&self, sender: NodeId) -> bool {
-        let can_store_credit =
-            |peer: &Peer| peer.get_healthy_link().is_some_and(|link| !self.peers.is_disk_full(link.remote.replica_id));
-        !self.metadata.spans_racks(&[self.get_node_id().0, sender.0])
-            && !self.peers.list_remote_peers().any(can_store_credit)
-    }
-
     pub fn reject_delivery(&mut self, (node_id, tag): ReplyAddress, leader_hint: Option<NodeId>) {
         self.counters.rejected_deliveries += 1;
         self.channels.router.send_reply(node_id, tag, &DeliveryReply::Rejection { leader_hint });
@@ -172,6 +163,8 @@ impl Group {
             && !context.clock.is_time_unknown()
             && self.check_record_progress(context)
             && self.admit_write(context, WriteClass::Delivery { byte_count }).is_ok();
+        let is_confined_to_rack = self.iterate_inbox().any(|delivery| delivery.relies_on_local_tail)
+            && !self.can_replicate_to_other_rack(context);
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else {
             self.end_ledger(context);
             return Poll::Ready(());
@@ -198,7 +191,9 @@ impl Group {
         let has_repairable_loss = rows.has_repairable_loss();
         inbox.reject_from_batch(context, |context, sender, delivery| {
             is_source_outdated(&context.metadata, delivery.source_group, delivery.source_generation)
-                || (delivery.relies_on_local_tail && !context.is_confined_to_rack_of(sender))
+                // The credit must have no rack that lacks its debit (X21).
+                || (delivery.relies_on_local_tail
+                    && (!is_confined_to_rack || context.metadata.spans_racks(&[context.get_node_id().0, sender.0])))
                 || (has_repairable_loss && receiver.awaits_repair(delivery, &rows))
         });
         if inbox.iterate_batch().any(|delivery| delivery.relies_on_tail) {

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use twinlog_consensus::{NodeId, ProcessId, ReplicaId};
 use twinlog_core::ClusterVersion;
+use twinlog_proto::v1::NodeState;
 
 use crate::context::ShardContext;
 use crate::group::Group;
+use crate::peers::Peer;
 
 /// A tail moves only to a node that has been healthy for this long. After a rack cut, the peer returns meanwhile.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(1);
@@ -17,13 +19,19 @@ impl ShardContext {
     pub(in crate::group) fn is_other_rack_unusable(&self) -> bool {
         let peers = &self.peers;
         // A node that was not needed so far has no entry.
-        let has_failed = |node_id: NodeId| {
+        let is_unusable = |node_id: NodeId| {
             peers.full_node_ids.contains(&node_id)
                 || peers.nodes.get(&node_id).is_some_and(|node| node.detector.is_suspected())
+                || !self.is_node_active(node_id)
         };
         let peer_ids = peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack).map(|(node_id, _)| *node_id);
         peers.rack_cut.is_other_rack_lost
-            || peer_ids.chain(self.holder_candidates.list_remote_node_ids()).all(has_failed)
+            || peer_ids.chain(self.holder_candidates.list_remote_node_ids()).all(is_unusable)
+    }
+
+    /// Returns false for a node that drains, which gets no new replica and no new tail.
+    fn is_node_active(&self, node_id: NodeId) -> bool {
+        self.metadata.find_node(node_id.0).is_some_and(|node| node.state() == NodeState::Active)
     }
 }
 
@@ -89,6 +97,18 @@ impl Group {
         self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
             && context.get_format_version() >= ClusterVersion::V6
             && self.replica.get_peer().is_some_and(|peer| is_in_other_rack(peer.node_id))
+    }
+
+    /// Returns whether a connected node of the other rack could get the next entries of this leader.
+    pub(in crate::group) fn can_replicate_to_other_rack(&self, context: &ShardContext) -> bool {
+        let holder = self.replica.get_holder().map(|holder| holder.replica_id);
+        let followers = [self.replica.get_peer(), self.replica.get_learner(), holder];
+        let mut links = context.peers.list_remote_peers().filter_map(Peer::get_healthy_link);
+        links.any(|link| {
+            let replica_id = link.remote.replica_id;
+            !context.peers.is_disk_full(replica_id)
+                && (context.is_node_active(replica_id.node_id) || followers.contains(&Some(replica_id)))
+        })
     }
 
     /// Returns whether an earlier tail on `node_id` may be the only copy of a credit's debit in the other rack.
