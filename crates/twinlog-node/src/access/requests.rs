@@ -106,6 +106,13 @@ fn get_permission(request: &Request) -> Permission {
     }
 }
 
+/// The client libraries and the import draw their own producer IDs, which cannot have a granted prefix. Any other text
+/// beside the digits of a UUID may be the prefix of another name.
+fn is_drawn_id(producer_id: &str) -> bool {
+    let mut digits = producer_id.strip_prefix("import-").unwrap_or(producer_id).bytes().filter(|byte| *byte != b'-');
+    digits.clone().count() == UUID_DIGIT_COUNT && digits.all(|byte| byte.is_ascii_hexdigit())
+}
+
 impl Restriction<'_> {
     fn check_request(self, request: &mut Request) -> Result<ReplyFilter, Error> {
         if request.changes_holding_cursor() {
@@ -192,10 +199,8 @@ impl Restriction<'_> {
     fn check_ids(self, append: &AppendRequest) -> Result<(), Error> {
         let hold_id = append.transfer.as_ref().and_then(|transfer| Some(&transfer.new_hold.as_ref()?.id));
         let key = Some(&append.idempotency_key).filter(|key| !key.is_empty());
-        // The client libraries and the import draw their own producer IDs, which cannot have the prefix.
-        let producer_id = Some(append.producer_id.as_bytes()).filter(|id| {
-            !id.is_empty() && id.iter().filter(|byte| byte.is_ascii_hexdigit()).count() < UUID_DIGIT_COUNT
-        });
+        let producer_id =
+            Some(append.producer_id.as_str()).filter(|id| !id.is_empty() && !is_drawn_id(id)).map(str::as_bytes);
         let ids = [
             key.map(|key| (&key[..], "idempotency_key")),
             hold_id.map(|id| (&id[..], "transfer.new_hold.id")),

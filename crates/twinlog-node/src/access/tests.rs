@@ -272,9 +272,15 @@ fn name_with_a_grant_of_ids_uses_no_other_idempotency_key_or_hold_id() {
 fn name_with_a_grant_of_ids_uses_no_other_predictable_producer_id() {
     let mut metadata = create_metadata("team", &[(Write, "a/"), (AccessOperation::Id, "own-")]);
     metadata.format_version = 6;
-    for (producer_id, expected) in
-        [("own-job", true), ("nightly-job", false), ("0b8f4c1e-52d7-4a39-9c60-7e1d2f3a4b5c", true)]
-    {
+    for (producer_id, expected) in [
+        ("own-job", true),
+        ("nightly-job", false),
+        ("0b8f4c1e-52d7-4a39-9c60-7e1d2f3a4b5c", true),
+        ("0b8f4c1e52d74a399c607e1d2f3a4b5c", true),
+        ("import-0b8f4c1e52d74a399c607e1d2f3a4b5c", true),
+        ("other-0b8f4c1e-52d7-4a39-9c60-7e1d2f3a4b5c", false),
+        ("abc-0b8f4c1e52d74a399c607e1d2f3a4b5c", false),
+    ] {
         let request =
             AppendRequest { producer_id: producer_id.into(), ..AppendRequest::new([NewRecord::put("a/1", "")]) };
         assert_eq!(
