@@ -69,9 +69,9 @@ fn finish_call(pair: &mut ShardPair, request: impl Into<api::call::Request>) -> 
     pair.find_reply(call_id).expect("the call has no reply").clone()
 }
 
-/// Pays once with each of `clock_errors_ms`, 6 s apart, and reboots both nodes while the clocks step by
+/// Pays once with each of `clock_errors_ms`, 6 s apart, and calls `reboot_nodes` while the clocks step by
 /// `step_ms`. Checks where a consumer starts that was started 1 s before each payment.
-fn check_late_starts_across_reboot(clock_errors_ms: [u64; 3], step_ms: u64) {
+fn check_late_starts_across_reboot(clock_errors_ms: [u64; 3], step_ms: u64, reboot_nodes: fn(&mut ShardPair)) {
     let (mut pair, mut start_times) = (ShardPair::start(1), Vec::new());
     for (clock_error_ms, idempotency_key) in clock_errors_ms.into_iter().zip(["a", "b", "c"]) {
         pair.clock_error_ms = clock_error_ms;
@@ -81,9 +81,7 @@ fn check_late_starts_across_reboot(clock_errors_ms: [u64; 3], step_ms: u64) {
         pair.start_call(LEADER, create_payment(idempotency_key, 1));
     }
     pair.clock_error_ms += step_ms;
-    pair.reboot_both_nodes();
-    pair.run_for(Duration::from_secs(5));
-    assert_eq!(pair.get_commit_mode(LEADER, GROUP), Some(CommitMode::Paired));
+    reboot_nodes(&mut pair);
     // The first status precedes the mark with the jump.
     for idempotency_key in ["d", "e"] {
         let now_ms = pair.get_monotonic_ms();
@@ -95,19 +93,36 @@ fn check_late_starts_across_reboot(clock_errors_ms: [u64; 3], step_ms: u64) {
             };
             page.records.first().map(|record| record.offset)
         };
-        assert_eq!(Vec::from_iter(start_times.iter().map(find_start_offset)), [0, 2, 4].map(Some));
+        let offsets = Vec::from_iter(start_times.iter().map(find_start_offset));
+        // A leader without a second clock has not measured the time around its reboot, which exceeds 5 s.
+        let is_paired = pair.get_commit_mode(LEADER, GROUP) == Some(CommitMode::Paired);
+        assert!(offsets == [0, 2, 4].map(Some) || (!is_paired && offsets == [0, 0, 2].map(Some)), "{offsets:?}");
         pair.start_call(LEADER, create_payment(idempotency_key, 1));
     }
 }
 
+fn reboot_both_replicas(pair: &mut ShardPair) {
+    pair.reboot_both_nodes();
+    pair.run_for(Duration::from_secs(5));
+    assert_eq!(pair.get_commit_mode(LEADER, GROUP), Some(CommitMode::Paired));
+}
+
+fn reboot_solo_leader(pair: &mut ShardPair) {
+    (pair.is_link_cut, pair.nodes[FOLLOWER].reaches_witness) = (true, false);
+    pair.run_for(Duration::from_secs(2));
+    pair.reboot_first_node();
+    pair.run_for(Duration::from_secs(2));
+}
+
 #[test]
 fn late_start_is_found_across_a_step_of_the_clocks_and_a_reboot() {
-    check_late_starts_across_reboot([0, 60_000, 60_000], 0);
+    check_late_starts_across_reboot([0, 60_000, 60_000], 0, reboot_both_replicas);
+    check_late_starts_across_reboot([0, 60_000, 60_000], 0, reboot_solo_leader);
 }
 
 #[test]
 fn late_start_is_found_across_a_step_during_a_reboot_of_both_replicas() {
-    check_late_starts_across_reboot([0; 3], 60_000);
+    check_late_starts_across_reboot([0; 3], 60_000, reboot_both_replicas);
 }
 
 #[test]
