@@ -13,11 +13,9 @@ use super::call::AttemptId;
 use super::coalescing::Coalescing;
 use super::congestion::Congestion;
 use super::health::Health;
+use super::receive_gaps::LongestGap;
 use super::{Dispatcher, Timer, draw_backoff_ms};
 use crate::{Error, ErrorCode};
-
-/// A gap within a reply that exceeds the previous one by more than this factor is a pause.
-const MAX_GAP_GROWTH: u64 = 3;
 
 /// A batch ends with the call that takes it to this size.
 const TARGET_BATCH_BYTES: usize = 128 << 10;
@@ -69,8 +67,9 @@ pub struct Link {
     pub receive_progress_ms: Option<u64>,
     /// Set if no reply has ended since then, and no call has been sent.
     pub is_receiving_reply: bool,
-    /// The last gap within a reply.
-    receive_gap_ms: u64,
+    /// Set while a `BatchReply` has arrived in part. The node then has bytes to send, whatever calls follow.
+    pub has_reply_fragment: bool,
+    longest_gap: LongestGap,
     pub health: Health,
     pub congestion: Congestion,
 }
@@ -210,13 +209,9 @@ impl Dispatcher {
         let link = self.links.entry(node_id).or_default();
         if link.connection_id == connection_id && link.state == ConnectionState::Established {
             let previous_ms = link.receive_progress_ms.replace(self.now_ms);
-            let was_receiving_reply = std::mem::replace(&mut link.is_receiving_reply, true);
+            let was_receiving_reply = std::mem::replace(&mut link.is_receiving_reply, true) || link.has_reply_fragment;
             if let (Some(gaps), Some(previous_ms), true) = (&mut self.receive_gaps, previous_ms, was_receiving_reply) {
-                // A single long gap is a pause of a process or an interruption of the link, and no sign of its speed.
-                let gap_ms = self.now_ms - previous_ms;
-                let previous_gap_ms = std::mem::replace(&mut link.receive_gap_ms, gap_ms);
-                let is_pause = gap_ms > MAX_GAP_GROWTH * previous_gap_ms;
-                gaps.record_gap(self.now_ms, if is_pause { previous_gap_ms } else { gap_ms });
+                gaps.record_gap(self.now_ms, link.longest_gap.filter_gap(self.now_ms, self.now_ms - previous_ms));
             }
             self.record_contact(node_id);
         }
@@ -240,6 +235,7 @@ impl Dispatcher {
         let was_accepted = std::mem::take(&mut link.state) != ConnectionState::Connecting;
         link.health.record_failure(cause);
         (link.connection_id, link.receive_progress_ms) = (link.connection_id + 1, None);
+        link.has_reply_fragment = false;
         link.congestion.reset_window();
         let backoff = match (was_accepted, has_working_gateway && !link.health.has_had_contact()) {
             (true, _) => HANDSHAKE_BACKOFF,

@@ -51,11 +51,18 @@ fn describe_failure(error: &Error) -> String {
 }
 
 impl Dispatcher {
+    /// Handles a part of a `BatchReply` from `node_id` other than the last.
+    pub fn handle_reply_fragment(&mut self, node_id: u32) {
+        self.handle_replies(node_id, Vec::new());
+        self.links.entry(node_id).or_default().has_reply_fragment = true;
+    }
+
     /// Handles one `BatchReply` from `node_id`.
     pub fn handle_replies(&mut self, node_id: u32, replies: Vec<CallReply>) {
         let link = self.links.entry(node_id).or_default();
         link.record_replies();
         link.is_receiving_reply &= replies.is_empty();
+        link.has_reply_fragment = false;
         self.record_contact(node_id);
         self.effects.completions.reserve(replies.len());
         let stall_ms = self.get_node_stall_ms();

@@ -12,7 +12,7 @@ use h2::{Ping, PingPong, SendStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use twinlog_net::{NodeIdentity, split_into_frames};
-use twinlog_proto::v1::{BatchReply, CallReply};
+use twinlog_proto::v1::BatchReply;
 
 use super::Driver;
 use super::channel::{
@@ -164,13 +164,14 @@ impl Connection {
     }
 
     async fn receive_replies(self: Arc<Self>, driver: Arc<Driver>, mut reader: MessageReader) -> Result<(), Error> {
-        let deliver_replies = |replies: Vec<CallReply>| {
+        let record_fragment = || {
             self.has_received_bytes.store(true, Ordering::Relaxed);
-            driver.update_dispatcher(|dispatcher| dispatcher.handle_replies(self.node_id, replies));
+            driver.update_dispatcher(|dispatcher| dispatcher.handle_reply_fragment(self.node_id));
         };
         loop {
-            let batch: BatchReply = reader.receive_message(|| deliver_replies(Vec::new())).await?;
-            deliver_replies(batch.replies);
+            let batch: BatchReply = reader.receive_message(record_fragment).await?;
+            self.has_received_bytes.store(true, Ordering::Relaxed);
+            driver.update_dispatcher(|dispatcher| dispatcher.handle_replies(self.node_id, batch.replies));
         }
     }
 

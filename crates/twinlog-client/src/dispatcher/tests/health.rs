@@ -170,6 +170,7 @@ fn only_an_idle_timeout_restarts_while_replies_arrive() {
 fn gaps_within_a_reply_extend_the_timeouts_of_a_consumer_for_a_while() {
     check_receive_gaps(&[50, 50, 150, 400, 1000, 2500, 4000, 4000]);
     check_receive_gaps(&[50, 50, 50, 150, 150, 400, 400, 1000, 1000, 2500, 2500, 4000, 4000]);
+    check_receive_gaps(&[50, 1, 50, 1, 150, 1, 400, 1, 1000, 1, 2500, 1, 4000, 1, 4000]);
 }
 
 fn check_receive_gaps(gaps_ms: &[u64]) {
@@ -189,6 +190,24 @@ fn check_receive_gaps(gaps_ms: &[u64]) {
     assert_eq!(client.get_error(index).code(), ErrorCode::DeadlineExceeded);
     client.advance_time(44_000);
     assert_eq!(client.dispatcher.get_silence_margin_ms(), 0);
+}
+
+#[test]
+fn gap_in_which_a_call_is_sent_counts_only_after_a_fragment_of_a_reply() {
+    for has_fragment in [false, true] {
+        let mut client = TestClient::new();
+        client.uses_idle_timeout = true;
+        for _ in 0..4 {
+            client.submit_with(Some(NODE_A), ReadRequest::default().into(), 60_000);
+            client.receive_one_call(NODE_A);
+            client.advance_time(500);
+            client.dispatcher.handle_receive_progress(NODE_A, client.connections[&NODE_A]);
+            if has_fragment {
+                client.dispatcher.handle_reply_fragment(NODE_A);
+            }
+        }
+        assert_eq!(client.dispatcher.get_silence_margin_ms() >= 2000, has_fragment);
+    }
 }
 
 #[test]
