@@ -18,6 +18,7 @@ use super::skipped_times::NextFile;
 use crate::chain::{Chain, ChainState};
 use crate::item::GroupItems;
 use crate::manifest::Manifest;
+use crate::manifest_extension::set_membership;
 
 const CONCURRENT_READ_COUNT: usize = 4;
 /// The small calls of a phase start this far apart, but none waits for another, whose group may be unavailable.
@@ -170,21 +171,16 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
         }
         part.take_skipped_times().for_each(|times| manifest.extension.add_skipped_times(times));
         part.clock_steps.iter().for_each(|reading| manifest.extension.add_clock_reading(group, *reading));
-        if let Some(offset_ms) = part.clock_offset_ms {
-            manifest.extension.compare_clocks(group, part.status.unix_ms, offset_ms);
+        // No earlier round shows since when the offset exists.
+        if !is_continued || previous.has_first_version {
+            manifest.extension.record_clock_offset(group, part.clock_offset_ms);
+        }
+        if is_continued {
+            manifest.extension.compare_clocks(group, part.status.unix_ms, part.clock_offset_ms);
         }
         items.insert(group, std::mem::take(&mut part.items));
     }
     (manifest, items)
-}
-
-/// Adds `group` to the ascending `groups`, or removes it.
-fn set_membership(groups: &mut Vec<u32>, group: u32, is_member: bool) {
-    match groups.binary_search(&group) {
-        Ok(index) if !is_member => _ = groups.remove(index),
-        Err(index) if is_member => groups.insert(index, group),
-        _ => {}
-    }
 }
 
 /// Reads the metadata after the entries, so that no snapshot of the file follows a recovery or a setting that it lacks.
