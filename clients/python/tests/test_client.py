@@ -336,6 +336,12 @@ class ClientTest(unittest.TestCase):
         def gather_reply(subscription: AsyncIterator[ReadReply]) -> Awaitable[object]:
             return asyncio.gather(anext(subscription), asyncio.sleep(0))
 
+        def shield_reply(subscription: AsyncIterator[ReadReply]) -> Awaitable[object]:
+            return asyncio.shield(anext(subscription))
+
+        def gather_wrapped_reply(subscription: AsyncIterator[ReadReply]) -> Awaitable[object]:
+            return asyncio.gather(asyncio.wait_for(wrap_reply(subscription), 60), asyncio.sleep(0))
+
         async def check_subscription(receive_reply: Callable[[AsyncIterator[ReadReply]], Awaitable[object]]) -> None:
             async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
                 queued_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
@@ -353,7 +359,7 @@ class ClientTest(unittest.TestCase):
 
         self.addCleanup(gc.enable)
         gc.disable()
-        for receive_reply in wrap_reply, pass_reply_on, gather_reply:
+        for receive_reply in wrap_reply, pass_reply_on, gather_reply, shield_reply, gather_wrapped_reply:
             with self.subTest(receive_reply.__name__):
                 asyncio.run(check_subscription(receive_reply))
 

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import functools
 import gc
 import itertools
@@ -193,8 +194,27 @@ def _is_runner_task(task: object) -> bool:
     return getattr(signal.getsignal(signal.SIGINT), "keywords", {}).get("main_task") is task
 
 
-def _has_failed(task: "asyncio.Task[object]") -> bool:
-    return task.cancelled() or getattr(task, "_exception", None) is not None
+def _has_failed(future: "asyncio.Future[object]") -> bool:
+    return future.cancelled() or getattr(future, "_exception", None) is not None
+
+
+def _list_waiting_futures(task: "asyncio.Future[object] | None") -> "list[asyncio.Future[object]]":
+    """Returns the futures through which the result of `task` may pass: those of `gather`, `shield` and other tasks."""
+    futures = [] if task is None else [task]
+    known_ids = {id(task)}
+    for future in futures:
+        for callback, _ in getattr(future, "_callbacks", None) or ():
+            values = [getattr(callback, "__self__", None)]
+            if isinstance(callback, functools.partial):
+                values += callback.args
+            for cell in getattr(callback, "__closure__", None) or ():
+                with contextlib.suppress(ValueError):  # The cell is empty.
+                    values.append(cell.cell_contents)
+            for value in values:
+                if isinstance(value, asyncio.Future) and not value.done() and id(value) not in known_ids:
+                    known_ids.add(id(value))
+                    futures.append(value)
+    return futures[1:]
 
 
 def _list_unclaimed_replies(task: "asyncio.Task[object]") -> list[_Page]:
@@ -233,6 +253,7 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         # Refers to an object that the last reply owns until the program reads one of its fields.
         self._unread_marker: Callable[[], object] = lambda: None
         self._sequence_number = 0
+        self._waiter_references: list[weakref.ref[asyncio.Future[object]]] = []
         self._has_runner_task = False
         self._stores_tasks = False
         self._next_full_collection_time = 0.0
@@ -242,13 +263,11 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         task = self._task_reference()
         if self._unread_marker() is None or task is None:
             return self._unread_marker() is not None
-        # The other owner can be the result of a `gather` that a timeout or an error has discarded too.
-        return task.done() and (
-            self._is_only_owner(task)
-            or _has_recent_task(
-                self._sequence_number, lambda other: other.get_loop() is task.get_loop() and _has_failed(other)
-            )
-        )
+        return task.done() and (self._is_only_owner(task) or self._has_failed_waiter())
+
+    def _has_failed_waiter(self) -> bool:
+        """Returns whether a timeout or an error has ended a future through which the last reply had to pass."""
+        return any((future := reference()) is not None and _has_failed(future) for reference in self._waiter_references)
 
     def _is_only_owner(self, task: "asyncio.Task[object]") -> bool:
         return any(reply._get_unread_marker() is self._unread_marker() for reply in _list_unclaimed_replies(task))
@@ -269,7 +288,7 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
             self._sequence_number, self._is_only_owner
         )
         is_full = time.monotonic() >= self._next_full_collection_time if is_owner_unknown else not self._stores_tasks
-        for generation in (1, 2) if is_full else (1,):
+        for generation in (1, 2) if is_full or self._has_failed_waiter() else (1,):
             gc.collect(generation)
             if self._unread_marker() is None:
                 return
@@ -277,7 +296,9 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         if is_owner_unknown and is_full:
             self._next_full_collection_time = time.monotonic() + _FULL_COLLECTION_INTERVAL_S
 
-    def _take_reply(self) -> Reply | None:
+    def _take_reply(self, is_new_task: bool) -> Reply | None:
+        if is_new_task:
+            self._waiter_references = list(map(weakref.ref, _list_waiting_futures(self._task_reference())))
         marker = functools.partial(self._task_reference)
         self._unread_marker = weakref.ref(marker)
         self._sequence_number = next(_sequence_numbers)
@@ -285,14 +306,14 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
 
     async def __anext__(self) -> Reply:
         task_reference = weakref.ref(asyncio.current_task())
-        if task_reference() is not self._task_reference():
+        if is_new_task := task_reference() is not self._task_reference():
             if self._may_have_unclaimed_reply():
                 # A cancelled future that has woken the caller refers to its tasks until the caller yields.
                 await asyncio.sleep(0)
             self._recover_unclaimed_reply()
             self._task_reference, self._has_runner_task = task_reference, _is_runner_task(task_reference())
         try:
-            while (reply := self._take_reply()) is None:
+            while (reply := self._take_reply(is_new_task)) is None:
                 await _run_operation(self._stream.fill_buffer())
             return reply
         except EOFError:
