@@ -374,6 +374,21 @@ fn credits_flow_beside_a_dead_node_whose_rack_has_only_a_drained_one() -> TestRe
 }
 
 #[test]
+fn incomplete_tail_returns_to_its_former_holder_in_the_other_rack() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;
+    append_large_records(&mut simulation)?;
+    simulation.set_disk_capacity(2, Some(8 << 20));
+    simulation.inject_fault(RACK_CUT, 10 * SECOND);
+    simulation.run_for(9 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Pending), "node 2 has the whole tail");
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    simulation.set_disk_capacity(2, None);
+    simulation.finish()
+}
+
+#[test]
 fn debit_stays_in_the_other_rack_after_its_tail_has_left_that_rack() -> TestResult {
     let mut simulation = start_cluster_with_channel()?;
     fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;

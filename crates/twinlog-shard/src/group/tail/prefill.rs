@@ -37,16 +37,20 @@ impl Group {
         is_due.then_some((holder, index))
     }
 
-    /// Returns the node that is due a prefill: a returned holder, or the successor of one whose tail protects entries, if
-    /// those should move and can.
+    /// Returns the node that is due a prefill: a returned holder, or the successor of one whose tail protects entries or
+    /// belongs in the other rack, if that should move and can.
     pub(super) fn find_next_holder(&self, context: &ShardContext) -> Option<ProcessId> {
         if self.replica.get_holder().is_none() {
             return Some(self.find_returned_holder(context)?.0);
         }
+        let is_remote_move_due = self.is_remote_move_due(context);
         self.replica
             .get_holder()
-            .filter(|holder| context.holder_candidates.is_leaving(*holder) || self.is_remote_move_due(context))?;
-        self.choose_holder(context).filter(|_| self.relies_on_tail(context) && self.can_move_tail(context))
+            .filter(|holder| context.holder_candidates.is_leaving(*holder) || is_remote_move_due)?;
+        // Credits wait for the other rack, also while the present tail is incomplete. A learner gets the same entries.
+        let needs_prefill =
+            self.relies_on_tail(context) || (is_remote_move_due && self.replica.get_learner().is_none());
+        self.choose_holder(context).filter(|_| needs_prefill && self.can_move_tail(context))
     }
 
     /// Returns whether the current tail protects entries that the peer lacks.
