@@ -87,6 +87,9 @@ impl Backup {
         let chain = self.get_chain(ChainKind::Log, partition);
         let numbers = catalog.pruned.get_chain(&chain).first_needed_file..=state.log.get_file_number();
         let has_started = |manifest: &Manifest| plans.iter().any(|(group, plan)| plan.has_started(manifest, *group));
-        Ok([(ChainKind::Base, first_base_file), (ChainKind::Log, search_files(&chain, numbers, has_started).await?)])
+        // If the last file becomes corrupt, a copier continues from the one before it.
+        let first_log_file =
+            search_files(&chain, numbers, has_started).await?.min(state.log.get_file_number().saturating_sub(1));
+        Ok([(ChainKind::Base, first_base_file), (ChainKind::Log, first_log_file)])
     }
 }
