@@ -98,19 +98,13 @@ async fn execute_batches<F: Future<Output = Reply>>(
 }
 
 fn send_replies(callers: Vec<(usize, oneshot::Sender<Reply>)>, reply: Reply) {
-    let Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term, .. }) = reply else {
+    let Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term }) = reply else {
         return callers.into_iter().for_each(|(_, caller)| drop(caller.send(reply.clone())));
     };
     let mut remaining_outcomes = outcomes.into_iter();
     for (operation_count, caller) in callers {
         let outcomes = limit_reply_size(remaining_outcomes.by_ref().take(operation_count));
-        drop(caller.send(Reply::Outcomes(WitnessOutcomes {
-            outcomes,
-            unix_ms,
-            free_bytes,
-            term,
-            boot_ids: Vec::new(),
-        })));
+        drop(caller.send(Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term })));
     }
 }
 
@@ -140,11 +134,7 @@ mod tests {
         let submit_request = async |(index, &(time_ms, is_deferrable)): (usize, &(u64, bool))| {
             sleep(Duration::from_millis(time_ms)).await;
             let operation = WitnessOperation { value: index.to_string().into(), ..Default::default() };
-            let request = WitnessOperations {
-                operations: vec![operation.clone(); index + 1],
-                is_deferrable,
-                lists_boot_ids: false,
-            };
+            let request = WitnessOperations { operations: vec![operation.clone(); index + 1], is_deferrable };
             let Reply::Outcomes(reply) = batcher.execute_request(request).await else { panic!("no outcomes") };
             let values = Vec::from_iter(reply.outcomes.into_iter().map(|outcome| outcome.value));
             assert_eq!(values, vec![operation.value; index + 1]);

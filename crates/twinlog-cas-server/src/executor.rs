@@ -88,7 +88,7 @@ impl Executor {
                 ..WitnessOperation::default()
             };
             let reply =
-                self.execute_request(WitnessOperations { operations: vec![operation], ..Default::default() }).await;
+                self.execute_request(WitnessOperations { operations: vec![operation], is_deferrable: false }).await;
             if let Reply::Outcomes(reply) = reply
                 && let [outcome] = &reply.outcomes[..]
             {

@@ -22,8 +22,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use twinlog_net::{ConnectionInfo, Permission, Role};
 use twinlog_proto::v1::{
-    WitnessOperations, WitnessOutcomes, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
-    witness_reply::Kind as Reply, witness_request::Kind as Request,
+    WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_operation, witness_reply::Kind as Reply,
+    witness_request::Kind as Request,
 };
 use twinlog_witness::{
     ProbeConfig,
@@ -89,16 +89,11 @@ impl Frontend {
     async fn execute_request(&self, request: Request) -> Reply {
         let result = async {
             Ok(match request {
-                Request::Execute(operations) => {
-                    let lists_boot_ids = operations.lists_boot_ids;
-                    match self.wait_for_executor().await?.execute_request(operations).await {
-                        Reply::NotLeader(_) => Reply::Unavailable(self.describe_unavailability()),
-                        Reply::Outcomes(outcomes) if lists_boot_ids => {
-                            Reply::Outcomes(WitnessOutcomes { boot_ids: self.monitor.list_boot_ids(), ..outcomes })
-                        }
-                        reply => reply,
-                    }
-                }
+                Request::Execute(operations) => match self.wait_for_executor().await?.execute_request(operations).await
+                {
+                    Reply::NotLeader(_) => Reply::Unavailable(self.describe_unavailability()),
+                    reply => reply,
+                },
                 Request::ExecuteAsLeader(operations) => {
                     self.wait_for_executor().await?.execute_as_leader(operations).await
                 }

@@ -74,7 +74,6 @@ impl KeyValueMap {
             outcomes: outcomes.collect(),
             unix_ms: None,
             term: None,
-            boot_ids: Vec::new(),
             free_bytes: Some(MAX_STORE_BYTES.saturating_sub(self.stored_bytes) as u64),
         }
     }

@@ -244,14 +244,6 @@ impl PeerMonitor {
         }
     }
 
-    /// Returns the boot ID of each process by its index, or 0 if it does not answer. A process that has rebooted is
-    /// admitted only once both others know its new one.
-    pub fn list_boot_ids(&self) -> Vec<u64> {
-        let ProcessDetails { boot_id, mut known_boot_ids, .. } = self.get_own_details();
-        known_boot_ids[self.index] = Some(boot_id);
-        known_boot_ids.map(Option::unwrap_or_default).to_vec()
-    }
-
     /// Until the directory has the identity of its service, a copy of it could not be recognized as old.
     pub fn has_service_id(&self) -> bool {
         self.log_store.get_service_id().is_some()

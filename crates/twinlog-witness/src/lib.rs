@@ -23,7 +23,7 @@ pub use backend::{
 };
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use error::WitnessError;
-pub use store::{Key, Operation, Outcome, Store, StoreError, StoreTerm, StoredValue, ValueVersion, is_record_path};
+pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, UNKNOWN_TERM, ValueVersion, is_record_path};
 pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;
 pub use twinlog_witness_scheduler::*;
 pub use witness::{DirectoryRecord, MetadataSummary, StoredMetadata, Witness};

@@ -143,26 +143,8 @@ impl StoreError {
     }
 }
 
-/// The result of [`Store::read_term`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StoreTerm {
-    /// Positive. It changes when the whole store restarts, and at each election.
-    pub term: u64,
-    /// Identifies the run of each process of the CAS service. It is 0 for an unknown one, and in any other store.
-    pub boot_ids: [u64; 3],
-}
-
-impl StoreTerm {
-    /// The `term` of a CAS service of release 0.5, which may have restarted at any time.
-    pub const UNKNOWN: u64 = u64::MAX;
-
-    /// Returns whether a majority of the processes has run since it had `earlier_boot_ids`. One of them then has each
-    /// write, and the service admits no restarted process that would undo it.
-    pub fn has_majority_of(&self, earlier_boot_ids: [u64; 3]) -> bool {
-        self.boot_ids.iter().zip(earlier_boot_ids).filter(|(id, earlier_id)| **id != 0 && *id == earlier_id).count()
-            >= 2
-    }
-}
+/// The result of [`Store::read_term`] for a CAS service of release 0.5, which may have restarted at any time.
+pub const UNKNOWN_TERM: u64 = u64::MAX;
 
 /// An external store with conditional writes. An implementation never resends a write.
 #[async_trait]
@@ -207,8 +189,9 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
-    /// Returns what changes when the whole store restarts, or `None` for a store that cannot tell.
-    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
+    /// Returns a positive number that changes when the whole store restarts, and may change at other times. It is `None`
+    /// for a store that cannot tell.
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
         Ok(None)
     }
 

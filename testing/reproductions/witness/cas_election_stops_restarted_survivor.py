@@ -1,4 +1,4 @@
-# Covered by: node_restarts_alone_only_while_a_majority_of_the_store_has_kept_running
+# Expected failure: a node cannot tell an election from a restore of the CAS service.
 """A lone survivor that restarts while the CAS service elects a leader waits for an operator, although a quorum never left.
 
 Steps, on 2 nodes with one group and default settings:

@@ -175,24 +175,7 @@ async fn restart_of_the_service_changes_its_term() {
     for index in 0..PROCESS_COUNT {
         test_service.service.start_server(index).await.unwrap();
     }
-    let last_term = read_term().await;
-    assert!(last_term.term > first_term.term);
-    assert!(!last_term.has_majority_of(first_term.boot_ids), "{first_term:?}, {last_term:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn restart_of_any_one_process_keeps_a_majority_of_the_boot_ids() {
-    let mut test_service = TestService::start().await;
-    let store = test_service.connect();
-    for index in 0..PROCESS_COUNT {
-        let read_term = async || store.read_term().await.ok().flatten().filter(|term| !term.boot_ids.contains(&0));
-        let first_term = retry_until_some("the service lists all processes", read_term).await;
-        test_service.service.stop_server(index).await.unwrap();
-        test_service.service.start_server(index).await.unwrap();
-        let read_later_term = async || read_term().await.filter(|term| term.boot_ids != first_term.boot_ids);
-        let last_term = retry_until_some("the service lists the new process", read_later_term).await;
-        assert!(last_term.has_majority_of(first_term.boot_ids), "{first_term:?}, {last_term:?}");
-    }
+    assert!(read_term().await > first_term);
 }
 
 #[tokio::test]

@@ -52,8 +52,6 @@ pub struct Attestation {
     pub admitted_term: u64,
     /// The store still had the last record that the node had confirmed.
     pub attested_term: u64,
-    /// The processes of the store that were last seen in `admitted_term` or before, or 0 for an unknown one.
-    pub admitted_boot_ids: [u64; 3],
 }
 
 /// Names a record. A rebuilt store and an emptied disk each start a new one.

@@ -101,7 +101,9 @@ impl EventLoop {
         let guard = self.shard.get_rollback_guard();
         let is_trusted = guard.get_store_loss().is_none() && guard.get_inactive_reason().is_none();
         self.io.confirmed_counter.store(if is_trusted { guard.get_confirmed_counter() } else { 0 }, Ordering::Release);
-        self.io.wal_position.set_position(guard.find_claimed_stamp(), self.shard.get_storage().get_durable_sequence());
+        self.io
+            .wal_position
+            .set_position(self.shard.find_committing_stamp(), self.shard.get_storage().get_durable_sequence());
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
 
         self.io.metrics.record_iteration(start_time.elapsed());

@@ -20,7 +20,7 @@ use tokio::{
 use twinlog_consensus::{Attestation, ProcessId, RecordKey, RecordRequest, StoreId};
 use twinlog_core::{Backoff, ClusterVersion};
 use twinlog_proto::v1::ClusterMetadata;
-use twinlog_witness::{RecordSchedule, StoreError, StoreTerm, Witness};
+use twinlog_witness::{RecordSchedule, StoreError, UNKNOWN_TERM, Witness};
 
 use crate::metadata::read_record_counters;
 
@@ -126,11 +126,10 @@ impl StoreCheck {
 
     /// Returns whether the stored attestation is current, or `None` if the store has no terms.
     async fn run_step(&mut self, metadata: &ClusterMetadata) -> Result<Option<bool>, StoreError> {
-        let Some(store_term) = self.witness.get_store().read_term().await? else {
+        let Some(term) = self.witness.get_store().read_term().await? else {
             self.admit_node();
             return Ok(None);
         };
-        let term = store_term.term;
         if metadata.store_id != self.store_id.0 {
             (self.store_id, self.stored, self.baseline, self.initial_counter) =
                 (StoreId(metadata.store_id), None, None, Some(0));
@@ -149,32 +148,21 @@ impl StoreCheck {
         };
         // The other nodes may be of release 0.5, which attests nothing.
         let is_upgrading = !metadata.allows_format_version(ClusterVersion::V6);
-        let has_store_run = stored.admitted_term == 0
-            || (stored.admitted_term == term && term != StoreTerm::UNKNOWN)
-            || store_term.has_majority_of(stored.admitted_boot_ids);
+        let has_store_run = stored.admitted_term == 0 || (stored.admitted_term == term && term != UNKNOWN_TERM);
         if !self.admission.initialized() && (is_upgrading || has_store_run || self.is_attested(metadata, term).await?) {
             self.admit_node();
         }
         let is_admitted = self.admission.initialized();
         self.is_waiting.store(!is_admitted, Ordering::Relaxed);
-        let mut admitted_boot_ids = stored.admitted_boot_ids;
-        for (admitted_id, boot_id) in admitted_boot_ids.iter_mut().zip(store_term.boot_ids) {
-            if is_admitted && boot_id != 0 {
-                *admitted_id = boot_id;
-            }
-        }
         // An empty disk knows nothing about the store. But if it is the only other node's, no evidence can follow.
         let is_only_peer = metadata.nodes.len() <= 2;
         let can_attest = stored.attested_term != term && (is_only_peer || self.baseline != Some((term, 0)));
-        let has_news = can_attest
-            || (stored.admitted_term != term && is_admitted)
-            || admitted_boot_ids != stored.admitted_boot_ids;
+        let has_news = can_attest || (stored.admitted_term != term && is_admitted);
         // A confirmed record also shows that this is the node's own store, and that no other process runs as the node.
         if has_news && let Some(has_earlier_record) = self.find_new_record(term).await {
             let attestation = Attestation {
                 admitted_term: if is_admitted { term } else { stored.admitted_term },
                 attested_term: if has_earlier_record || is_only_peer { term } else { stored.attested_term },
-                admitted_boot_ids,
             };
             if attestation != stored {
                 self.witness.write_attestation(self.store_id, node_id, attestation).await?;
@@ -194,7 +182,7 @@ impl StoreCheck {
         let node_ids =
             metadata.nodes.iter().map(|node| node.node_id).filter(|id| *id != self.process_id.replica_id.node_id.0);
         let node_ids = node_ids.choose_multiple(&mut rand::rng(), SAMPLE_NODE_COUNT);
-        if term == StoreTerm::UNKNOWN {
+        if term == UNKNOWN_TERM {
             // No stored attestation is known to be recent. But a node writes its record only while the store has its last one.
             let counters =
                 read_record_counters(&self.witness, metadata, &node_ids).await.map_err(StoreError::Unavailable)?;
@@ -333,29 +321,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn node_restarts_alone_only_while_a_majority_of_the_store_has_kept_running() {
-        for (boot_ids, expected) in [([1, 5, 9], true), ([0, 5, 3], true), ([1, 2, 9], false), ([0, 0, 3], false)] {
-            let cluster = TestCluster::create_after_store_restart().await;
-            let mut check = cluster.start_node(0, 2);
-            // Process 1 restarts without an election, and process 2 then does not answer.
-            for (counter, running_ids) in [(3, [1, 2, 3]), (4, [1, 5, 3]), (5, [1, 5, 0])] {
-                cluster.store.set_term_and_boot_ids(1, running_ids).await;
-                cluster.write_record(&check, counter, counter - 1).await;
-                assert!(cluster.is_admitted(&mut check).await);
-            }
-            cluster.store.set_term_and_boot_ids(2, boot_ids).await;
-            for counter in [6, 7] {
-                let mut check = cluster.start_node(0, counter - 1);
-                cluster.write_record(&check, counter, counter - 1).await;
-                assert_eq!(cluster.is_admitted(&mut check).await, expected, "{boot_ids:?}");
-            }
-        }
-    }
-
-    #[tokio::test]
     async fn node_that_starts_on_a_store_without_a_term_waits_for_a_new_record_of_another() {
         let cluster = TestCluster::create_after_store_restart().await;
-        cluster.store.set_term(StoreTerm::UNKNOWN).await;
+        cluster.store.set_term(UNKNOWN_TERM).await;
         let directory = DirectoryRecord {
             storage_id: StorageId(1),
             configured_path: String::new(),

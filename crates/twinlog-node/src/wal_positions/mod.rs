@@ -4,7 +4,7 @@
 //! end of its WAL on its *keepers*. After a reboot, a disk that ends before a saved position is old.
 //!
 //! A position names the node's last confirmed stamp, and counts only for a disk that still has that stamp. So the next
-//! confirmed record makes it obsolete, and a copy that has never written the record saves none.
+//! confirmed record makes it obsolete, and a copy that may not commit saves none.
 
 mod keeper;
 mod rollback_check;

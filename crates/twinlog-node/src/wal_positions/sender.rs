@@ -16,13 +16,14 @@ use twinlog_witness::RecordSchedule;
 
 use super::list_keepers;
 
-/// The stamp that this process has last confirmed, and the durable end of its WAL. The event loop keeps them current.
+/// The last confirmed stamp of a process that may commit, and the durable end of its WAL. The event loop keeps them current.
 #[derive(Default)]
 pub(crate) struct CurrentWalPosition(Mutex<Option<(RecordStamp, WriteSequence)>>);
 
 impl CurrentWalPosition {
-    pub fn set_position(&self, claimed_stamp: Option<RecordStamp>, durable_sequence: WriteSequence) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = claimed_stamp.map(|stamp| (stamp, durable_sequence));
+    pub fn set_position(&self, committing_stamp: Option<RecordStamp>, durable_sequence: WriteSequence) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) =
+            committing_stamp.map(|stamp| (stamp, durable_sequence));
     }
 
     fn get_position(&self) -> Option<(RecordStamp, WriteSequence)> {

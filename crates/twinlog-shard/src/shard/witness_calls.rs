@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{BlockedReason, Context, LogPosition, Replica};
+use twinlog_consensus::{BlockedReason, Context, LogPosition, RecordStamp, Replica};
 
 use super::Shard;
 use crate::replica_handle::ReplicaHandle;
@@ -11,6 +11,12 @@ use crate::witness::{RegisterCaller, STARTUP_CHECK_TIMEOUT, WitnessDriver, Witne
 impl Shard {
     /// How long a starting node waits for the store before it reports that, or applies `trust_restart_marker`.
     pub const STARTUP_CHECK_TIMEOUT: Duration = STARTUP_CHECK_TIMEOUT;
+
+    /// Returns the last confirmed stamp of the node's record (R17), if this process may commit with its peers.
+    pub fn find_committing_stamp(&self) -> Option<RecordStamp> {
+        let may_open_links = self.context.witness.get_rollback_driver().may_open_links();
+        self.get_rollback_guard().find_active_stamp().filter(|_| may_open_links)
+    }
 
     /// Makes one call on the witness driver, and handles its events.
     pub(super) fn step_witness(&mut self, call: impl FnOnce(&mut WitnessDriver, &mut WitnessIo)) {

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 
-use crate::{Key, Operation, Outcome, Store, StoreError, StoreTerm, StoredValue, ValueVersion};
+use crate::{Key, Operation, Outcome, Store, StoreError, StoredValue, ValueVersion};
 
 /// A volatile [`Store`] for tests. Clones share their contents.
 #[derive(Clone, Default)]
@@ -17,18 +17,13 @@ pub struct MemoryStore {
 #[derive(Default)]
 struct State {
     values: BTreeMap<Key, Bytes>,
-    term: Option<StoreTerm>,
+    term: Option<u64>,
 }
 
 impl MemoryStore {
     /// Sets the result of [`Store::read_term`].
     pub async fn set_term(&self, term: u64) {
-        self.set_term_and_boot_ids(term, Default::default()).await;
-    }
-
-    /// Like [`Self::set_term`], for a store that lists its processes.
-    pub async fn set_term_and_boot_ids(&self, term: u64, boot_ids: [u64; 3]) {
-        self.state.lock().await.term = Some(StoreTerm { term, boot_ids });
+        self.state.lock().await.term = Some(term);
     }
 
     /// Deletes every key, like the loss of a store (R13).
@@ -63,7 +58,7 @@ impl Store for MemoryStore {
         Ok(operations.into_iter().map(|(key, operation)| state.apply_operation(key, operation)).collect())
     }
 
-    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
         Ok(self.state.lock().await.term)
     }
 

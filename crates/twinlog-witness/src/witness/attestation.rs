@@ -17,11 +17,9 @@ impl Witness {
         let keys = node_ids.iter().map(|node_id| get_attestation_key(store_id, *node_id));
         let outcomes = self.execute_with_retries(keys.clone().map(|key| (key, Operation::Read)).collect()).await?;
         let decode_outcome = |(key, outcome)| match outcome {
-            Outcome::Found(stored) => {
-                decode_value(&key, &stored.value).ok().map(|(admitted_term, attested_term, admitted_boot_ids)| {
-                    Attestation { admitted_term, attested_term, admitted_boot_ids }
-                })
-            }
+            Outcome::Found(stored) => decode_value(&key, &stored.value)
+                .ok()
+                .map(|(admitted_term, attested_term)| Attestation { admitted_term, attested_term }),
             _ => None,
         };
         Ok(keys.zip(outcomes).map(decode_outcome).collect())
@@ -37,10 +35,7 @@ impl Witness {
         let key = get_attestation_key(store_id, node_id);
         self.replace_value(
             key.clone(),
-            encode_bound_value(
-                &key,
-                &(attestation.admitted_term, attestation.attested_term, attestation.admitted_boot_ids),
-            ),
+            encode_bound_value(&key, &(attestation.admitted_term, attestation.attested_term)),
         )
         .await
     }

@@ -8,7 +8,7 @@ use tokio::sync::SetOnce;
 use twinlog_consensus::StorageId;
 
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoreTerm, Witness,
+    Key, Operation, Outcome, Store, StoreError, Witness,
     codec::{decode_value, encode_bound_value},
 };
 
@@ -128,7 +128,7 @@ impl Store for DelayedStore {
         self.store.check_durability().await
     }
 
-    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
         self.store.read_term().await
     }
 

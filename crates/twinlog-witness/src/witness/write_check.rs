@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Key, Operation, Outcome, Store, StoreError, StoreTerm, Witness, WitnessError, codec::encode_value};
+use crate::{Key, Operation, Outcome, Store, StoreError, Witness, WitnessError, codec::encode_value};
 
 /// etcd keeps overwritten values for at least this long, for its other clients.
 const MIN_HISTORY_AGE: Duration = Duration::from_secs(60);
@@ -113,7 +113,7 @@ impl Store for ObservedStore {
         self.store.check_durability().await
     }
 
-    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
         self.store.read_term().await
     }
 

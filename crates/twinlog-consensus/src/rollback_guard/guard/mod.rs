@@ -236,9 +236,9 @@ impl RollbackGuard {
         self.state.confirmed_stamp.counter
     }
 
-    /// Returns the last confirmed stamp, if this process has written it and has seen no other copy since.
-    pub fn find_claimed_stamp(&self) -> Option<RecordStamp> {
-        (self.standing == Standing::Claimed).then_some(self.state.confirmed_stamp)
+    /// Returns the last confirmed stamp, if there is one and the process is active.
+    pub fn find_active_stamp(&self) -> Option<RecordStamp> {
+        Some(self.state.confirmed_stamp).filter(|stamp| stamp.counter > 0 && self.get_inactive_reason().is_none())
     }
 
     /// Returns the highest counter that this disk has proposed, or has seen in the store.

@@ -25,7 +25,7 @@ use twinlog_proto::v1::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoreTerm, StoredValue, ValueVersion, WitnessConfig,
+    Key, Operation, Outcome, Store, StoreError, StoredValue, UNKNOWN_TERM, ValueVersion, WitnessConfig,
     store_clock::StoreClock,
 };
 
@@ -89,8 +89,7 @@ impl CasStore {
         let written_versions: Vec<_> =
             operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
         let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
-        let reply =
-            self.execute_request(WitnessOperations { operations, is_deferrable, lists_boot_ids: false }).await?;
+        let reply = self.execute_request(WitnessOperations { operations, is_deferrable }).await?;
         Ok(reply
             .outcomes
             .into_iter()
@@ -178,14 +177,10 @@ impl Store for CasStore {
     }
 
     /// A restarted process leads only in a new term. One of release 0.5.0 names none.
-    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
         let operations = vec![self.encode_operation((Key::Named("probe".into()), Operation::Read))];
-        let reply =
-            self.execute_request(WitnessOperations { operations, is_deferrable: false, lists_boot_ids: true }).await?;
-        Ok(Some(StoreTerm {
-            term: reply.term.unwrap_or(StoreTerm::UNKNOWN),
-            boot_ids: reply.boot_ids.try_into().unwrap_or_default(),
-        }))
+        let reply = self.execute_request(WitnessOperations { operations, is_deferrable: false }).await?;
+        Ok(Some(reply.term.unwrap_or(UNKNOWN_TERM)))
     }
 
     fn find_capacity_problem(&self) -> Option<String> {

@@ -42,7 +42,7 @@ use self::{
 };
 use super::failover::Failover;
 use crate::{
-    Key, Operation, Outcome, Store, StoreError, StoreTerm, WitnessConfig,
+    Key, Operation, Outcome, Store, StoreError, WitnessConfig,
     codec::{correct_value, is_intact_value},
     config::{Credentials, MAX_TRANSACTION_OPERATIONS},
     store::RECORD_OPERATION_COUNT,
@@ -292,10 +292,10 @@ impl Store for EtcdStore {
     }
 
     /// A restart of a majority ends the Raft term. A restored snapshot starts again at the first term, often with a new cluster ID.
-    async fn read_term(&self) -> Result<Option<StoreTerm>, StoreError> {
+    async fn read_term(&self) -> Result<Option<u64>, StoreError> {
         let response = self.send_read(&format!("{}/probe", self.prefix)).await?;
         let header = response.range.and_then(|range| range.header).ok_or_else(StoreError::new_mismatch)?;
-        Ok(Some(StoreTerm { term: header.cluster_id.wrapping_add(header.raft_term).max(1), ..Default::default() }))
+        Ok(Some(header.cluster_id.wrapping_add(header.raft_term).max(1)))
     }
 
     fn find_capacity_problem(&self) -> Option<String> {

@@ -68,13 +68,22 @@ async fn both_replicas_on_old_copies_wait_for_a_forced_recovery() {
 /// The power loss includes the two other nodes, so only their disks have the positions.
 #[tokio::test(flavor = "multi_thread")]
 async fn other_nodes_show_the_copies_of_a_pair_from_during_a_witness_outage() {
-    for is_restored in [false, true] {
-        let cluster = TestCluster::start(4, 1).await;
+    for (is_restarted, is_restored) in [(false, false), (false, true), (true, false), (true, true)] {
+        let node_settings = vec![format!("shard.trust_restart_marker={is_restarted}")];
+        let setup = ClusterSetup { node_settings, ..Default::default() };
+        let cluster = TestCluster::start_with_options(&create_options(4, 1, setup)).await;
         let group =
             cluster.wait_for_status("two copies", |status| status.is_fully_paired()).await.available_groups.remove(0);
         let (node_ids, leader_id) = (group.node_ids, group.leader_node_id);
         cluster.set_balance(leader_id, 100).await;
         let cut = cluster.inject("cut --from nodes --to witness").await;
+        if is_restarted {
+            let kill = cluster.inject("kill --target nodes").await;
+            cluster.undo_fault(kill).await.unwrap();
+            for node_id in 0..4 {
+                cluster.wait_for_node(&cluster.get_node(node_id).address, |_| true).await;
+            }
+        }
         let other_ids = Vec::from_iter((0..4).filter(|node_id| !node_ids.contains(node_id)));
         let (admin, keeper_address) = (cluster.create_admin_client(), &cluster.get_node(other_ids[0]).address);
         let mut copies = Vec::new();
@@ -89,7 +98,10 @@ async fn other_nodes_show_the_copies_of_a_pair_from_during_a_witness_outage() {
             let fetch_position = async || admin.fetch_wal_position(keeper_address, node_id).await.unwrap();
             let previous_position = fetch_position().await;
             balance += 1;
-            cluster.set_balance(leader_id, balance).await;
+            tokio::select! {
+                () = cluster.set_balance(node_ids[0], balance) => {}
+                () = cluster.set_balance(node_ids[1], balance) => {}
+            }
             let is_saved = async || fetch_position().await != previous_position;
             wait_until("a later WAL position", CONDITION_TIMEOUT, is_saved).await.unwrap();
         }
