@@ -6,7 +6,7 @@
 - **Fix:** Every restore restarts the store, and etcd and the CAS service show that by their Raft terms. Each node keeps in the store the last term in which it was admitted to the registers, and the last in which it
   has confirmed its record. A node that starts in another term calls no register until another node has confirmed its own record in that term. A node that finds a rollback never does, and revokes the store.
   The rule only delays calls, which the model check already allows at any step.
-- **Cost:** One more read per node and period, and a write per node after each election in the store. If the store has restarted, or etcd has elected, while a node was down, and no other node runs, that node waits
+- **Cost:** One more read per node and period, and a write per node after each election in the store. If the store has restarted or elected while a node was down, and no other node runs, that node waits
   for one or for `witness.trust_restarted_store`. The status names that wait. A power loss of the whole site needs no operator.
 - **Tests:** `nodes_that_start_on_a_restarted_store_wait_for_each_other` and the other tests of `store_check.rs`, both reproductions, and `restarted_etcd_waits_for_second_node`.
   For the CAS service, `restart_of_the_service_changes_its_term` and `restored_cas_service_elects_fenced_replica`.

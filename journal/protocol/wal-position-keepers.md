@@ -12,7 +12,7 @@ A pair commits without the witness, and a node proposes no stamp while the store
 | The peer writes the node's stamp into its own record | Rejected by reading: no stamp follows the start of an outage, and the peer lacks the store too. |
 | Keep proposing stamps, and give them to other nodes | Rejected by reading: no proposed stamp may be dropped, so the saved state would grow with each outage. |
 | Peers remember the highest WAL position, like a restart marker | Rejected by reading: a disk that was once old stays behind that position after its repair, so a node that returns later would make it old again. |
-| **A WAL position that names the last confirmed stamp** | Built. The next confirmed record makes it obsolete. Only the process that has written that stamp sends one, so a stray copy cannot make the original old. |
+| **A WAL position that names the last confirmed stamp** | Built. The next confirmed record makes it obsolete. Only a process that may commit sends one, so a copy that waits for the store cannot make the original old. |
 | Wait for each keeper without a timeout | Rejected: after a power loss, one lost node would stop the groups of three others. |
 | A third flush before each paired reply | Not built. It closes the window for two restored disks, and needs a keeper in each rack, whose replacement the witness must order. |
 
