@@ -144,6 +144,26 @@ interrupt_each_instruction()
 threading.Thread(target=list, args=[other_pages], daemon=True).start()
 interrupt_each_instruction()
 """
+LONG_WAIT_PROGRAM = """
+import gc, json, sys, threading
+from twinlog_client import Client, NewRecord, _greenlets
+
+def append_record():
+    return client.append([NewRecord.put("", "")], group=11).first_offset
+
+endpoints, options = json.loads(sys.argv[1])
+client, _greenlets._MAX_WAIT_S = Client.connect(endpoints, **options), 0.01
+start_offset = append_record() + 1
+pages = client.subscribe(11, start_offset)
+gc.disable()
+threading.Timer(0.5, append_record).start()
+try:
+    next(pages), 1 / 0
+except ZeroDivisionError:
+    pass
+append_record()
+print(next(pages).records[0].offset - start_offset)
+"""
 TIMEOUT_PROGRAM = """
 import gevent.monkey; gevent.monkey.patch_all()
 import gc, json, sys
@@ -514,6 +534,12 @@ class ClientTest(unittest.TestCase):
             command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS])]
             result = subprocess.run(command, capture_output=True, text=True, timeout=300)
             self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_reply_that_an_exception_discards_after_a_long_wait_of_a_greenlet_is_repeated(self) -> None:
+        for patch in "gevent.monkey.patch_all", "eventlet.monkey_patch":
+            program = f"import {patch.rpartition('.')[0]}; {patch}()\n{LONG_WAIT_PROGRAM}"
+            command = [sys.executable, "-c", program, json.dumps([ENDPOINTS, OPTIONS])]
+            self.assertEqual(int(subprocess.check_output(command, timeout=120)), 0)
 
     def test_timeouts_of_gevent_leak_no_object(self) -> None:
         command = [sys.executable, "-c", TIMEOUT_PROGRAM, json.dumps([ENDPOINTS, OPTIONS])]

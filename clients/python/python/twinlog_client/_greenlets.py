@@ -38,6 +38,8 @@ def _wait_with_timeout(wait: Callable[[], object]) -> None:
         timeout.cancel()
         if error is not timeout:
             raise
+        # Its reference cycle would keep the callers' frames, and so a reply that an exception discards later.
+        error.__traceback__ = None
 
 
 class _Waiter:
