@@ -162,7 +162,28 @@ impl Backup {
         let results = stream::iter(0..self.count_partitions()).map(load_partition).buffered(CONCURRENT_FILE_COUNT);
         let (partitions, errors): (_, Vec<_>) = results.try_collect().await?;
         let problems = errors.into_iter().flatten().flatten().map(|error| format!("{error:#}")).collect();
-        Ok(Catalog { pruned, partitions, problems })
+        self.add_skipped_files(Catalog { pruned, partitions, problems }).await
+    }
+
+    /// Reads each corrupt file that a copier has skipped and not yet replaced. If that is repaired, and has later snapshots,
+    /// the result ends with it. If it is unreadable, the latest snapshot is unknown.
+    async fn add_skipped_files(&self, catalog: Catalog) -> Result<Catalog> {
+        let mut earlier_catalog = catalog.clone();
+        let latest_time = catalog.get_latest_time();
+        for (partition, state) in (0..).zip(&mut earlier_catalog.partitions) {
+            while let Some(file) =
+                state.log.manifest.extension.skipped_file.take_if(|file| !file.is_replaced(latest_time))
+            {
+                match self.get_chain(ChainKind::Log, partition).read_file(file.number).await {
+                    Ok(file) => state.log = file.into(),
+                    Err(error) => {
+                        earlier_catalog.problems.push(format!("{error:#}, and its groups are not copied again yet"))
+                    }
+                }
+            }
+        }
+        let is_later = earlier_catalog.get_latest_time() > latest_time;
+        Ok(if is_later { earlier_catalog } else { Catalog { problems: earlier_catalog.problems, ..catalog } })
     }
 }
 
@@ -206,6 +227,10 @@ impl Catalog {
         let cut_off_times =
             recoveries.filter_map(|recovery| self.find_log_group(recovery.group)?.find_cut_off_times(*recovery));
         cut_off_times.fold(ranges, |ranges, times| subtract_range(ranges, &times))
+    }
+
+    fn get_latest_time(&self) -> Option<u64> {
+        self.get_restorable_times().last().map(|range| *range.end())
     }
 
     pub(crate) fn find_log_group(&self, group: u32) -> Option<&GroupManifest> {

@@ -45,6 +45,37 @@ pub(crate) struct ManifestExtension {
     /// The groups whose time differed from the copier's clock in their last round. That offset contradicts no later small step.
     #[prost(uint32, repeated, tag = "10")]
     groups_with_clock_offset: Vec<u32>,
+    /// The last corrupt log file that a copier has skipped.
+    #[prost(message, optional, tag = "11")]
+    pub skipped_file: Option<SkippedFile>,
+}
+
+/// A log file that can have later snapshots than the files after it, until its groups are copied again.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct SkippedFile {
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    /// The groups whose new series has not reached the end of their log.
+    #[prost(uint32, repeated, tag = "2")]
+    pub pending_groups: Vec<u32>,
+    /// The earliest snapshot that has what the other groups had when they reached it.
+    #[prost(uint64, tag = "3")]
+    pub required_time: u64,
+}
+
+impl SkippedFile {
+    /// Records that `group` is copied again, and that the snapshot at `required_time` has all its changes.
+    pub fn record_copy(&mut self, group: u32, required_time: u64) {
+        if self.pending_groups.contains(&group) {
+            set_membership(&mut self.pending_groups, group, false);
+            self.required_time = self.required_time.max(required_time);
+        }
+    }
+
+    /// Returns whether the snapshot at `latest_time` has every change of the file.
+    pub fn is_replaced(&self, latest_time: Option<u64>) -> bool {
+        self.pending_groups.is_empty() && latest_time >= Some(self.required_time)
+    }
 }
 
 /// Adds `group` to the ascending `groups`, or removes it.

@@ -1,12 +1,13 @@
 //! Continues a log chain whose last file is corrupt.
 //!
 //! The next file has no rows. It repeats the manifest from before the corrupt file, and ends every series. So each group is
-//! copied again, and no snapshot needs the corrupt file.
+//! copied again, and no later snapshot needs the corrupt file.
 
 use anyhow::Result;
 
 use crate::chain::{Chain, ChainState};
 use crate::item::GroupItems;
+use crate::manifest_extension::SkippedFile;
 
 /// Moves the head of the log `chain` past its file if that fails its checksum. Returns whether it did.
 pub(super) async fn skip_corrupt_file(chain: &Chain) -> Result<bool> {
@@ -18,6 +19,8 @@ pub(super) async fn skip_corrupt_file(chain: &Chain) -> Result<bool> {
     for group in &mut manifest.groups {
         group.series.push(group.series.last().copied().unwrap_or_default().create_placeholder());
     }
+    let pending_groups = chain.groups.clone().collect();
+    manifest.extension.skipped_file = Some(SkippedFile { number, pending_groups, required_time: 0 });
     if chain.create_file(manifest, GroupItems::new()).await?.is_some() {
         tracing::warn!(url = chain.get_file_url(number), "the last file is corrupt, so its groups are copied again");
     }

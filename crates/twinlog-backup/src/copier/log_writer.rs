@@ -163,6 +163,9 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
             manifest.extension.first_lost_indexes.extend(first_lost_index.map(|index| (group, index)));
         }
         stored.series.push(part.series);
+        if let Some(file) = manifest.extension.skipped_file.as_mut().filter(|_| part.is_current()) {
+            file.record_copy(group, part.series.get_required_time());
+        }
         set_membership(&mut manifest.extension.groups_without_cursor, group, part.undated_commands.is_cursor_deleted);
         set_membership(&mut manifest.extension.groups_with_version_6, group, part.undated_commands.has_version_6);
         part.lost_times.drain(..).for_each(|times| stored.add_lost_times(times));

@@ -138,6 +138,24 @@ async fn backup_continues_after_a_corrupt_last_log_file() {
 }
 
 #[tokio::test]
+async fn restore_needs_a_skipped_file_until_its_groups_are_copied_again() {
+    let history = BackupHistory::create(3).await;
+    let (backup, corrupt_path) = (&history.backup, history.list_files("log").pop().unwrap());
+    flip_bit(&corrupt_path);
+    // The remaining node still gives the copier the metadata, but serves no group.
+    for fault in ["cut --from nodes --to witness", "kill --target node:0"] {
+        history.cluster.inject(fault).await;
+    }
+    assert_failure(backup.start_copy(&history.cluster, &["--once", "--timeout", "5s"]), "is incomplete").await;
+    assert_ne!(history.list_files("log").last(), Some(&corrupt_path));
+    let cluster = start_locked_cluster(1).await;
+    assert_failure(backup.start_restore(&cluster, &[]), "are not copied again yet").await;
+    flip_bit(&corrupt_path);
+    let report = wait_for_report(backup.start_restore(&cluster, &[])).await;
+    assert_eq!(report["record_count"], history.snapshot_times.len());
+}
+
+#[tokio::test]
 #[ignore = "expected failure: `prune` can have relied on a base that only the corrupt file names"]
 async fn backup_continues_after_a_corrupt_last_base_file() {
     let history = BackupHistory::create(3).await;
