@@ -1,16 +1,15 @@
 //! A cluster of real processes for one test.
 
 mod minio;
+mod permits;
 
 use std::ops::Deref;
 use std::process::{Command, Output};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use twinlog_client::{Client, ClientConfig, ReadRequest, Record};
 use twinlog_cluster::ClusterStatus;
 use twinlog_tools::local::{ClusterOptions, ClusterSetup, LocalCluster, Ownership, create_temporary_directory};
@@ -18,20 +17,18 @@ use twinlog_tools::wait::wait_until;
 use twinlog_tools::workload::{ClusterShape, FaultSpec};
 
 pub use self::minio::MinioServer;
+use self::permits::{TestPermit, acquire_test_permit};
 
 /// The binary under test.
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_twinlog");
 /// Bounds each wait for a condition. It is long, because it only ends a test that has failed.
 pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Bounds the disk space that the clusters of one test binary take at once.
-static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(8));
-
 /// A local cluster in a temporary directory. Dropping it kills the processes and deletes the directory.
 pub struct TestCluster {
     cluster: LocalCluster,
     _directory: TempDir,
-    _permit: SemaphorePermit<'static>,
+    _permit: TestPermit,
 }
 
 /// Returns the options of a loopback cluster.
@@ -95,7 +92,7 @@ impl TestCluster {
     }
 
     pub async fn start_with_options(options: &ClusterOptions) -> Self {
-        let permit = CLUSTER_PERMITS.acquire().await.unwrap();
+        let permit = acquire_test_permit().await;
         let directory = create_temporary_directory().unwrap();
         let cluster = LocalCluster::start_cluster(directory.path(), options, Ownership::Owned).await.unwrap();
         Self { cluster, _directory: directory, _permit: permit }
