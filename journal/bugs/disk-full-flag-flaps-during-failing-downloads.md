@@ -1,6 +1,8 @@
-# The status of a follower without space flaps during its failing downloads (open)
+# The status of a follower with 0 usable bytes flapped
 
-- **Found by:** The model that fixed the backups. One more request in each round of the copier made `retention_frees_full_disks_beside_a_running_backup` miss its precondition, with one small disk and seed 0.
+- **Found by:** The model that fixed the backups. One more request in each round of the copier made `retention_frees_full_disks_beside_a_running_backup` miss its precondition. So did 1 of 90 other runs.
 - **Symptom:** `is_disk_full` was true for 0.3 s of every second, without end, while the follower stayed behind.
-- **Cause:** The follower had stopped at exactly 0 spare bytes, and by the status it started and gave up a snapshot each second. `lacks_space_for_snapshot` is false during a download.
-- **Attempt:** None. The request was needless and is gone, so no test shows this now. Any other change of that timing can expose it again.
+- **Cause:** A snapshot that is refused at its offer has a known size of 0, which fitted into exactly 0 usable bytes until the next small write. Sizes are whole pages, so that value is common. No download ran.
+- **Failed attempt:** Keeping the shortage during a download changed nothing.
+- **Fix:** A snapshot counts as at least one page. With that much space an offer is admitted, and its download shows the size.
+- **Test:** `shortage_does_not_change_with_each_write_on_a_disk_with_0_usable_bytes`. The simulated test then passed 210 of 210 runs within 30 s.

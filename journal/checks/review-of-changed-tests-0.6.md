@@ -12,7 +12,7 @@ client test. The runs used a release build of 55757431, or for later changes a d
 | Both nodes lose the witness | `removal_deletes_conflicting_replica` | From 21d5071b it stopped before its trigger: **restored**, with nodes 2 and 3 down | Both forms pass, and reach the conflict |
 | Rewrites its first key | `backup_stalls_after_lost_entries` | Needed after the corruption, but not in the control: **restored** there | Both forms pass |
 | Expects `DISK_FULL` | `witness_outage_fills_disks` | **Weaker** in availability, since the trim that it required [lost records](../bugs/filling-disk-trims-by-old-limit.md) | No |
-| 30 s per step and 300 s in all | `retention_frees_full_disks_beside_a_running_backup` | **Weaker**: it had 30 s in all. One seed needed more, but every seed got it. A step may start just before 300 s, so the limit is 330 s. Not restored. | No |
+| 30 s per step and 300 s in all | `retention_frees_full_disks_beside_a_running_backup` | **Weaker**: it had 30 s in all. One seed needed more, but every seed got it. A step may start just before 300 s, so the limit was 330 s. The test has its first form again. | Yes |
 | Counts half of the WAL, with 40 boot IDs | `trim_makes_room_on_a_full_disk`, `tails_give_up_their_space_on_a_full_disk` | The first is **weaker** at format version 6 by the second copy. Version 5 keeps its limit, and two limits are new. The second only repeats its setup. | No |
 | Expects the new behaviour | `client_network_lost_with_two_nodes`, `storm_discards_successful_fences`, `histories_and_grants_under_faults`, `flipped_bit_in_snapshot_offer`, the simulator's model of holds, the golden bytes of time marks | Yes | The first fails on 0.5.0. The flipped bit fails a checksum. |
 | `restore_memory_image`, `adopt_marker` | `fence_commits_without_record` and 4 others | Yes. A plain copy of the marker would now be detected before the trigger. | The first passes |

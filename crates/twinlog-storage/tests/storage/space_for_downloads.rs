@@ -183,3 +183,20 @@ fn repair_that_does_not_fit_continues_in_smaller_parts() {
     assert!(!pair.nodes[1].storage.is_damaged(GROUP));
     pair.nodes[1].verify_group(GROUP, &pair.log);
 }
+
+#[test]
+fn shortage_does_not_change_with_each_write_on_a_disk_with_0_usable_bytes() {
+    let config = StorageConfig { min_free_disk_bytes: 256 << 10, ..StorageConfig::new_for_simulation() };
+    let mut pair = NodePair::new(100, config);
+    offer_snapshot_to_full_disk(&mut pair);
+    let (disk, receiver) = (&pair.disks[1], &mut pair.nodes[1]);
+    set_free_bytes(disk, 10 << 20);
+    receiver.run_for(Duration::from_secs(5));
+    set_free_bytes(disk, disk.get_available_bytes().unwrap() - receiver.storage.get_usable_disk_bytes().unsigned_abs());
+    receiver.run_for(Duration::from_secs(1));
+    assert_eq!(receiver.storage.get_usable_disk_bytes(), 0);
+    assert!(receiver.storage.lacks_space_for_snapshot(GROUP));
+
+    receiver.storage.save_hard_state(GROUP, vec![1].into()).unwrap();
+    assert!(receiver.storage.get_usable_disk_bytes() < 0 && receiver.storage.lacks_space_for_snapshot(GROUP));
+}

@@ -218,12 +218,6 @@ fn disks_that_fill_together_cause_no_further_election_or_fence() {
     });
 }
 
-/// Returns the sum of the end offsets of all replicas.
-fn count_replica_records(simulation: &mut Simulation) -> Result<u64, Violation> {
-    let reports = simulation.collect_reports()?;
-    Ok(reports.values().flatten().flat_map(|status| &status.replicas).map(|replica| replica.end_offset).sum())
-}
-
 #[test]
 fn retention_frees_full_disks_beside_a_running_backup() {
     for disk_capacities in [[SMALL_DISK, SMALL_DISK], [SMALL_DISK, None], [None, SMALL_DISK]] {
@@ -233,20 +227,9 @@ fn retention_frees_full_disks_beside_a_running_backup() {
             wait_until_full(simulation, &node_ids)?;
             stop_load(simulation)?;
             simulation.set_retention(RetentionPolicy { max_bytes: 2 << 10, ..Default::default() });
-            // The backlog can be many times the follower's space, so the timeout applies to each step of the catch-up.
-            let is_done = |simulation: &mut Simulation| {
+            simulation.run_until("the disks have space", 2 * SETTLE_TIMEOUT, |simulation| {
                 Ok(simulation.get_cluster_status()?.is_fully_paired() && !simulation.has_full_disk()?)
-            };
-            let deadline = simulation.get_time() + SECOND * 300;
-            while !is_done(simulation)? {
-                assert!(simulation.get_time() < deadline, "the catch-up takes over 300 s");
-                let record_count = count_replica_records(simulation)?;
-                simulation.run_until(
-                    "a replica gets records, or the disks have space",
-                    2 * SETTLE_TIMEOUT,
-                    |simulation| Ok(is_done(simulation)? || count_replica_records(simulation)? > record_count),
-                )?;
-            }
+            })?;
             simulation.finish_with_backup()?;
             // The backup has kept its cursors, so it has no gap.
             assert_eq!(simulation.load_backup_catalog()?.get_restorable_times().len(), 1);

@@ -18,6 +18,7 @@ use self::probes::Probe;
 pub(in crate::storage) use self::staging::StagingCompletion;
 use super::message::{ChunkHeader, ChunkRequest, ChunkScope, Message, Offer, Prefix, send_message};
 use crate::Event;
+use crate::PAGE_BYTES;
 use crate::disk::key_cache::CacheId;
 use crate::disk::layout::Layout;
 use crate::disk::layout::losses::fill::FoundEntries;
@@ -415,7 +416,9 @@ impl RangeFetcher {
     /// Returns whether the group's last rejected snapshot would still not fit. That needs no further offer to end.
     pub fn lacks_space_for_snapshot(&self, context: &Context, group_id: GroupId) -> bool {
         let Some(log) = context.get_log(group_id) else { return false };
-        let fits = |min_bytes| context.space.has_space_for_snapshot(SpaceClass::Growth { freed_bytes: 0 }, min_bytes);
+        // A snapshot of unknown size takes a page. With 0 usable bytes, the result would otherwise change with each small write.
+        let class = SpaceClass::Growth { freed_bytes: 0 };
+        let fits = |min_bytes: u64| context.space.has_space_for_snapshot(class, min_bytes.max(PAGE_BYTES as u64));
         // The known size is only a lower bound, so a snapshot that seems to fit can fail again and again.
         let has_shortage = context.trim_limits.get_shortage_bytes(log).is_some_and(|min_bytes| !fits(min_bytes))
             || context.trim_limits.has_recent_failed_download(log, context.timers.get_time());
