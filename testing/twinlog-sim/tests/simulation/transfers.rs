@@ -389,6 +389,20 @@ fn incomplete_tail_returns_to_its_former_holder_in_the_other_rack() -> TestResul
 }
 
 #[test]
+fn debit_stays_on_a_draining_holder_in_the_other_rack() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    let goal = MoveGoal { refused_moves: [(1, 1)].into(), ..MoveGoal::default() };
+    simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: 3 }), goal);
+    simulation.run_for(40 * SECOND)?;
+    let holder = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).unwrap();
+    assert_eq!(holder.replica_id.node_id.0, 2);
+    assert!(simulation.list_metric_values("held_tails")?.last() > Some(&0), "node 3 has deleted its tail");
+    simulation.finish()
+}
+
+#[test]
 fn debit_stays_in_the_other_rack_after_its_tail_has_left_that_rack() -> TestResult {
     let mut simulation = start_cluster_with_channel()?;
     fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;

@@ -115,6 +115,6 @@ impl Group {
     pub(super) fn may_need_remote_tail(&self, context: &ShardContext, node_id: NodeId) -> bool {
         self.has_local_tail(context)
             && self.has_transfers(context)
-            && context.holder_candidates.list_remote_node_ids().any(|remote_id| remote_id == node_id)
+            && context.metadata.spans_racks(&[context.get_node_id().0, node_id.0])
     }
 }
