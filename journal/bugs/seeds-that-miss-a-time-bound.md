@@ -10,6 +10,7 @@
 | `--backup` 3102394, 4006322 and 4006864 | The same | They pair within eight times the bound. |
 | `--backup` 4004708 | Its groups paired just before the bound, and the run ended during a handover. It passes since, probably by chance. | |
 | `--transfers` 10594 | Steps at first. Then the manifest (24 KiB) exceeds `min_free_disk_bytes` (16 KiB), so the spare bytes are positive while no checkpoint has space for two manifests. The default is 256 MiB. | It does not pair. |
+| `--histories` 3100729, only at beed5f8e | Its manifest is as large as `min_free_disk_bytes` too. A checkpoint lacks the space for two, and frees too little of the WAL to get that of the reserve file. | Not tried |
 | `--consumers` 3100571 | [Unflushed writes exceed the reserve file](unflushed-appends-exceed-reserve.md). | It does not pair. |
 | `--backup` 4007970 | Retention advances each second, probably behind the cursor of a backup that is catching up. The check of deletions waits only 12 s. | Not tried |
 
