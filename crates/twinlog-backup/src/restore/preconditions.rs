@@ -82,6 +82,10 @@ pub(super) fn check_access_lists(metadata: &ClusterMetadata, backed_up: &Cluster
         }
         // Without `--`, a name that starts with a hyphen is parsed as an option.
         let name = format!("{}{}", if name.starts_with('-') { "-- " } else { "" }, quote_argument(name.as_bytes()));
+        // A list from before format version 6 allowed any ID. Only the operator knows which ones the name uses.
+        commands.extend(list.lacks_id_grant().then(|| {
+            format!("# For idempotency keys and holds, also: twinlog cluster access grant --prefix=PREFIX {name} id")
+        }));
         commands.extend(list.grants.is_empty().then(|| format!("twinlog cluster access withdraw-all {name}")));
         commands.extend(list.grants.iter().map(|grant| {
             let (operation, prefix) = (grant.operation().get_short_name(), quote_argument(&grant.prefix));
@@ -162,8 +166,8 @@ mod tests {
         let access_lists = [("*".into(), AccessList::default()), ("-points".into(), list)].into();
         let backed_up = ClusterMetadata { access_lists, ..Default::default() };
         let message = check_access_lists(&ClusterMetadata::default(), &backed_up).unwrap_err().to_string();
-        let expected_commands =
-            "withdraw-all $'*'\ntwinlog cluster access grant --prefix=$'it\\'s/' -- $'-points' credit";
+        let expected_commands = "withdraw-all $'*'\n# For idempotency keys and holds, also: twinlog cluster access grant --prefix=PREFIX -- $'-points' id\n\
+             twinlog cluster access grant --prefix=$'it\\'s/' -- $'-points' credit";
         assert!(message.ends_with(expected_commands), "{message}");
         check_access_lists(&backed_up, &backed_up).unwrap();
         let mut reset = backed_up.clone();
