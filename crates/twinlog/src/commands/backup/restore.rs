@@ -127,8 +127,12 @@ async fn wait_for_recorded_end(client: &Client, deadline: Instant) -> anyhow::Re
         Ok(())
     };
     let metadata = loop {
-        match client.refresh_metadata().await {
-            Ok(metadata) if !metadata.created_for_restore => break metadata,
+        // Only the client's own refresh opens a connection, and no call does so any more.
+        if client.refresh_metadata().await.is_err() {
+            client.request_metadata_refresh();
+        }
+        match client.get_metadata() {
+            metadata if !metadata.created_for_restore => break metadata,
             _ => wait_for_next_poll("the nodes have recorded").await?,
         }
     };
