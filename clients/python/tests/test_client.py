@@ -415,6 +415,28 @@ class ClientTest(unittest.TestCase):
         gc.disable()
         asyncio.run(check_subscription())
 
+    def test_discarded_reply_is_repeated_after_a_step_whose_task_the_program_has_stored(self) -> None:
+        async def check_subscription() -> None:
+            async with await AsyncClient.connect(ENDPOINTS, **OPTIONS) as client:
+                stored_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                subscription = client.subscribe(15, stored_offset)
+                stored_task = asyncio.ensure_future(anext(subscription))
+                await asyncio.wait([stored_task])
+                lost_offset = (await client.append([NewRecord.put("", "")], group=15)).first_offset
+                cycle: list[object] = [asyncio.ensure_future(anext(subscription))]
+                cycle.append(cycle)
+                while len(asyncio.all_tasks()) > 1:
+                    await asyncio.sleep(0.01)
+                gc.collect()
+                del cycle
+                await client.append([NewRecord.put("", "")], group=15)
+                self.assertEqual((await anext(subscription)).records[0].offset, lost_offset)
+                self.assertEqual(stored_task.result().records[0].offset, stored_offset)
+
+        self.addCleanup(gc.enable)
+        gc.disable()
+        asyncio.run(check_subscription())
+
     @unittest.expectedFailure  # The program can reach the task, and might read its result later.
     def test_reply_whose_task_a_stored_exception_keeps_is_repeated(self) -> None:
         async def check_subscription() -> None:

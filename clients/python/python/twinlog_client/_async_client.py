@@ -255,7 +255,6 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
         self._sequence_number = 0
         self._waiter_references: list[weakref.ref[asyncio.Future[object]]] = []
         self._has_runner_task = False
-        self._stores_tasks = False
         self._next_full_collection_time = 0.0
 
     def _may_have_unclaimed_reply(self) -> bool:
@@ -275,24 +274,23 @@ class _AsyncReplyIterator(AsyncIterator[Reply]):
     def _recover_unclaimed_reply(self) -> None:
         """Repeats the last reply if Ctrl-C or a timeout has left it in a task that the program cannot reach."""
         if not self._may_have_unclaimed_reply():
-            self._stores_tasks = False
             return
         if self._has_runner_task and (task := self._task_reference()) is not None:
             for reply in _list_unclaimed_replies(task):
                 reply._discard()
             return
-        # The traceback of the exception keeps the task in a reference cycle, which is usually young. A program that
-        # stores its tasks pays for one full collection. If the task has passed the reply on, its owner is an
-        # enclosing task, or else unknown and probably the program.
-        is_owner_unknown = self._task_reference() is None and not _has_recent_task(
-            self._sequence_number, self._is_only_owner
+        # The traceback of the exception keeps the task in a reference cycle, which is usually young. If the task has
+        # passed the reply on, its owner is an enclosing task, or else unknown and probably the program.
+        is_owner_unknown = not (
+            self._task_reference() is not None
+            or self._has_failed_waiter()
+            or _has_recent_task(self._sequence_number, self._is_only_owner)
         )
-        is_full = time.monotonic() >= self._next_full_collection_time if is_owner_unknown else not self._stores_tasks
-        for generation in (1, 2) if is_full or self._has_failed_waiter() else (1,):
+        is_full = not is_owner_unknown or time.monotonic() >= self._next_full_collection_time
+        for generation in (1, 2) if is_full else (1,):
             gc.collect(generation)
             if self._unread_marker() is None:
                 return
-        self._stores_tasks = not is_owner_unknown
         if is_owner_unknown and is_full:
             self._next_full_collection_time = time.monotonic() + _FULL_COLLECTION_INTERVAL_S
 
