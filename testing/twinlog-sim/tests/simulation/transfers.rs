@@ -403,6 +403,19 @@ fn debit_stays_on_a_draining_holder_in_the_other_rack() -> TestResult {
 }
 
 #[test]
+fn complete_tail_does_not_return_to_a_holder_that_it_has_outgrown() -> TestResult {
+    let mut simulation = start_cluster_with_channel()?;
+    simulation.set_disk_capacity(3, Some(12 << 20));
+    fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;
+    append_large_records(&mut simulation)?;
+    simulation.run_for(90 * SECOND)?;
+    let groups = simulation.get_cluster_status()?.single_copy_groups;
+    assert!(groups.iter().any(|group| group.group == 0 && group.is_tail_protected), "{groups:?}");
+    simulation.set_disk_capacity(3, None);
+    simulation.finish()
+}
+
+#[test]
 fn debit_stays_in_the_other_rack_after_its_tail_has_left_that_rack() -> TestResult {
     let mut simulation = start_cluster_with_channel()?;
     fail_follower(&mut simulation, 2, Fault::Kill { node_id: 1 })?;

@@ -53,17 +53,25 @@ impl Group {
         holders.iter().copied().find(can_hold_tail)
     }
 
-    /// Returns whether `holder` has had the tail, or has space for the entries that the peer lacks. A move to any other
-    /// node would end their protection.
+    /// Returns whether `holder` has space for the entries that both it and the peer lack. A move to any other node would end
+    /// their protection.
     fn has_budget_for_tail(&self, context: &ShardContext, holder: ReplicaId) -> bool {
-        let peer_index = self.replica.get_replicated_index();
-        if peer_index == self.replica.get_commit_index() || self.list_logged_holders(peer_index).any(|id| id == holder)
-        {
+        let (mut stored_index, commit_index) = (self.replica.get_replicated_index(), self.replica.get_commit_index());
+        if stored_index == commit_index {
             return true;
+        }
+        if self.list_logged_holders(stored_index).any(|id| id == holder) {
+            // A tail in this rack may have replaced one that had outgrown `holder`.
+            if !self.has_local_tail(context) {
+                return true;
+            }
+            // A leader that has restarted does not know where the former tail ends.
+            let started = self.tail.started_tails.iter().find(|started| started.holder == holder);
+            stored_index = started.map_or(commit_index, |started| started.protected_index.max(stored_index));
         }
         let node = context.peers.nodes.get(&holder.node_id);
         let spare_kib = node.and_then(|node| node.detector.get_report().extension.spare_tail_kib);
-        let backlog_bytes = context.storage.get_log(self.id).map_or(0, |log| log.get_bytes_after(peer_index));
+        let backlog_bytes = context.storage.get_log(self.id).map_or(0, |log| log.get_bytes_after(stored_index));
         spare_kib.is_none_or(|spare_kib| u64::from(spare_kib) << 10 > backlog_bytes)
     }
 
