@@ -37,11 +37,11 @@ The loss of a rack takes back a credit only if:
 1. It was applied while neither end had a usable node in the other rack, and the loss precedes the copy of its debit to that rack.
 2. Or both replicas of its source are in the lost rack, as after the evacuation of a rack.
 
-**No fix exists for the first under the constraint.** Let a credit be applied in a complete cut. No message has crossed, so the other rack and the witness, which has no log, lack the transfer.
+**Under the constraint, no fix keeps the credit in the first case.** Let a credit be applied in a complete cut. No message has crossed, so the other rack and the witness, which has no log, lack the transfer.
 They still lack it in the instant after the heal, and a backlog takes time to cross. If the first rack is lost before the debit has crossed, no disk has it.
 Without the debit, the credit can stay only if money is created.
 
-An order of the catch-up changes only how the credit ends. If the destination waits for all its sources, the credit is lost with its rack instead of reversed. The payee is then not overdrawn, because
+That does not prove that the overdraft of its payee is unavoidable. An order of the catch-up would prevent it, and was rejected for its cost without being built. If the destination waits for all its sources, the credit is lost with its rack instead of reversed. The payee is then not overdrawn, because
 the destination has also lost all its later writes, and the wait has kept those on one copy. One source whose debits fit on no disk of the other rack would keep all its payees' groups there.
 To discard those writes after the loss would delete records that cannot be replaced. `tail_disk_percent = 0` gives up the constraint instead.
 
