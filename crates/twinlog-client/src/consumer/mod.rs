@@ -71,10 +71,8 @@ enum InitialEnd {
         from_time: u64,
         /// The group had reached this offset, whatever the timestamps say.
         min_offset: u64,
-        /// `from_time` if no clock has stepped during a reboot.
-        probable_time: u64,
-        /// A trim has passed the first `from_time`, so any retained record may be from after the start.
-        follows_trim: bool,
+        /// A reboot has made `from_time` earlier than the clocks suggest.
+        precedes_downtime: bool,
     },
     Known(GroupPosition),
 }
@@ -262,13 +260,15 @@ impl ConsumerState {
             // Records with timestamps in the future can be trimmed, although they precede the start.
             state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
             self.request_status(group, Duration::ZERO);
-        } else if let InitialEnd::AtTime { from_time, probable_time, follows_trim, .. } = &mut state.initial_end
+        } else if let InitialEnd::AtTime { precedes_downtime: true, .. } = state.initial_end
             && error.code() == ErrorCode::OffsetOutOfRange
-            && from_time < probable_time
         {
-            // Otherwise a reboot would end each late consumer of a group whose last records are trimmed.
-            (*from_time, *follows_trim) = (*probable_time, true);
-            self.request_status(group, Duration::ZERO);
+            let message = format!(
+                "group {group}: after a reboot, the group cannot tell whether trimmed records are from before this \
+                 consumer's start; a new consumer starts at the present end: {}",
+                error.message
+            );
+            return Err(Error { message, ..error });
         } else if error.code() == ErrorCode::OffsetOutOfRange && id == (CallId::Page { group }) && !is_time_search {
             // The status decides whether the trim has passed a position, or only a tentative start.
             self.request_status(group, Duration::ZERO);
@@ -380,12 +380,9 @@ impl ConsumerState {
             // The leader's time is from before the result's arrival, so the start is too early rather than too late.
             let delay_ms = self.result_age.saturating_sub(START_TOLERANCE).as_millis() as u64;
             *initial_end = if (1..=status.unix_ms).contains(&delay_ms) {
-                InitialEnd::AtTime {
-                    from_time: status.find_min_timestamp_ms(delay_ms, false),
-                    min_offset: status.find_min_offset(delay_ms),
-                    probable_time: status.find_min_timestamp_ms(delay_ms, true),
-                    follows_trim: false,
-                }
+                let from_time = status.find_min_timestamp_ms(delay_ms, false);
+                let precedes_downtime = from_time < status.find_min_timestamp_ms(delay_ms, true);
+                InitialEnd::AtTime { from_time, min_offset: status.find_min_offset(delay_ms), precedes_downtime }
             } else {
                 InitialEnd::Known(end)
             };
@@ -400,9 +397,8 @@ impl ConsumerState {
 
     fn handle_read_page(&mut self, group: u32, page: ReadReply) {
         let state = self.groups.entry(group).or_default();
-        if let InitialEnd::AtTime { min_offset, follows_trim, .. } = state.initial_end {
-            let found_offset = page.records.first().map_or(page.end_offset, |record| record.offset);
-            let offset = if follows_trim { page.start_offset } else { found_offset };
+        if let InitialEnd::AtTime { min_offset, .. } = state.initial_end {
+            let offset = page.records.first().map_or(page.end_offset, |record| record.offset);
             let offset = offset.max(min_offset).min(state.position.offset);
             state.initial_end = InitialEnd::Known(GroupPosition { offset, ..state.position });
             return self.request_status(group, Duration::ZERO);

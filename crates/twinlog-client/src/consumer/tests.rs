@@ -122,7 +122,7 @@ fn late_status_searches_after_the_future_timestamps_that_precede_the_start() {
 }
 
 #[test]
-fn late_status_counts_a_downtime_only_if_the_records_before_it_are_trimmed() {
+fn late_status_counts_no_downtime_even_if_the_records_before_it_are_trimmed() {
     let mut state = start_consumer_at_last_records(0);
     state.set_result_age(START_TOLERANCE + Duration::from_secs(5));
     let period = twinlog_proto::v1::TimePeriod {
@@ -140,11 +140,8 @@ fn late_status_counts_a_downtime_only_if_the_records_before_it_are_trimmed() {
     let request = state.take_calls().pop().unwrap().request;
     assert!(matches!(&request, Request::Read(read) if read.from_time == 35_000), "{request:?}");
     let error = Error::not_applied(ErrorCode::OffsetOutOfRange, "");
-    state.handle_result(CallId::Page { group: 0 }, CallResult::Error(error)).unwrap();
-    assert_eq!(report_offsets(&mut state, 40..50).unwrap().from_time, 95_000);
-    let page = ReadReply { start_offset: 40, end_offset: 50, ..Default::default() };
-    state.handle_result(CallId::Page { group: 0 }, CallResult::Read(page)).unwrap();
-    assert_eq!(report_offsets(&mut state, 40..50).unwrap().from_offset, 40);
+    let error = state.handle_result(CallId::Page { group: 0 }, CallResult::Error(error)).unwrap_err();
+    assert!(error.code() == ErrorCode::OffsetOutOfRange && error.message.contains("after a reboot"), "{error}");
 }
 
 #[test]
