@@ -85,7 +85,7 @@ The tests are those that are expected to fail.
 | [The same after the reboot of one replica](../bugs/late-consumer-start-replays-records-after-reboot.md) of an idle group | No attempt | Its peer reports the time that it has measured. This is new in 0.6.0. | `late_consumer_start_replays_records_after_reboot_of_one_replica` |
 | [The same after a step back and a restart](../bugs/late-consumer-start-replays-records-after-slow-clocks.md) | Attempt failed | Two attempts | `late_consumer_start_replays_records_after_slow_clocks` |
 | [It starts 7 s early](../bugs/late-consumer-start-repeats-records-after-failover.md) while timestamps are in the future | Only rejects a cost | The real time in each append | `successor_dates_such_records_exactly` |
-| After a step, a reboot and a trim, it **skips** trimmed records without an error | Only rejects a cost | End with `OFFSET_OUT_OF_RANGE`, as before the fix of that error. The proof's premise is that it never skips. | None |
+| After a step, a reboot and a trim, it **skips** trimmed records without an error | Only rejects a cost | End with `OFFSET_OUT_OF_RANGE`, as before the fix of that error. The proof's premise is that it never skips. This has since been done. | `late_status_counts_no_downtime_even_if_the_records_before_it_are_trimmed` |
 | [`AsyncClient` skips a reply](../bugs/async-iterator-skips-wrapped-reply.md) whose task a stored exception keeps | Attempt failed | The attempt repeated delivered pages. | `test_reply_whose_task_a_stored_exception_keeps_is_repeated` |
 | [A cursor change applies again after a failover](../clients/late-cursor-calls.md) | Only rejects a cost | End the call with an unknown outcome, or replicate the versions. | `deletion_with_an_unknown_outcome_applies_once_across_a_failover` |
 | A cursor change without a version is delayed on its link | Proof holds | Only while such calls must be served, as those of 0.5.0 must | None |
