@@ -33,6 +33,6 @@ A model tester found two mistakes by reading: a failover within `Open` repeats t
   Refusing all declines while further ones are open could last for days.
   An index without the limit was built and reverted. It passed `payment_can_spend_more_overdue_holds_than_the_index_keeps`, which is now expected to fail. But a million holds with IDs of 36 bytes
   took 63 MB of state, of which a restore accepts 48 MiB, so no base of that group could be restored. Each decline also searched it for 187 ms, in a test build on a busy machine.
-- No fix is possible for a hold that was itself created after the snapshot, and is repeated. Take holds of 10 s and of 5 s, and then a payment that needs one of them.
+- Unless a repeat names its original deadline, which no request can, no fix is possible for a hold that was itself created after the snapshot, and is repeated. Take holds of 10 s and of 5 s, and then a payment that needs one of them.
   If the second was created 8 s after the first, the first has expired and the second can be captured later. If it was created at once, the reverse holds.
   The cluster gets the same three calls in both cases. So the procedure omits such a hold: it is no payment.
