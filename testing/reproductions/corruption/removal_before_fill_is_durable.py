@@ -43,7 +43,7 @@ def run_attempt(read_delay_ms):
         time.sleep(1)
         kill_id = cluster.start_fault("kill", "--target", "node:1")
         assert cluster.flip_value_bit(0, CORRUPT_OFFSET), f"node 0 has no file with offset {CORRUPT_OFFSET}"
-        cluster.run_command("cluster", "drain-node", 1)
+        cluster.run_command("cluster", "move-group", 0, "--to", 3)
         status = cluster.wait_for_status(lambda status: is_paired(status) and status["lost_records"], 60)
         assert status, "the group is not paired with a lost range after 60 s"
 

@@ -3,7 +3,7 @@
 
 The script runs in its own mount namespace, so it needs root or user namespaces.
 
-Steps, on 2 nodes with 4 groups and default settings. Node 0 has a tmpfs of 700 MiB.
+Steps, on 2 nodes with 4 groups and default settings. Node 0 has a tmpfs of 830 MiB, with 130 MiB for the second copy of the WAL.
 1. Append 150 MB to group 0, and kill node 1. Credits now wait for the second copy.
 2. Send 28 MB of transfers with headers from groups 0 to 2 to group 3. --control sends them within their own groups.
 3. Another program fills the disk of node 0.
@@ -33,7 +33,7 @@ def count_data_bytes(cluster):
 
 enter_mount_namespace()
 with DiskCluster(2) as cluster:
-    cluster.mount_tmpfs("node-0", 700)
+    cluster.mount_tmpfs("node-0", 830)
     cluster.start_cluster(4)
     for _ in range(150):
         end_offset = append_request(cluster, 0, records=[{"value": os.urandom(10**6)}]).first_offset + 1

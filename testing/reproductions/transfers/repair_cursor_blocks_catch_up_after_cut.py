@@ -1,3 +1,4 @@
+# Expected failure: a race, in which single appends get DISK_FULL just after the catch-up.
 # Covered by: small_replica_catches_up_beside_the_repair_cursor_under_continued_transfers
 """After a long rack cut, the cursor `credits-repair` and a returned replica without space wait for each other permanently.
 
