@@ -20,4 +20,5 @@ Steps send entries to the peer. So the cycle remains if two or more groups lack 
 
 More space, or `cursor delete credits-repair --holding`, ends it. A fix for the first two needs snapshots of a prefix of the log, which is a new mechanism, and was not tried.
 
-Both scripts used to fail in about a third of their runs, because 1 to 3 appends after the pairing got `DISK_FULL`. Since the node frees its WAL before that fills the disk, 12 of 12 runs have passed on a busy machine.
+Both scripts used to fail in about a third of their runs, because 1 to 3 appends after the pairing got `DISK_FULL`. Since the node frees its WAL before that fills the disk, 12 runs passed on a busy machine.
+A later run of `repair_cursor_blocks_catch_up_after_cut` had 2 refusals, so the race is rarer but remains, and that script is expected to fail in some runs.
