@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision, with the options that were tried and their figures. [bugs/](bugs/) has one for each bug, named after its reproduction.
-[Open problems](open-problems.md) lists every known fault and missed target.
+[Open problems](open-problems.md) leads to every known fault and missed target.
 
 ## Protocol and failover
 
@@ -30,6 +30,8 @@ One file for each design decision, with the options that were tried and their fi
 - [When a write has two copies](protocol/two-copy-reports.md)
 - [Ages that one wrong clock cannot change](protocol/wrong-clocks.md)
 - [Who may delete a tail](protocol/deletion-of-tails.md)
+- [Background commands in a tail](protocol/background-commands.md)
+- [A pair leaves its tails without the witness](protocol/release-of-sealed-tails.md)
 
 ## The node and the commit path
 
@@ -76,6 +78,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Segments, trimming and the manifest](storage/segments.md)
 - [The parts of storage](storage/storage-parts.md)
 - [The shared WAL](storage/wal.md)
+- [Redundancy in the WAL and in tail files](storage/redundancy-of-an-only-copy.md)
 
 ## Transfers, backups and readers
 
@@ -97,6 +100,8 @@ One file for each design decision, with the options that were tried and their fi
 - [Keeping the records that a repair needs](ledger/records-for-a-repair.md)
 - [Copies of debits](ledger/copies-of-debits.md)
 - [Overdue holds after a restore](ledger/overdue-holds.md)
+- [Advancing the repair cursor](ledger/advancing-repair-cursor.md)
+- [Credits wait for both racks](ledger/credits-wait-for-both-racks.md)
 
 ## Witness
 
@@ -160,6 +165,8 @@ One file for each design decision, with the options that were tried and their fi
 - [Review of the proofs for the open bugs of 0.6.0](checks/review-of-proofs-0.6.md)
 - [The deterministic simulation](checks/simulation.md)
 - [Measuring and checking transfers](checks/transfer-benchmark.md)
+- [The final check of 0.6.0](checks/final-check-0.6.md)
+- [The tests that had been loosened before 0.6.0](checks/restored-tests.md)
 
 ## Releases
 
@@ -170,4 +177,5 @@ One file for each design decision, with the options that were tried and their fi
 - [The work after 0.3.0 that CI refused](releases/refused-work.md)
 - [Releases compared](releases/release-comparison.md)
 - [What remains of the fixes of 0.6.0](releases/remainders-0.6.md)
+- [The state of 0.5.0](releases/state-of-0.5.md)
 - [What the fixes of 0.6.0 cost](releases/cost-of-fixes-0.6.md)

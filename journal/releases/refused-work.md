@@ -4,4 +4,4 @@ It was mostly features and speed, and `damage::copies_that_are_damaged_in_differ
 commits were gone. `39093ce` holds its tree, and `68abef7` restores that of 0.3.0 (`e2c283c`) on top, so it stays in the history only.
 
 A model read its changelog, its journal and that failure for bugs that 0.3.0 has too. Those that are fixed have a file `bug-*.md`.
-`open-problems.md` lists the others.
+`state-of-0.5.md` lists the others.

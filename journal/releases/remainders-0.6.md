@@ -7,7 +7,6 @@ The open bugs with a test are in `docs/known-issues.md`. This page has the rest.
 Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
-- The status of a follower at exactly 0 spare bytes [flaps](../bugs/disk-full-flag-flaps-during-failing-downloads.md) between full and not full.
 - The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke.
 - A cursor change without a `cursor_version` is not protected against a delay on the client's link.
   A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.

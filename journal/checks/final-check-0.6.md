@@ -1,0 +1,1 @@
+# The final check of 0.6.0
