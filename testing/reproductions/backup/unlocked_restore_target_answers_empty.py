@@ -7,8 +7,10 @@ Steps, with default settings:
 3. The client repeats the payment at the new cluster. Restore the backup there, and repeat the payment again.
 
 Expected: the first repeat is not declined, or the restore refuses a cluster that has declined a payment.
-Duration: about 15 s.
+--forbid-decline accepts only the former. Duration: about 15 s.
 """
+
+import sys
 
 from rollback_support import IS_CONTROL, FaultCluster
 from support import (
@@ -28,6 +30,7 @@ PAYMENT = log_pb2.AppendRequest(
     min_copies=2,
     transfer={"payer": {"key": b"alice"}, "credits": [{"group": 0, "key": b"shop", "amount": 60}]},
 )
+IS_DECLINE_FORBIDDEN = "--forbid-decline" in sys.argv
 
 
 def send_payment(cluster, timeout_s):
@@ -54,7 +57,7 @@ with FaultCluster() as source, FaultCluster() as target:
     answer_after = send_payment(target, 5)
 
 report_result(
-    "no OVERDRAFT for the paid transfer, or a refusal of the restore",
+    "no OVERDRAFT for the paid transfer" + ("" if IS_DECLINE_FORBIDDEN else ", or a refusal of the restore"),
     f"before the restore: {answer_before}; the restore exits with {result.returncode}; after it: {answer_after}",
-    not answer_before.startswith("OVERDRAFT") or result.returncode != 0,
+    not answer_before.startswith("OVERDRAFT") or (result.returncode != 0 and not IS_DECLINE_FORBIDDEN),
 )

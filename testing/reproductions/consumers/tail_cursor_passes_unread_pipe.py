@@ -5,6 +5,7 @@ Steps, with default settings and no fault of the cluster:
 1. Append 200 records.
 2. Run `twinlog tail --all --cursor billing --json` into a pipe. Its reader processes 5 lines, reading no further byte,
    and exits, as a program does that fails on a record. With --control the reader processes all lines.
+   With --buffered, it has a read buffer, as most programs do.
 3. Stop `tail` 3 s later. Append a last record, and run `tail` again up to that record.
 
 Expected: the two runs together deliver every record to a reader. Duration: about 10 s.
@@ -19,16 +20,19 @@ from support import TWINLOG, LocalCluster, report_result
 from twinlog_client import Client, NewRecord
 
 RECORD_COUNT = 200
+BUFFER_BYTES = 128 << 10 if "--buffered" in sys.argv else 0
 
 with LocalCluster() as cluster, Client.connect(cluster.endpoints) as client:
     cluster.wait_until_paired()
     for index in range(RECORD_COUNT):
         client.append([NewRecord.put("payment", str(index))], group=0)
     command, offsets = [TWINLOG, "tail", "--all", "--cursor", "billing", "--json", "--dir", cluster.directory], set()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=BUFFER_BYTES) as process:
         try:
+            time.sleep(2 if BUFFER_BYTES else 0)  # The pipe fills before the first read.
             for _ in range(RECORD_COUNT if "--control" in sys.argv else 5):
                 offsets.add(json.loads(process.stdout.readline())["offset"])
+            time.sleep(6 if BUFFER_BYTES else 0)  # `tail` commits while the reader processes its last line.
             process.stdout.close()
             time.sleep(3)
         finally:

@@ -1,7 +1,7 @@
 # Covered by: recover_takes_the_tail_of_a_lost_survivor_without_a_loss_or_a_new_generation
 """The disk of a leader is lost after it has acknowledged payments without its peer, in a cluster with two more nodes.
 
-With --control its disk is kept.
+With --control its disk is kept. With --two-nodes, no other node can hold a tail.
 
 Expected: after at most one `recover`, the balance includes every acknowledged payment.
 """
@@ -14,7 +14,7 @@ from support import LocalCluster, append_with_retries, create_payment, create_st
 IS_CONTROL = "--control" in sys.argv
 PAYMENT_COUNT = 200
 
-with LocalCluster(node_count=4, group_count=2) as cluster:
+with LocalCluster(node_count=2 if "--two-nodes" in sys.argv else 4, group_count=2) as cluster:
     cluster.wait_until_paired()
     stubs = [create_stub(address) for address in cluster.endpoints]
     leader_id = append_with_retries(stubs, create_payment(0)).header.leader_node_id

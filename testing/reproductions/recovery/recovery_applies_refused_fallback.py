@@ -4,6 +4,7 @@
 The cut-off leader logs the first attempt and cannot commit it. Its successor refuses the repeat without `logged`,
 and a further repeat with min_copies=1 with `logged`, although the refusal has one copy.
 The successor's disk is lost, and the forced recovery keeps the former leader. With --control the cut heals before the disk is lost.
+With --overdraft, the successor first applies a debit of 80, and so declines the repeat with OVERDRAFT.
 """
 
 import sys
@@ -21,6 +22,8 @@ from support import (
     wait_until,
 )
 
+DEBIT = 80 if "--overdraft" in sys.argv else 0
+
 with ProcessCluster(node_count=2) as cluster:
     cluster.start_cluster(group_count=1)
     stubs = [create_stub(endpoint) for endpoint in cluster.endpoints]
@@ -28,8 +31,10 @@ with ProcessCluster(node_count=2) as cluster:
     new_id = 1 - old_id
     records = [log_pb2.NewRecord(key=b"alice", add=log_pb2.BalanceChange(delta=-30, minimum=0))]
     payment = log_pb2.AppendRequest(
-        group=0, records=records, producer_id="terminal-1", sequence=1, min_copies=2, generation=1, no_forward=True
+        group=0, records=records, producer_id="terminal-1", sequence=1, generation=1, no_forward=True
     )
+
+    payment.min_copies = 1 if DEBIT else 2
 
     def send_payment(node_id):
         try:
@@ -59,7 +64,10 @@ with ProcessCluster(node_count=2) as cluster:
     )
     print("first attempt:", send_payment(old_id).message)
     assert wait_until(lambda: get_leader(stubs[new_id]) == new_id, 20), "the other replica has not taken over"
-    send_payment(new_id)
+    if DEBIT:
+        append_with_retries([stubs[new_id]], create_payment(group=0, delta=-DEBIT))
+    else:
+        send_payment(new_id)
     payment.min_copies = 1
     refusal = send_payment(new_id)
     print(f"repeat: logged={refusal.logged}, {refusal.message}")
@@ -80,7 +88,7 @@ with ProcessCluster(node_count=2) as cluster:
     balance = int(stubs[old_id].Get(log_pb2.GetRequest(group=0, keys=[b"alice"]), timeout=10).results[0].record.value)
 
 report_result(
-    "a refusal with logged=True leaves the balance at 100",
+    "a payment that was refused with logged=True is not applied",
     f"logged={refusal.logged}, balance={balance}",
-    balance == 100 or not refusal.logged,
+    balance in (100, 100 - DEBIT) or not refusal.logged,
 )

@@ -3,19 +3,20 @@
 
 The script stands in for a memory image by giving the restored restart marker a matching origin file.
 
-Steps, on 2 nodes with 1 group:
+Steps, on 2 nodes, or 4 with --four-nodes, and 1 group:
 1. Cut the follower off from the witness, and copy it. The pair acknowledges a payment.
 2. Kill both nodes. Start the follower on the image, with the witness. --control starts it on the disk of the image alone.
 
 Expected: the acknowledged balance, or an error. Duration: about 20 s.
 """
 
+import sys
 import time
 
 from rollback_support import IS_CONTROL, FaultCluster
 from support import report_result
 
-with FaultCluster() as cluster:
+with FaultCluster(4 if "--four-nodes" in sys.argv else 2) as cluster:
     cluster.start_led_by_node_0()
     cluster.wait_for_next_record(1)
     cluster.set_cuts(1, witness=True)

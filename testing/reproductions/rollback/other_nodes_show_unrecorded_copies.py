@@ -3,12 +3,13 @@
 
 Steps:
 1. Start 4 nodes with 1 group. Cut all off from the witness.
-2. Copy the directories of the pair, acknowledge a payment, and wait for 3 s.
+2. Copy the directories of the pair, acknowledge a payment, and wait for 3 s. --no-wait omits the wait.
 3. Cut the power of all nodes, and start them with the witness, the pair on its copies. --control keeps its directories.
 
 Expected: an error, or the acknowledged balance, which --control requires. Duration: about 40 s.
 """
 
+import sys
 import time
 
 from rollback_support import IS_CONTROL
@@ -24,7 +25,7 @@ with DiskCluster(4) as cluster:
     time.sleep(0.5)
     cluster.save_snapshots("node-0", "node-1")
     reply = cluster.append_payment(0, 100)
-    time.sleep(3)
+    time.sleep(0 if "--no-wait" in sys.argv else 3)
     cluster.cut_power(*(f"node-{node_id}" for node_id in range(4)))
     if not IS_CONTROL:
         cluster.restore_snapshots("node-0", "node-1")

@@ -9,11 +9,13 @@ Steps for each case, with 8 groups, of which group 0 is on the nodes 0 and 1, an
    With --control, the pause and the reboot remain, and every clock is right throughout.
 2. Open a hold through node 0, with a timeout of 20 s (paused-machine) or 30 minutes.
 3. Kill node 0, so that node 1 leads, and capture the hold 3 s later. Repeat the payment 18 s after that.
+   --reboot-successor runs only the last case, in which node 1 now reboots too, and `cluster recover` keeps it.
 
 Expected: each capture succeeds, because "a hold lasts for its timeout, to within 50 ms, whatever the clocks do".
 Each repeat is deduplicated. Duration: about 70 s.
 """
 
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,6 +23,7 @@ from rollback_support import IS_CONTROL, FaultCluster
 from support import append_with_retries, create_payment, create_stub, get_error_name, grpc, log_pb2, report_result
 
 PAUSE_S, HOUR_S = 25, 3600
+IS_SUCCESSOR_REBOOTED = "--reboot-successor" in sys.argv
 
 
 def send_transfer(stubs, idempotency_key, **fields):
@@ -69,6 +72,12 @@ def capture_after_failover(case):
         hold = log_pb2.NewHold(id=b"order", amount=30, timeout_ms=timeout_s * 1000)
         reply = send_transfer(stubs, b"authorize", payer=log_pb2.Payer(key=b"alice"), new_hold=hold)
         assert (reply.header.leader_node_id, reply.copies) == (0, 2), reply
+        if IS_SUCCESSOR_REBOOTED:
+            cluster.cut_power("node-0", "node-1")
+            cluster.start_node(1)
+            time.sleep(2)
+            flags = ["--group", 0, "--keep-node", 1, "--stopped-node", 0, "--accept-data-loss"]
+            cluster.run_cluster_command("recover", *flags, check=False)
         cluster.stop_process("node-0")
         time.sleep(3)
         try:
@@ -87,7 +96,9 @@ def capture_after_failover(case):
         return (result, balance) == ("captured", 100), description
 
 
-cases = ("paused-machine", "missed-correction", "rolling-correction")
+cases = (
+    ["rolling-correction"] if IS_SUCCESSOR_REBOOTED else ["paused-machine", "missed-correction", "rolling-correction"]
+)
 with ThreadPoolExecutor(len(cases)) as executor:
     results = list(executor.map(capture_after_failover, cases))
 report_result(

@@ -8,16 +8,19 @@ Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 
 
 After the payments without rack b, all groups but group 0 catch up.
 
-Expected: the trial balance is 0, or `cluster status` still reports an unchecked group. Duration: about 30 s.
+Expected: the trial balance is 0, or `cluster status` still reports an unchecked group.
+--require-zero accepts only the former. Duration: about 30 s.
 """
 
 import json
+import sys
 import time
 
 from ledger_support import LedgerCluster, stop_rack_b
 from support import IS_CONTROL, report_result
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
+IS_ZERO_REQUIRED = "--require-zero" in sys.argv
 
 with LedgerCluster(2) as cluster:
     with stop_rack_b(cluster):
@@ -37,7 +40,7 @@ with LedgerCluster(2) as cluster:
     ]
 
 report_result(
-    "the trial balance is 0, or a group is unchecked",
+    "the trial balance is 0" + ("" if IS_ZERO_REQUIRED else ", or a group is unchecked"),
     f"the trial balance is {trial_balance}, and {unchecked_count} groups are unchecked",
-    trial_balance == 0 or unchecked_count > 0,
+    trial_balance == 0 or (unchecked_count > 0 and not IS_ZERO_REQUIRED),
 )

@@ -7,16 +7,20 @@ Steps, on 4 nodes with short timeouts of the controller. Group 0 is on nodes 0 a
 3. Pay 100 more. Trim group 1 as far as it allows, as a retention limit would. --control omits the trim.
 4. Rack a loses its disks. Recover both groups from rack b, and repair with --accept-incomplete.
 
+--check-credit omits the trim, and compares the balance of the shop. Its --control only kills rack a.
+
 Expected: the trial balance is 0. Duration: about 30 s.
 """
 
 import os
+import sys
 import time
 
 from ledger_support import LedgerCluster
 from support import IS_CONTROL, admin_pb2, admin_pb2_grpc, create_channel, grpc, log_pb2, report_result, wait_until
 
 BANK, SHOP = (0, b"bank"), (1, b"shop")
+IS_CREDIT_CHECKED = "--check-credit" in sys.argv
 SETTINGS = [
     "controller.dead_node_timeout=5s",
     "controller.lost_rack_timeout=5s",
@@ -60,15 +64,23 @@ with LedgerCluster(2, SETTINGS) as cluster:
     time.sleep(2)
     cursors = cluster.call_with_retries("ListCursors", log_pb2.ListCursorsRequest(group=1))
     print(f"copies={reply.copies}, cursors of group 1: {[cursor.name for cursor in cursors.cursors]}")
-    if not IS_CONTROL:
+    if not IS_CONTROL and not IS_CREDIT_CHECKED:
         before_offset = min([cursors.end_offset] + [cursor.offset for cursor in cursors.cursors])
         cluster.call_with_retries("Trim", log_pb2.TrimRequest(group=1, before_offset=before_offset, generation=1))
     assert list_paired_racks(0) == [0, 0], "group 0 has a replica in rack b too early"
-    cluster.lose_rack_a()
+    if IS_CONTROL and IS_CREDIT_CHECKED:
+        cluster.inject_fault("kill", "--target", "rack-a")
+        cluster.run_command("local", "heal")
+        time.sleep(4)
+    else:
+        cluster.lose_rack_a()
     for node_id in (1, 3):
         flags = ["--all-unavailable", "--keep-node", node_id, "--accept-data-loss", "--skip-repair"]
         cluster.run_step("cluster", "recover", *flags, check=False)
     cluster.run_step("credits", "repair", "--accept-incomplete", check=False)
     trial_balance = cluster.get_trial_balance()
+    shop_balance = cluster.get_balance(SHOP)
 
+if IS_CREDIT_CHECKED:
+    report_result("the shop has 101", f"the shop has {shop_balance}", shop_balance == 101)
 report_result("the trial balance is 0", f"the trial balance is {trial_balance}", trial_balance == 0)

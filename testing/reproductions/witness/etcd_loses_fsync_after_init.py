@@ -2,13 +2,14 @@
 """Running nodes keep using an etcd that has restarted with --unsafe-no-fsync, so a power loss can undo a confirmed fence.
 
 Steps, on 2 nodes with 1 group:
-1. Restart etcd with --unsafe-no-fsync, which --control omits, and wait for 40 s.
+1. Restart etcd with --unsafe-no-fsync, which --control omits, and wait for 40 s. --no-wait omits the wait.
 2. Kill node 1, and send a payment to node 0, which needs a fence.
 3. Restart etcd without the flag, and send another.
 
 Expected: the first payment is acknowledged only under --control, and the second always. Duration: up to 90 s. Needs etcd.
 """
 
+import sys
 import time
 
 from rollback_support import IS_CONTROL, FaultCluster
@@ -19,7 +20,7 @@ with FaultCluster() as cluster:
     cluster.start_led_by_node_0(has_cas_service=False)
     cluster.stop_process("etcd")
     cluster.start_etcd(*([] if IS_CONTROL else ["--unsafe-no-fsync"]))
-    time.sleep(40)
+    time.sleep(0 if "--no-wait" in sys.argv else 40)
     cluster.stop_process("node-1")
     is_acknowledged = cluster.try_payment(0, 1, 10) is not None
     cluster.run_cluster_command("status", check=False)

@@ -1,0 +1,11 @@
+# Expected failure: see journal/bugs/restored-store-elects-fenced-replica.md.
+"""An etcd that is restored without a fence elects the fenced replica, if that node has run through the restore.
+
+It runs restored_store_elects_fenced_replica.py with a node that is cut off instead of killed.
+
+Expected: node 1 refuses the payment, or its balance includes the earlier one. Duration: about 30 s.
+"""
+
+from support import run_variant
+
+run_variant("restored_store_elects_fenced_replica.py", "--running-node")
