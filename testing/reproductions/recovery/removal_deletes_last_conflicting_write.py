@@ -5,6 +5,7 @@ Steps:
    Node 2 is paused meanwhile, because a tail on it would show the copy.
 2. Node 0 loses the witness, and logs 1 payment. Node 1 rejoins, so that the pair acknowledges it. No later append stores its commit.
 3. Both lose power. Node 0 starts on the copy, and acknowledges another payment. This is a documented window.
+   The nodes 2 and 3 are paused meanwhile, because the WAL position that they keep would show the copy.
 4. Move the replica of node 1 to node 3. With --control, this step is left out.
 5. Start node 1, and print its records 8 s later.
 
@@ -30,8 +31,9 @@ with FaultCluster(4) as cluster, ThreadPoolExecutor() as executor:
     cluster.cut_power("node-0", "node-1")
     cluster.restore_snapshots("node-0")
     cluster.set_cuts(0)
-    cluster.start_node(0)
-    cluster.append_payment(0, 7)
+    with cluster.pause_processes("node-2", "node-3"):
+        cluster.start_node(0)
+        cluster.append_payment(0, 7)
     if not IS_CONTROL:
         cluster.run_cluster_command("move-group", 0, "--to", 3)
     record_count = cluster.count_records_after_return(1)
