@@ -78,3 +78,51 @@ Of the failed calls, 56,135 were `OVERLOADED` and the rest timed out, and groups
 Clients and key lookups shed calls that way once they have waited, and a flush of 500 ms makes a leader fence its peer.
 Each node gives transfers at least 32 MiB/s and three times its append rate, whatever the latency of its flushes, and eight nodes add that to about 450 MB/s on one disk. No run has confirmed this.
 The fix stays, because it prevents a loss. A flush has 4 to 5 pages at this rate, so one page of parity per flush would cost about a quarter as much. It needs frames that start on a page, and is not built.
+
+## With the credits that wait for both racks
+
+33dc8fce and 57965510 ran both workloads in the same way, without the sampling script. No run had a violation. The commits after 57965510 are not measured.
+**The first run of 0.5.0 had 26.6% of CPU steal in its payments**, so compare with its other two. All others had at most 0.1%.
+Latencies and stalls are in ms. A pair is p50 / p99.
+
+| Payments | 0.5.0 | 57965510 |
+|---|---|---|
+| Healthy | 14.6 / 38.8, 2.7 / 5.6, 2.9 / 6.1 | **3.4 / 7.5, 3.3 / 10.7, 3.5 / 10.3** |
+| One copy | 16.5 / 50.4, 3.7 / 6.8, 3.6 / 6.8 | **4.4 / 11.5, 4.3 / 11.7, 4.4 / 9.2** |
+| Catch-up | 31.3 / 155.6, 5.4 / 16.8, 5.9 / 42.1 | 7.3 / 18.6, 7.0 / 18.4, 9.3 / 39.1 |
+| Stall of the cut | 148, 98, 92 | **297, 261, 250** |
+| Paired after the cut, s | 3.4, 1.8, 1.9 | **2.9, 2.7, 4.2** |
+| Stall of the hung rack | 1,000 (the timeout), 261, 263 | 277, 210, 255 |
+| Paired after the hung rack, s | 12.7, 2.4, 2.2 | 2.5, 2.4, 2.6 |
+| Failed calls, with those of unknown outcome | 2,709 (all `OVERLOADED`), 0, 0 | 0, 0, 0 |
+| Bytes written per payment | 1,963, 2,117, 2,114 | **3,018, 3,040, 2,989** |
+| WAL, GB | 5.4, 6.7, 6.7 | **12.6, 12.6, 12.3** |
+| WAL flushes, thousands | 71, 396, 380 | 288, 297, 256 |
+| Node CPU per payment, µs | 61.4, 66.4, 66.4 | 64.3, 63.7, 64.5 |
+| Memory of the largest node, MB | 798, 717, 754 | 789, 773, 757 |
+
+| Transfers at 50,000/s | 0.5.0 | 57965510 |
+|---|---|---|
+| Healthy | 2.9 / 5.8, 2.7 / 5.3, 2.8 / 5.5 | 3.0 / 6.1, 2.9 / 5.9, 3.0 / 6.1 |
+| One copy | 3.9 / 9.4, 3.7 / 13.5, 3.9 / 7.6 | **4.5 / 48.4, 4.9 / 27.3, 5.0 / 16.1** |
+| Catch-up | 4.5 / 14.6, 4.5 / 11.3, 4.4 / 11.6 | **5.7 / 24.0, 5.2 / 20.3, 5.2 / 17.4** |
+| Credits, healthy | 3 / 7, 3 / 7, 3 / 7 | 4 / 8, 3 / 8, 4 / 8 |
+| Credits, one copy | 4 / 18, 4 / 19, 4 / 9 | **5 / 70, 5 / 40, 5 / 26** |
+| Credits, catch-up | 5 / 14, 5 / 11, 5 / 12 | **6 / 1,383, 6 / 1,221, 6 / 1,251** |
+| Most pending credits | 6,378, 6,966, 7,014 | **20,146, 18,258, 18,498** |
+| Stall of the cut | 336, 264, 237 | 314, 303, 365 |
+| Paired after the cut, s | 1.5, 1.5, 1.5 | **2.0, 1.7, 1.7** |
+| Stall of the killed node | 82, 76, 78 | 92, 62, 75 |
+| Paired after its restart, s | 1.3, 1.1, 1.3 | 1.3, 1.3, 1.3 |
+| Failed calls, with those of unknown outcome | 0, 0, 0 | 0, 0, 0 |
+| Bytes written per write | 3,132, 3,149, 3,140 | **4,963, 5,037, 4,951** |
+| WAL, GB | 4.0, 4.1, 4.1 | **8.0, 8.0, 7.9** |
+| Node CPU per call, µs | 179, 173, 175 | 181, 178, 183 |
+| Memory of the largest node, MB | 723, 703, 699 | 742, 738, 747 |
+
+The WAL has about twice the bytes, and a write costs 43% more bytes on the disks for a payment and 58% more for a transfer. Two of three runs of the payments miss a healthy p99 of 10 ms.
+In a catch-up, the p99 of credits is about a hundred times that of 0.5.0. That fits the rule that [credits wait until their debits are in both racks](../ledger/credits-wait-for-both-racks.md),
+but no run isolated it. No backlog remained once the groups were paired.
+
+The failed calls of 80e3d96d did not recur. No fix is known to have removed their cause, so the known issue stays, at one of six runs.
+0.5.0 failed calls too, in and after the pause of the rack, but only in its run with CPU steal.
