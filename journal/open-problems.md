@@ -36,6 +36,7 @@ or "no attempt", a fix is left to try. These come first, because they take the f
 | [One wrong clock lets both racks win the claim](bugs/wrong-clock-voids-takeover-claim.md) | `claim_stays_with_its_rack_if_its_writer_alone_has_a_wrong_clock` | Nothing |
 | [A bad sector in a small index file](bugs/bad-sector-in-small-run-fails-older-keys.md), or [an expiry that format version 3 has lost](bugs/expiry-lost-before-upgrade-blocks-scans.md) | `bad_sector_in_a_small_run_costs_only_the_keys_of_that_run`, `expiry_that_was_lost_at_format_version_3_blocks_no_scan` | Proofs, the first for a part only |
 | [A corrupt last base file stops the bases](bugs/corrupt-last-file-stops-backup-run.md) | `backup_continues_after_a_corrupt_last_base_file` | Continuing is unsafe after a `prune`. |
+| [A corrupt log file that the head does not name stops the backup](bugs/corrupt-last-file-stops-backup-run.md) | `corrupt_file_after_head_stops_backup` | Nothing |
 | [Very many holds with one deadline expire late](bugs/holds-with-one-deadline-expire-late.md) | `holds_with_one_deadline_expire_late` | Nothing: it needs a faster expiry. |
 | A takeover on a store with a rate limit takes over 3 s | `takeover_on_a_limited_store_stalls_for_less_than_3_s` | Nothing: it needs fewer register calls. |
 

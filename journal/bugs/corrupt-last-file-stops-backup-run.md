@@ -8,4 +8,5 @@
 - **Cost:** A new copy of the partition's groups. A trimmed group lacks the snapshots from the corrupt file to that copy. `verify` fails until the file is repaired or pruned.
 - **Not fixed:** A corrupt last base file stops the bases, and so `--once`, while the log is still copied. `prune` can have deleted the log before a base that only this file names,
   so a chain that continued without it would offer snapshots without their start. Two corrupt last log files also stop the run.
+  So does one that a killed copier has not named in the head yet, which a model tester found: `corrupt_file_after_head_stops_backup`. Nothing was tried for it.
 - **Tests:** `backup_continues_after_a_corrupt_last_log_file`, and the reproduction. `backup_continues_after_a_corrupt_last_base_file` is expected to fail.

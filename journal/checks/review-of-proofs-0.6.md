@@ -71,7 +71,6 @@ The tests are those that are expected to fail.
 | It needs more than 16,384 overdue holds | Attempt failed | An index on disk was not tried. | `payment_can_spend_more_overdue_holds_than_the_index_keeps` |
 | Without `--for-restore`, [holds run during a restore](../bugs/holds-run-during-repair-of-restore.md), and the target first answers as an empty ledger | No attempt | The restore refuses such a cluster, or for the holds sets the flag. | For the holds, `restored_hold_keeps_its_remaining_time_in_a_cluster_that_was_not_created_for_it` |
 | [A restored hold lacks its dropped timer](../bugs/restored-hold-lacks-dropped-timer.md) | Only rejects a cost | Scan all holds after a restore. | `restored_hold_lacks_dropped_timer` |
-| A base has a hold between its return and its write-off | No attempt | | None |
 | [`--until` omits payments](../bugs/restore-until-omits-payments-during-clock-jump.md) after a small or a hidden jump | Only rejects a cost | Withdraw the times between the two steps. Nothing was tried for jumps of up to 1 s. | `times_of_a_small_clock_jump_between_two_runs_cannot_be_selected` |
 | [A trim by a leader of 0.5.0 costs snapshots](../bugs/trim-by-old-leader-drops-snapshots-between-runs.md) | Proof holds | That release has deleted the entries. | `trim_by_old_leader_drops_snapshots_between_runs` |
 | [A piped export of 0.3.0 is imported partly](../bugs/import-applies-partial-transfer.md) | Only rejects a cost | Store the pipe in a file first. | `piped_export_of_release_0_3_that_lacks_a_line_appends_nothing` |

@@ -18,7 +18,7 @@ Most are from reading the code.
   One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
 - Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim.
-- A base that a backup takes in the seconds between the return of a hold and its [write-off](../bugs/refund-of-lost-hold-counts-twice.md) has that hold, until the snapshots after the write-off.
+- The `parquet` crate panics on some malformed files. Only a file with a valid checksum reaches it, so that takes a forgery.
 - Refund IDs that the example ledger has used before 0.6.0 are bound to no order.
 - `unary_retries_collapse_node` failed once on a busy machine. It and its control passed three times each on 0.5.0 at a load of 63. It measures the capacity 30 s before
   the overload, so a change of the machine's load is the likely cause. That is not shown.
@@ -54,8 +54,7 @@ Most are from reading the code.
 - A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
 - By reading: `cluster recover` retires replicas without checking that the kept node reaches the remaining holders. It then times out, and deletes nothing.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
-  `credit_unlocks_recovered_restore_target` missed its precondition in two of three runs, probably because it takes a slow reply for the opening of a group.
-- At a load of 100 to 200, `forwarding_in_a_cut`, `cancelled_forwarded_reads` and those three failed once each on 80e3d96d, and passed their next run at a load of about 80.
+- At a load of 100 to 200, `forwarding_in_a_cut`, `cancelled_forwarded_reads` and two other scripts failed once each on 80e3d96d, and passed their next run at a load of about 80.
 - Two replicas with corrupt pages at different positions of WAL files of version 5, and a torn write, once stayed unpaired. A node that restarts during a cut can skip the claim.
 - A survivor that rebooted without its peer extended holds by up to 32 s. A backfill sends 128 KiB per flush of its holder, and can take minutes under load.
 - If `credits-repair` is released and set again within 2 s, a trim may make a repair incomplete.

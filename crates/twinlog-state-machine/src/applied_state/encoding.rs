@@ -249,7 +249,7 @@ mod cursor_tests {
     }
 
     #[test]
-    fn accepted_losses_are_encoded_but_not_restored() {
+    fn accepted_losses_are_encoded_and_restored() {
         let mut state = AppliedState::default();
         state.apply(LogIndex(1), &Command::AcceptLoss { start_offset: 0, end_offset: 3, is_accepted: true });
         state.apply(LogIndex(2), &Command::AcceptLoss { start_offset: 128, end_offset: 130, is_accepted: true });
@@ -262,7 +262,7 @@ mod cursor_tests {
         let loading = RestoreState { phase: RestorePhase::Loading.into(), ..Default::default() };
         restored.apply(LogIndex(1), &Command::RestorePhase(loading));
         restored.apply(LogIndex(2), &Command::RestoreBase { part: &state.encode(), is_last: true });
-        assert_eq!((restored.get_logical_time(), restored.is_loss_accepted(&(0..3))), (1 << 49, false));
+        assert_eq!((restored.get_logical_time(), restored.is_loss_accepted(&(0..3))), (1 << 49, true));
     }
 
     #[test]

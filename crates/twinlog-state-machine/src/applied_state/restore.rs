@@ -137,7 +137,6 @@ impl AppliedState {
             restore: self.restore.take(),
             // That of `base` counts the generations of another cluster.
             min_generation_sum: self.min_generation_sum,
-            accepted_losses: Vec::new(),
             ..base
         };
     }
