@@ -63,6 +63,7 @@ with LocalCluster(2, 4) as source, target:
 
     leader_stub = stubs[stubs[0].GetLeader(log_pb2.GetLeaderRequest(group=3), timeout=10).header.leader_node_id]
     target.inject_fault("delay", "--from", "rack-a", "--to", "rack-b", "--delay-ms", 300)
+    time.sleep(4)  # The start of the delay causes a failover, whose errors is_opening would take for the opening.
     restore = start_twinlog("backup", "restore", "--from", url, cluster=target)
     try:
         assert wait_until(is_opening, 40, 0.01), "the restore has not opened group 3"
