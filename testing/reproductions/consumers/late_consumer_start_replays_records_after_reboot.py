@@ -6,7 +6,8 @@ Steps, on 2 nodes with default settings:
 2. Kill node 1, and start a consumer with `last_records=0`. Both kills are reboots. With --control they are only crashes.
 3. Start node 1 after 8 s, and append a record. Then start node 0, append another one, and read the consumer.
 
-With --trim, the old records are trimmed before step 2.
+With --trim, the old records are trimmed before step 2. With --whole-site, the witness stops and starts with node 1,
+and node 0 starts before the first new record.
 
 Expected: the consumer gets only the two new records. Duration: about 30 s.
 """
@@ -18,6 +19,8 @@ from support import IS_CONTROL, ProcessCluster, report_result
 from twinlog_client import Client, NewRecord, TwinlogError
 
 OLD_RECORD_COUNT = 100
+IS_WHOLE_SITE = "--whole-site" in sys.argv
+WITNESS_INDEXES = range(3 if IS_WHOLE_SITE else 0)
 
 
 def append_record():
@@ -38,11 +41,18 @@ with ProcessCluster(2) as cluster:
     if "--trim" in sys.argv:
         client.trim(0, OLD_RECORD_COUNT)
     stop_node(1)
+    for index in WITNESS_INDEXES:
+        cluster.stop_process(f"witness-{index}", delete_marker=not IS_CONTROL)
     pages = client.consume(last_records=0)
     time.sleep(8)
+    for index in WITNESS_INDEXES:
+        cluster.start_witness(index)
     cluster.start_node(1)
+    if IS_WHOLE_SITE:
+        cluster.start_node(0)
     append_record()
-    cluster.start_node(0)
+    if not IS_WHOLE_SITE:
+        cluster.start_node(0)
     assert cluster.wait_until_paired(20), "the group is not paired after 20 s"
     last_offset, offsets, error_text = append_record(), [], ""
     try:

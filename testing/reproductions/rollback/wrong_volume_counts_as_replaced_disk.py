@@ -5,6 +5,7 @@ The script runs in its own mount namespace, so it needs root or user namespaces.
 
 Steps, on 2 nodes with 1 group and default settings:
 1. Send a payment. Reboot node 0 with another, empty volume at its mount point. --control mounts nothing there.
+   With --hidden-disk, it sees only the volume at its mount point, as in a container. --control then mounts its disk.
 2. If node 0 runs, wait until the group is paired, kill node 1, and send a payment. Otherwise node 1 takes that payment.
 3. Reboot node 0 with its real disk, and start node 1.
 
@@ -13,9 +14,13 @@ Expected: the group resumes by itself with both payments, in generation 1. Durat
 
 import contextlib
 import subprocess
+import sys
 
 from rollback_support import IS_CONTROL, FaultCluster, enter_mount_namespace
-from support import report_result, wait_until
+from support import TWINLOG, report_result, wait_until
+
+IS_DISK_HIDDEN = "--hidden-disk" in sys.argv
+CONTROL_MOUNT_NAME = "disk" if IS_DISK_HIDDEN else None
 
 
 @contextlib.contextmanager
@@ -31,6 +36,15 @@ def mount_file_system(name):
             subprocess.check_call(["umount", cluster.directory / "node-0"])
 
 
+def create_hiding_wrapper():
+    """Returns a program that runs $TWINLOG in a mount namespace without the mounts `disk` and `volume`."""
+    path = cluster.directory / "hide-disk"
+    command = f'umount "{cluster.directory}/disk" "{cluster.directory}/volume" && exec "$0" "$@"'
+    path.write_text(f"#!/bin/sh\nexec unshare --mount sh -c '{command}' '{TWINLOG}' \"$@\"\n")
+    path.chmod(0o755)
+    return path
+
+
 enter_mount_namespace()
 with FaultCluster() as cluster, contextlib.ExitStack() as exit_stack:
     (cluster.directory / "node-0").mkdir()
@@ -42,7 +56,8 @@ with FaultCluster() as cluster, contextlib.ExitStack() as exit_stack:
         cluster.start_led_by_node_0()
         cluster.append_payment(0, 100)
         cluster.wait_for_next_record(0)
-    with mount_file_system(None if IS_CONTROL else "volume"):
+    with mount_file_system(CONTROL_MOUNT_NAME if IS_CONTROL else "volume"):
+        cluster.binaries = {"node-0": create_hiding_wrapper()} if IS_DISK_HIDDEN else {}
         cluster.start_node(0)
         is_accepted = not wait_until(lambda: cluster.processes["node-0"].poll() is not None, 6)
         if is_accepted:
