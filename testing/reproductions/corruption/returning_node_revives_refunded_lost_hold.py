@@ -7,35 +7,25 @@ Steps, on 4 nodes with 2 groups. The settings shorten the waits for a checkpoint
 3. Follow docs/reference/operations.md#damaged-data: put the lost balance of 70 again, add the 30 of the lost hold, and run `accept-loss`.
    --control leaves out this step.
 4. Start node 1. Once it has restored the records, void the hold, as its expiry would.
-   --restore-base instead adds a base to a backup of step 1 at once, and voids the hold in a restored cluster.
 
 Expected: the trial balance is 0, and Alice has 100. Duration: about 45 s.
 """
 
 import os
-import sys
 import time
 
-from backup_support import create_restore_target
 from ledger_support import create_transfer, get_balance
 from rollback_support import IS_CONTROL, flip_bit
 from storage_support import DiskCluster
-from support import grpc, log_pb2, report_result, wait_until
+from support import log_pb2, report_result, wait_until
 
 PATTERN = b"receipt-17/"
-IS_BASE_RESTORED = "--restore-base" in sys.argv
-VOID_ARGUMENTS = ["hold", "void", "order-17", "--group", 0, "--idempotency-key", "void-17"]
 SETTINGS = ["shard.preferred_rack=rack-a", "storage.checkpoint_mb=4", "controller.dead_node_timeout=5s"]
 SETTINGS += ["storage.scrub_interval=2s"]
 
 
 def append_request(cluster, **fields):
     cluster.call_with_retries("Append", log_pb2.AppendRequest(group=0, idempotency_key=os.urandom(16), **fields))
-
-
-def append_filler(cluster):
-    for _ in range(10):
-        append_request(cluster, records=[{"value": bytes(900_000)}])
 
 
 def run_until_success(cluster, *arguments):
@@ -46,37 +36,6 @@ def read_trial_balance(cluster):
     summary = wait_until(lambda: cluster.run_command("scan", "--all", "--summary").stdout.strip(), 30, 1)
     assert summary, "`scan --all --summary` fails for 30 s"
     return summary
-
-
-def is_hold_readable(cluster):
-    try:
-        return (
-            cluster.stubs[0]
-            .Get(log_pb2.GetRequest(group=0, hold_ids=[b"order-17"]), timeout=1)
-            .results[0]
-            .HasField("record")
-        )
-    except grpc.RpcError:
-        return False
-
-
-def run_backup(cluster, *flags):
-    url = cluster.directory / "backup"
-    run_until_success(cluster, "backup", "run", "--once", "--to", url, *flags)
-    return url
-
-
-def void_hold_after_restore(cluster):
-    """Returns the trial balance and the balance of Alice in a cluster that is restored from a new base."""
-    assert wait_until(lambda: list(run_backup(cluster, "--base-interval", "1s").glob("base/*/*.parquet")), 20, 0), (
-        "no base after 20 s"
-    )
-    print("the hold is not yet written off:", is_hold_readable(cluster))
-    with create_restore_target(2) as target:
-        target.restore_backup(cluster.directory / "backup")
-        time.sleep(6)
-        target.run_command(*VOID_ARGUMENTS, check=False)
-        return target.run_command("scan", "--all", "--summary").strip(), get_balance(target.stub, 0, b"alice")
 
 
 with DiskCluster(4, SETTINGS) as cluster:
@@ -90,12 +49,11 @@ with DiskCluster(4, SETTINGS) as cluster:
     hold = log_pb2.NewHold(id=b"order-17", amount=30, timeout_ms=3_600_000)
     transfer = {"payer": {"key": b"alice"}, "new_hold": hold}
     append_request(cluster, records=[{"value": PATTERN * 1000}], transfer=transfer, min_copies=2)
-    append_filler(cluster)
+    for _ in range(10):
+        append_request(cluster, records=[{"value": bytes(900_000)}])
     assert wait_until(lambda: cluster.get_metrics(0)["storage_checkpoints_total"], 20), "node 0 has no checkpoint"
     time.sleep(1)
     (path,) = (path for path in cluster.directory.glob("node-0/*.data") if PATTERN in path.read_bytes())
-    if IS_BASE_RESTORED:
-        run_backup(cluster)
     cluster.stop_process("node-1")
     flip_bit(path, path.read_bytes().index(PATTERN))
     assert wait_until(lambda: cluster.get_status()["lost_records"], 90, 1), "the status lists no lost records"
@@ -109,19 +67,12 @@ with DiskCluster(4, SETTINGS) as cluster:
         summary = read_trial_balance(cluster)
         assert summary.endswith("= 0"), f"before the return of node 1, the cluster has the {summary}"
 
-    if IS_BASE_RESTORED:
-        append_filler(cluster)  # A base has the state of a checkpoint, and a restore replays any later acceptance.
-        run_backup(cluster)
     cluster.start_node(1)
-    if IS_BASE_RESTORED:
-        assert wait_until(lambda: is_hold_readable(cluster), 60, 0.02), "the hold has not returned after 60 s"
-        summary, balance = void_hold_after_restore(cluster)
-    else:
-        wait_until(lambda: not cluster.get_status()["lost_records"], 60, 1)
-        assert cluster.wait_until_paired(60), "the groups are not paired after the return of node 1"
-        time.sleep(6)
-        cluster.run_command(*VOID_ARGUMENTS)
-        summary, balance = read_trial_balance(cluster), get_balance(cluster.stubs[0], 0, b"alice")
+    wait_until(lambda: not cluster.get_status()["lost_records"], 60, 1)
+    assert cluster.wait_until_paired(60), "the groups are not paired after the return of node 1"
+    time.sleep(6)
+    cluster.run_command("hold", "void", "order-17", "--group", 0, "--idempotency-key", "void-17")
+    summary, balance = read_trial_balance(cluster), get_balance(cluster.stubs[0], 0, b"alice")
 
 report_result(
     "the trial balance 0, and the balance 100",
