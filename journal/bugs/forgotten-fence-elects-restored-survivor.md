@@ -11,8 +11,8 @@ Fix: neither counts any more (T5). The model no longer excludes the second resto
 
 Cost: a survivor that is restored before its holder has heard of the epoch's first commit does not repair itself. That window is about 150 ms. Its verified peer can take over, and otherwise `cluster recover` appends the tail.
 
-Not covered: the model has one copy of each disk. By reading, the original disk, which has the forgotten epoch, can still be elected if it returns after the late fence while its peer is unreachable.
-That holds without tails too. A fix needs a write of the register after every reboot, and was not tried.
+Not covered: the model has one copy of each disk. The original disk, which has the forgotten epoch, can still be elected if it returns after the late fence while its peer is unreachable.
+That holds without tails too. A fix needs a write of the register after every reboot, and was not tried. `late_fence_elects_original_disk` shows it on processes, and is expected to fail.
 
 Test: `tail_of_a_forgotten_fence_does_not_elect_its_leader_after_a_second_restore`.
 

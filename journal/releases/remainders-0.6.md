@@ -8,14 +8,11 @@ Most are from reading the code.
 
 - Each rewind of a cursor adds 237 bytes to the node's log, without a rate limit. The plan of `recover` does not compare a tail with the free space.
 - The CA file of an S3 store is not reloaded while it lacks an issuer that a list may revoke.
-- A cursor change without a `cursor_version` is not protected against a delay on the client's link.
-  A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
-- A proxy that holds a keyed append for a whole idempotency window repeats it.
-- `tail --cursor` can skip what the reader of its pipe has buffered. `last_records` counts from up to 250 ms after the call.
-- A step of both racks' clocks during a reboot of both replicas counts as age, as do steps of up to 50 ms. `restore --until` follows the clocks during a jump that the copier's clock shares,
+- A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
+- `last_records` counts from up to 250 ms after the call.
+- Steps of the clocks of up to 50 ms count as age. `restore --until` follows the clocks during a jump that the copier's clock shares,
   and during one of up to 2.5 s between two runs, or beside a copier whose clock was already 0.5 s off.
-- A successor that reboots, and then leads without a clock reading of the former leader, counts the difference of their times as age.
-  One that receives the last time mark late extends holds by that delay. So does a credit that arrives between a long pause and its confirmation, by that pause.
+- A credit that arrives between a long pause and its confirmation extends holds by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
 - Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim.
 - The `parquet` crate panics on some malformed files. Only a file with a valid checksum reaches it, so that takes a forgery.
