@@ -1,6 +1,6 @@
 # The tail of a forgotten fence elected a survivor that was restored twice
 
-A model reviewer had noted that the model excuses this loss. A scripted run of the model showed it. No process test has.
+A model reviewer had noted that the model excuses this loss. A scripted run of the model showed it.
 
 Symptom: a leader is restored to a copy from before its tail epoch while its fence is in flight. The pair commits in the next term, and the fence then lands.
 Restored again, to a copy of any age, that replica was elected by the intact tail, without the pair's writes.

@@ -10,7 +10,7 @@ A proof must exclude every fix at any cost, under these premises:
 3. A pair commits without the witness. This one is from the requirements, and the proofs for two nodes fail without it.
 
 A bug has two rows if its proof covers only a part. An attempt that only narrowed a bug does not count for its remainder.
-The tests are those that are expected to fail. Many of the scripts were written after the review, and ran on that commit.
+The tests are those that are expected to fail. Many of the scripts were written after the review, and ran on that commit or a later one.
 
 ## Rollbacks and lost disks
 
@@ -38,14 +38,14 @@ The tests are those that are expected to fail. Many of the scripts were written 
 | Bug | Verdict | Reason, or the fix that remains | Test |
 |---|---|---|---|
 | [Two CAS processes reboot on restored directories](../bugs/cas-service-serves-after-rollback.md#what-no-rule-can-detect) | Proof holds | It covers the service. The next rows have the nodes. | `cas_service_accepts_two_restored_directories` |
-| One CAS process resumes from a memory image while a second is down | Proof holds | Only for a cut and a pause too short to notice. Longer ones make its execution without a loss three faults. | None |
+| One CAS process resumes from a memory image while a second is down | Proof holds | Only for a cut and a pause too short to notice. Longer ones make its execution without a loss three faults. | `resumed_cas_process_loses_write`, with longer ones |
 | [A node runs through a restore of the store](../bugs/restored-store-elects-fenced-replica.md) | Only rejects a cost | Stop its register calls in a new term until another node attests. With two nodes that can conflict with premise 1, if a node shares a machine with the store's leader. | `restored_store_elects_running_replica` |
 | The attesting node knows nothing later, or every address has changed | No attempt | After a new term, wait for the group's own peer or holder. All of them return after a power loss. | `outdated_nodes_attest_restored_store`. None for the addresses. |
 | [All CAS processes resume from one image](../bugs/resumed-cas-process-elects-fenced-replica.md), or S3 is restored | No attempt | For a starting node, a wait after every start. For a running one of two nodes, the proof for a follower's image would carry over, but is not written. | `resumed_cas_service_elects_fenced_replica`, `restored_s3_store_elects_fenced_replica` |
 | [Delayed requests to deleted keys on MinIO](../bugs/minio-deleted-register-admits-stale-fence.md#what-no-client-can-detect) | Proof holds | For any protocol that decides in that store. A further key only raises the number of faults. | `write_whose_deleted_chain_is_restored_by_a_duplicate_request_counts_for_nobody` |
 | [etcd without fsync](../bugs/unsafe-no-fsync-is-accepted.md) hides its metrics, or fails before the next check | Only rejects a cost | Refuse an etcd without metrics. Check a member before using it after each of its restarts, which the option needs. | `etcd_without_fsync_and_metrics_is_accepted`, `etcd_without_fsync_confirms_fence_before_next_check`. Neither cuts the power. |
 | [etcd shrinks to one member within 10 s](../bugs/etcd-member-removal-serves-stale-read.md) | No attempt | Send every read through the log on the affected versions. | None |
-| [After `rebuild-store`, a lost edit or a lowered limit is dropped](../cluster/metadata-merge.md#what-remains) | Only rejects a cost | Report the conflict, and refuse further edits of that item until the operator decides. | `rebuild_drops_lost_lower_limit`. None for an item that is edited again. |
+| [After `rebuild-store`, a lost edit or a lowered limit is dropped](../cluster/metadata-merge.md#what-remains) | Only rejects a cost | Report the conflict, and refuse further edits of that item until the operator decides. | `rebuild_drops_lost_grant`, `rebuild_drops_lost_lower_limit` |
 
 ## Transfers and holds
 

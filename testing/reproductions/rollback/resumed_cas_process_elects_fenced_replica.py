@@ -17,13 +17,12 @@ import signal
 import sys
 import time
 
-from rollback_support import IS_CONTROL, FaultCluster, replace_directory
-from support import TWINLOG, report_result
-from witness_support import WITNESS_LISTEN_PORT, start_cas_behind_proxies
+from rollback_support import IS_CONTROL, FaultCluster
+from support import report_result
+from witness_support import WITNESS_LISTEN_PORT, start_cas_behind_proxies, start_witness_copy
 
 HAS_ALL_IMAGES = "--all-images" in sys.argv
 IMAGE_INDEXES = range(3) if HAS_ALL_IMAGES else [0]
-COPY_PORT = WITNESS_LISTEN_PORT + 5
 
 
 def send_signal(name, signal_number):
@@ -32,16 +31,6 @@ def send_signal(name, signal_number):
 
 def refuse_connection():
     raise ConnectionRefusedError("the link to process 2 is cut")
-
-
-def start_copy(index):
-    name = f"copy-{index}"
-    for directory in (cluster.directory, cluster.marker_directory):
-        replace_directory(directory / f"witness-{index}", directory / name)
-    flags = ["--index", index, "--addresses", ",".join(cluster.witness_addresses)]
-    flags += ["--data-dir", cluster.directory / name, "--marker-dir", cluster.marker_directory / name]
-    cluster.start_process(name, [TWINLOG, "witness", *flags, "--listen-address", f"{cluster.host}:{COPY_PORT + index}"])
-    proxies[index].target_address = (cluster.host, COPY_PORT + index)
 
 
 with FaultCluster() as cluster:
@@ -55,7 +44,7 @@ with FaultCluster() as cluster:
     for index in IMAGE_INDEXES:
         send_signal(f"witness-{index}", signal.SIGSTOP)
     for index in IMAGE_INDEXES:
-        start_copy(index)
+        start_witness_copy(cluster, proxies[index], index)
     time.sleep(8)
     if not HAS_ALL_IMAGES:
         send_signal("witness-2", signal.SIGSTOP)

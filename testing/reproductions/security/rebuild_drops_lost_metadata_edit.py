@@ -7,16 +7,22 @@ Steps, on 2 nodes with TLS and default settings:
 3. Grant `points` the right to credit `bonus/`. --control does this after step 4.
 4. Start node 0, which has cached the withdrawal.
 
-Expected: both nodes deny the read of `loyalty/1`. Duration: about 40 s.
+With --lost-grant, step 1 first grants only `other/`, and its lost edit is the grant of `loyalty/`.
+
+Expected: both nodes deny the read of `loyalty/1`, or with --lost-grant allow it. Duration: about 40 s.
 """
 
 import json
+import sys
 import time
 
 from access_support import call_method, is_denied
 from api_support import TlsCluster
 from command_support import run_printed_command
 from support import IS_CONTROL, log_pb2, log_pb2_grpc, report_result, wait_until
+
+IS_DENIAL_EXPECTED = "--lost-grant" not in sys.argv
+INITIAL_PREFIX, LOST_EDIT = ("loyalty/", "withdraw") if IS_DENIAL_EXPECTED else ("other/", "grant")
 
 
 def is_read_denied(node_id):
@@ -36,11 +42,11 @@ def grant_credit():
 
 with TlsCluster() as cluster:
     cluster.issue_certificate("points", "client")
-    cluster.run_command("cluster", "access", "grant", "points", "read", "--prefix", "loyalty/")
-    assert not is_read_denied(0), "node 0 denies the granted read"
+    cluster.run_command("cluster", "access", "grant", "points", "read", "--prefix", INITIAL_PREFIX)
+    assert is_read_denied(0) != IS_DENIAL_EXPECTED, f"node 0 has not applied the grant of {INITIAL_PREFIX}"
     node_1_fault_id = inject_fault("kill", "node:1")
-    run_printed_command(cluster, "cluster", "access", "withdraw", "points", "read", "--prefix", "loyalty/")
-    assert is_read_denied(0), "node 0 has not applied the withdrawal"
+    run_printed_command(cluster, "cluster", "access", LOST_EDIT, "points", "read", "--prefix", "loyalty/")
+    assert is_read_denied(0) == IS_DENIAL_EXPECTED, f"node 0 has not applied `access {LOST_EDIT}`"
     inject_fault("kill", "node:0")
     for fault_id in (inject_fault("wipe", "witness"), node_1_fault_id):
         cluster.run_command("local", "heal", "--id", fault_id)
@@ -54,8 +60,8 @@ with TlsCluster() as cluster:
     cluster.run_command("cluster", "status", "--wait-paired", "60s")
     if IS_CONTROL:
         grant_credit()
-    wait_until(lambda: is_read_denied(0) and is_read_denied(1), 20, 1)
-    allowing_ids = [node_id for node_id in range(2) if not is_read_denied(node_id)]
+    wait_until(lambda: is_read_denied(0) == is_read_denied(1) == IS_DENIAL_EXPECTED, 20, 1)
+    outdated_ids = [node_id for node_id in range(2) if is_read_denied(node_id) != IS_DENIAL_EXPECTED]
     run_printed_command(cluster, "cluster", "access", "list")
 
-report_result("no node allows the withdrawn read", f"the nodes {allowing_ids} allow it", not allowing_ids)
+report_result(f"each node applies `access {LOST_EDIT}`", f"the nodes {outdated_ids} do not", not outdated_ids)

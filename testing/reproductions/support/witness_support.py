@@ -3,6 +3,7 @@
 import http.client
 import http.server
 import os
+import shutil
 import socket
 import struct
 import subprocess
@@ -358,6 +359,17 @@ def start_cas_behind_proxies(cluster):
     return proxies
 
 
+def start_witness_copy(cluster, proxy, index):
+    """Starts `copy-INDEX` on a copy of the directory and the marker of the paused CAS process index, behind its proxy."""
+    name, port = f"copy-{index}", WITNESS_LISTEN_PORT + 5 + index
+    for directory in (cluster.directory, cluster.marker_directory):
+        shutil.copytree(directory / f"witness-{index}", directory / name)
+    flags = ["--index", index, "--addresses", ",".join(cluster.witness_addresses)]
+    flags += ["--data-dir", cluster.directory / name, "--marker-dir", cluster.marker_directory / name]
+    cluster.start_process(name, [TWINLOG, "witness", *flags, "--listen-address", f"{cluster.host}:{port}"])
+    proxy.target_address = (cluster.host, port)
+
+
 def is_witness_ready(cluster, index):
     try:
         return cluster.get_witness_metrics(index)["cas_ready"] == 1
@@ -365,11 +377,11 @@ def is_witness_ready(cluster, index):
         return False
 
 
-def execute_on_test_key(cluster, timeout_s, **operation):
-    """Returns the outcome of operation on one key through process 0, or None after timeout_s."""
-    if not wait_until(lambda: is_witness_ready(cluster, 0), timeout_s):
+def execute_on_test_key(cluster, timeout_s, index=0, **operation):
+    """Returns the outcome of operation on one key through the process index, or None after timeout_s."""
+    if not wait_until(lambda: is_witness_ready(cluster, index), timeout_s):
         return None
-    connection, operation = CasConnection(cluster.witness_addresses[0], 30), {"key": "test/register", **operation}
+    connection, operation = CasConnection(cluster.witness_addresses[index], 30), {"key": "test/register", **operation}
     outcomes = wait_until(lambda: connection.execute_operations(operation).outcomes.outcomes, timeout_s)
     return outcomes[0] if outcomes else None
 
