@@ -11,7 +11,7 @@ Most are from reading the code.
 - A forwarding node can fetch a new version for an attempt that a client of 0.5.0 has abandoned.
 - `last_records` counts from up to 250 ms after the call.
 - Steps of the clocks of up to 50 ms count as age. `restore --until` follows the clocks during a jump that the copier's clock shares,
-  and during one of up to 2.5 s between two runs, or beside a copier whose clock was already 0.5 s off.
+  and during one of up to 2.5 s between two runs, or together with a restart.
 - A credit that arrives between a long pause and its confirmation extends holds by that pause.
 - A step back of over 1 s withdraws the times of `--until` since any earlier step forward.
 - Release 0.5.0 logs no seal before a trim in the millisecond of a time mark, so a snapshot from up to one round earlier can have that trim.

@@ -42,9 +42,6 @@ pub(crate) struct ManifestExtension {
     /// The groups whose last series has a command of format version 6.
     #[prost(uint32, repeated, tag = "9")]
     pub groups_with_version_6: Vec<u32>,
-    /// The groups whose time differed from the copier's clock in their last round. That offset contradicts no later small step.
-    #[prost(uint32, repeated, tag = "10")]
-    groups_with_clock_offset: Vec<u32>,
     /// The last corrupt log file that a copier has skipped.
     #[prost(message, optional, tag = "11")]
     pub skipped_file: Option<SkippedFile>,
@@ -179,7 +176,8 @@ impl ManifestExtension {
         {
             if size_ms > reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS) {
                 self.add_clock_step(step);
-            } else {
+            } else if reading.downtime_ms.unsigned_abs() <= MAX_LOGICAL_LEAD_MS {
+                // With a larger `downtime_ms` the step follows a restart, and an older offset of the copier's clock could match it.
                 self.small_clock_steps.insert(group, step);
             }
         }
@@ -230,15 +228,13 @@ impl ManifestExtension {
     pub fn compare_clocks(&mut self, group: u32, time_ms: u64, offset_ms: i64) {
         let (has_offset, mut sum_ms) = (offset_ms.unsigned_abs() > MAX_LOGICAL_LEAD_MS, 0_i64);
         if let Some(step) = self.small_clock_steps.remove(&group) {
-            let has_new_offset = has_offset && !self.groups_with_clock_offset.contains(&group);
-            if has_new_offset && step.get_size_ms().abs_diff(offset_ms) <= MAX_LOGICAL_LEAD_MS {
+            if has_offset && step.get_size_ms().abs_diff(offset_ms) <= MAX_LOGICAL_LEAD_MS {
                 self.add_clock_step(step);
             } else if time_ms <= step.from_ms.max(step.to_ms) {
                 // The offset may be from before the step.
                 self.small_clock_steps.insert(group, step);
             }
         }
-        self.record_clock_offset(group, offset_ms);
         for step in self.clock_steps.iter_mut().rev().filter(|step| step.group == group) {
             sum_ms = sum_ms.saturating_add(step.get_size_ms());
             step.is_contradicted |= has_offset && sum_ms.abs_diff(offset_ms) <= MAX_LOGICAL_LEAD_MS;
@@ -249,12 +245,6 @@ impl ManifestExtension {
         if !has_offset {
             self.clock_steps.retain(|step| !is_contradicted(step));
         }
-    }
-
-    /// Notes whether the time of `group` differs from the copier's clock. With two thresholds, jitter causes no files.
-    pub fn record_clock_offset(&mut self, group: u32, offset_ms: i64) {
-        let max_offset_ms = MAX_LOGICAL_LEAD_MS / if self.groups_with_clock_offset.contains(&group) { 4 } else { 2 };
-        set_membership(&mut self.groups_with_clock_offset, group, offset_ms.unsigned_abs() > max_offset_ms);
     }
 
     pub fn add_skipped_times(&mut self, Range { mut start, mut end }: Range<u64>) {
@@ -289,15 +279,16 @@ mod tests {
     }
 
     #[test]
-    fn small_step_skips_times_only_if_the_offset_of_the_copier_is_new() {
+    fn small_step_that_the_copier_contradicts_skips_times_unless_it_follows_a_restart() {
         let (time_ms, step_ms, age_error_ms) = (11_500, 1500, 1500);
         let reading = ClockReading { time_ms, step_ms, age_error_ms, has_confirmed_origin: true, ..Default::default() };
-        for (earlier_offset_ms, expected_count) in [(2000, 0), (900, 0), (0, 1)] {
+        for (downtime_ms, expected_count) in [(0, 1), (-1500, 0), (4000, 0)] {
             let mut extension = ManifestExtension::default();
-            extension.compare_clocks(0, 5000, earlier_offset_ms);
-            extension.add_clock_reading(0, reading);
+            // A round can see the offset before the group has logged the step.
+            extension.compare_clocks(0, 11_000, 2000);
+            extension.add_clock_reading(0, ClockReading { downtime_ms, ..reading });
             [20_000, 30_000].into_iter().for_each(|time_ms| extension.compare_clocks(0, time_ms, 2000));
-            assert_eq!(extension.iterate_skipped_times().count(), expected_count, "the offset was {earlier_offset_ms}");
+            assert_eq!(extension.iterate_skipped_times().count(), expected_count, "downtime_ms is {downtime_ms}");
         }
     }
 

@@ -1,4 +1,4 @@
-# Covered by: small_step_skips_times_only_if_the_offset_of_the_copier_is_new
+# Covered by: small_step_that_the_copier_contradicts_skips_times_unless_it_follows_a_restart
 """The restart of a solo leader withdraws all later snapshots if the clock of `backup run` is 1 to 2.5 s slow.
 
 Steps, on 2 nodes with default settings and correct clocks, and a payment every 100 ms. No clock jumps:

@@ -174,12 +174,8 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
         }
         part.take_skipped_times().for_each(|times| manifest.extension.add_skipped_times(times));
         part.clock_steps.iter().for_each(|reading| manifest.extension.add_clock_reading(group, *reading));
-        // No earlier round shows since when the offset exists.
-        if !is_continued || previous.has_first_version {
-            manifest.extension.record_clock_offset(group, part.clock_offset_ms);
-        }
-        if is_continued {
-            manifest.extension.compare_clocks(group, part.status.unix_ms, part.clock_offset_ms);
+        if let Some(offset_ms) = part.clock_offset_ms {
+            manifest.extension.compare_clocks(group, part.status.unix_ms, offset_ms);
         }
         items.insert(group, std::mem::take(&mut part.items));
     }

@@ -29,8 +29,8 @@ pub(super) struct SeriesPart {
     skipped_times: Vec<Range<u64>>,
     /// The readings of the time marks in `items` that have a step.
     pub clock_steps: Vec<ClockReading>,
-    /// How far the leader's time was certainly ahead of the copier's clock at the start of the round.
-    pub clock_offset_ms: i64,
+    /// How far the time in `status` is certainly ahead of the copier's clock. Unknown at the start of a series.
+    pub clock_offset_ms: Option<i64>,
     pub undated_commands: UndatedCommands,
     /// The page without entries with which the round has started.
     pub status: ReadEntriesReply,
@@ -48,7 +48,7 @@ impl SeriesPart {
             leads: Vec::new(),
             skipped_times: Vec::new(),
             clock_steps: Vec::new(),
-            clock_offset_ms: 0,
+            clock_offset_ms: None,
             undated_commands: UndatedCommands::new(&series),
             end_index: status.protected_index,
             status,
@@ -152,10 +152,9 @@ impl SeriesReader {
         let status = self.client.read_status(stored.last_index).await?;
         let call_end_ms = self.client.cluster.read_unix_ms();
         let copier_unix_ms = status.unix_ms.max(call_start_ms).min(call_end_ms);
-        let clock_offset_ms = status.unix_ms.wrapping_sub(copier_unix_ms).cast_signed();
         let series = Series { generation: get_generation(&status), ..stored };
         if stored.number == 0 || !continues_series(&stored, &status) {
-            return Ok(SeriesPart { clock_offset_ms, ..self.start_series(&stored, &status).await? });
+            return self.start_series(&stored, &status).await;
         }
         // A delayed rewind of any copier can have moved the cursor back.
         self.cursor_position = None;
@@ -163,7 +162,7 @@ impl SeriesReader {
         let mut part = SeriesPart::new(series, status);
         part.undated_commands.is_cursor_deleted = extension.groups_without_cursor.contains(&self.client.group);
         part.undated_commands.has_version_6 = extension.groups_with_version_6.contains(&self.client.group);
-        part.clock_offset_ms = clock_offset_ms;
+        part.clock_offset_ms = Some(part.status.unix_ms.wrapping_sub(copier_unix_ms).cast_signed());
         part.record_lead(part.status.unix_ms.max(self.client.cluster.read_unix_ms()));
         Ok(part)
     }

@@ -249,6 +249,14 @@ mod cursor_tests {
     }
 
     #[test]
+    fn timers_with_falling_numbers_leave_a_ledger_that_equals_its_encoding() {
+        let bytes = include_bytes!("../../../../fuzz/seeds/transfers/falling-timer-numbers");
+        let mut state = AppliedState::default();
+        state.apply(LogIndex(0), &Command::parse(bytes).unwrap());
+        assert_eq!(AppliedState::decode(&state.encode()).unwrap().get_ledger(), state.get_ledger());
+    }
+
+    #[test]
     fn accepted_losses_are_encoded_and_restored() {
         let mut state = AppliedState::default();
         state.apply(LogIndex(1), &Command::AcceptLoss { start_offset: 0, end_offset: 3, is_accepted: true });

@@ -288,9 +288,9 @@ impl LedgerState {
                         self.hold_clock = HoldClock { time_ms, timestamp_ms: header.timestamp_ms, step_offset };
                     } else {
                         ended_timers.extend(self.has_overdue_holds().then_some((delay_ms, number)));
-                        if self.timer_queues.is_empty() {
-                            self.hold_clock = HoldClock::default();
-                        }
+                    }
+                    if self.timer_queues.is_empty() {
+                        self.hold_clock = HoldClock::default();
                     }
                 }
                 _ => {}
