@@ -45,6 +45,13 @@ fn third_seeds_conserve_money() {
 }
 
 #[test]
+fn due_hold_does_not_hang_a_leader_that_cannot_fence_its_full_follower() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(run_transfer_seed(5_009_826).map(|_| ())));
+    assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(300)), Ok(Ok(())));
+}
+
+#[test]
 fn one_seed_reproduces_a_run_with_transfers() {
     for seed in 0..10 {
         assert_eq!(run_transfer_seed(seed), run_transfer_seed(seed), "seed {seed}");

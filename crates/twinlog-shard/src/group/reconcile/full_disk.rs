@@ -22,6 +22,8 @@ use crate::policy::timeouts::get_witness_timeout;
 pub(crate) struct FullPeerFence {
     /// Set from an append until the next reconciliation.
     is_requested: bool,
+    /// The time of the loop iteration that has made the last request.
+    request_time: Option<MonotonicTime>,
     /// A fence that has not succeeded by then is given up, so that reads and trims continue without the witness.
     deadline: MonotonicTime,
     /// Until then, appends are refused instead of starting another fence.
@@ -102,7 +104,12 @@ impl Group {
             Capacity::Available => return Ok(()),
             Capacity::NeedsFence => {
                 self.full_peer_fence.is_requested = true;
-                self.request_reconcile(context);
+                // A due hold or a delivery asks again in each pass, so a fence that cannot start would repeat the pass without end.
+                if self.full_peer_fence.request_time.replace(context.now.monotonic) == Some(context.now.monotonic) {
+                    self.request_reconcile_at_tick(context);
+                } else {
+                    self.request_reconcile(context);
+                }
                 return Ok(());
             }
             Capacity::LeaderDiskFull { has_successor: true, .. } => (
