@@ -9,6 +9,8 @@ use twinlog_state_machine::ClockReading;
 /// A logical time that is further from the real time no longer tells when its change was made.
 pub(crate) const MAX_LOGICAL_LEAD_MS: u64 = 1000;
 const MAX_CLOCK_STEPS_PER_GROUP: usize = 4;
+/// By how much the step of a reboot without a jump can exceed `age_error_ms`.
+const MAX_ALLOWANCE_ERROR_MS: u64 = 50;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ManifestExtension {
@@ -166,9 +168,15 @@ impl ManifestExtension {
     /// Records the step in a time mark of `group`. A restart alone can log a step forward of about `age_error_ms`, or any
     /// step without a confirmed origin. The outage before a restore is no jump of a clock.
     pub fn add_clock_reading(&mut self, group: u32, reading: ClockReading) {
-        let from_ms = reading.time_ms.saturating_sub_signed(reading.step_ms);
+        // A negative `downtime_ms` is the part of the step that is only that allowance.
+        let jump_ms = reading.step_ms.saturating_add(reading.downtime_ms.min(0));
+        let from_ms = reading.time_ms.saturating_sub_signed(jump_ms);
         let step = ClockStep { group, from_ms, to_ms: reading.time_ms, is_contradicted: false };
-        let size_ms = reading.step_ms.unsigned_abs();
+        let size_ms = jump_ms.unsigned_abs();
+        // An older offset of the copier's clock could match the allowance of a reboot.
+        let is_allowance = reading.downtime_ms != 0
+            && u64::try_from(reading.step_ms)
+                .is_ok_and(|step_ms| step_ms <= reading.age_error_ms.saturating_add(MAX_ALLOWANCE_ERROR_MS));
         if reading.has_confirmed_origin
             && !reading.follows_restore
             && size_ms > MAX_LOGICAL_LEAD_MS
@@ -176,8 +184,7 @@ impl ManifestExtension {
         {
             if size_ms > reading.age_error_ms.saturating_add(MAX_LOGICAL_LEAD_MS) {
                 self.add_clock_step(step);
-            } else if reading.downtime_ms.unsigned_abs() <= MAX_LOGICAL_LEAD_MS {
-                // With a larger `downtime_ms` the step follows a restart, and an older offset of the copier's clock could match it.
+            } else if !is_allowance {
                 self.small_clock_steps.insert(group, step);
             }
         }
@@ -280,16 +287,39 @@ mod tests {
 
     #[test]
     fn small_step_that_the_copier_contradicts_skips_times_unless_it_follows_a_restart() {
-        let (time_ms, step_ms, age_error_ms) = (11_500, 1500, 1500);
-        let reading = ClockReading { time_ms, step_ms, age_error_ms, has_confirmed_origin: true, ..Default::default() };
-        for (downtime_ms, expected_count) in [(0, 1), (-1500, 0), (4000, 0)] {
+        let reading =
+            ClockReading { time_ms: 11_500, age_error_ms: 1500, has_confirmed_origin: true, ..Default::default() };
+        for (step_ms, downtime_ms, expected_count) in
+            [(1500, 0, 1), (1500, -1500, 0), (1500, 500, 0), (1500, 4000, 0), (2000, 4000, 1)]
+        {
             let mut extension = ManifestExtension::default();
             // A round can see the offset before the group has logged the step.
             extension.compare_clocks(0, 11_000, 2000);
-            extension.add_clock_reading(0, ClockReading { downtime_ms, ..reading });
+            extension.add_clock_reading(0, ClockReading { step_ms, downtime_ms, ..reading });
             [20_000, 30_000].into_iter().for_each(|time_ms| extension.compare_clocks(0, time_ms, 2000));
-            assert_eq!(extension.iterate_skipped_times().count(), expected_count, "downtime_ms is {downtime_ms}");
+            assert_eq!(
+                extension.iterate_skipped_times().count(),
+                expected_count,
+                "step_ms is {step_ms}, and downtime_ms is {downtime_ms}"
+            );
         }
+    }
+
+    #[test]
+    fn allowance_of_a_restart_hides_no_jump_from_the_copier() {
+        let (time_ms, step_ms, downtime_ms, age_error_ms) = (50_000, 31_500, -1500, 1500);
+        let reading = ClockReading {
+            time_ms,
+            step_ms,
+            downtime_ms,
+            age_error_ms,
+            has_confirmed_origin: true,
+            ..Default::default()
+        };
+        let mut extension = ManifestExtension::default();
+        extension.add_clock_reading(0, reading);
+        extension.compare_clocks(0, 60_000, 30_000);
+        assert_eq!(extension.iterate_skipped_times().count(), 1);
     }
 
     #[test]

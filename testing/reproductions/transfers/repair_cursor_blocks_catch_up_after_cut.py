@@ -62,6 +62,8 @@ with StorageCluster(
     refusal_count = append_to_each_group(40)
     is_paired = cluster.wait_until_paired(5)
     print(cluster.run_command("cluster", "status").stdout, end="")
+    # An error, which the mark of the expected failure does not excuse.
+    assert is_paired, "the groups are not paired after the heal"
 
 report_result(
     "all groups are paired, and no append is refused after the heal",
