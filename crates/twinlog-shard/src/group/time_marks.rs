@@ -31,8 +31,14 @@ impl Group {
         let has_own_mark = self.clock.is_own_mark(last_mark, self.replica.get_epoch().term);
         let mut time = self.get_group_time(context);
         if has_lost_confirmation || (logs_clock_readings(context) && (time.needs_mark || !has_own_mark)) {
+            let is_first_reading = self.get_newest_state(context).get_time_marks().get_clock_reading().is_none();
             self.log_time_mark(context);
             time = self.get_group_time(context);
+            // The first reading continues the last timestamp. A clock that is behind it is a step, which must precede any deadline.
+            if is_first_reading && logs_clock_readings(context) && time.step_ms != 0 {
+                self.log_time_mark(context);
+                time = self.get_group_time(context);
+            }
         }
         select_timestamp_ms(context, time)
     }

@@ -52,6 +52,11 @@ fn due_hold_does_not_hang_a_leader_that_cannot_fence_its_full_follower() {
 }
 
 #[test]
+fn first_hold_after_the_finalization_has_its_timeout_if_the_clock_is_behind_the_last_timestamp() -> TestResult {
+    run_transfer_seed(7_001_893).map(|_| ())
+}
+
+#[test]
 fn one_seed_reproduces_a_run_with_transfers() {
     for seed in 0..10 {
         assert_eq!(run_transfer_seed(seed), run_transfer_seed(seed), "seed {seed}");
