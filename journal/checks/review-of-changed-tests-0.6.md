@@ -47,3 +47,16 @@ It ran no Rust or client test, and each script once on a release build of 6f36d5
 | 93046067 | `other_nodes_show_the_copies_of_a_pair_from_during_a_witness_outage` | Yes, with two more cases. Its later writes accept either leader, which the final assertion already did. | No |
 | 4e050be5, 66125e6f, be59b3a6 | A test of producer IDs, one of Python's iterators, and two scripts of rollbacks | Yes. They only add cases, or a switch for another script. | No |
 | d947917c | The fixtures of format version 6 | Not read, since they are archives. That version is unreleased, and the older fixtures are unchanged. | No |
+
+## The last changes
+
+A further model read those up to bc130aee.
+
+| Change | Verdict |
+|---|---|
+| `removal_before_fill_is_durable` and `status_hides_followers_loss` move the group, since a drain now waits for the dead node | As strict |
+| `outbox_blocks_trim_on_full_disk` has 130 MiB more for the WAL | As strict: its trigger fills the disk, whatever its size. |
+| `removal_deletes_last_conflicting_write` pauses the keepers, and `credit_unlocks_recovered_restore_target` waits for a failover | As strict |
+| `accepted_losses_are_encoded_and_restored` | The old assertion was wrong. |
+| `repair_cursor_blocks_catch_up_after_cut` is an expected race | It also excused groups that never pair. That is now an error, which nobody has read again. |
+| The unit test of small clock steps | It lacked two cases of restarts, which hid two bugs. They are added, and nobody has read them again. |

@@ -34,14 +34,12 @@ Most are from reading the code.
 - `tail_in_the_other_rack_sets_the_repair_cursor_of_the_partner` and
   `client_with_metadata_from_before_the_finalization_uses_cursor_versions` did not run on the code before their fixes.
 - The model has neither the choice of the holder's rack, nor the cursor for a repair, nor the generation fence, nor cursor versions. The simulator has all but the last.
-- The claim, the copies of debits and the overdue holds are simulated, but not in the model. Of the long model scenarios without a tail, only `duels`, `refused-snapshot`,
-  `restore-entries-recovery` and `restore-entries-rejoin` ran after the changes to R7 and R13. `forced-recovery` and `restore-entries-failed-leader` did not finish in 4 minutes on a busy machine.
-  All long scenarios with a tail ran after the changes to T5, T7 and T11, but before the last small fixes that the walks led to.
+- The claim, the copies of debits and the overdue holds are simulated, but not in the model. [The final check](../checks/final-check-0.6.md) has the long scenarios.
 - A reboot during a rebuild in a move, and a campaign beside the old disk of a follower in a withdrawn move, are still only in the walks. With the new store or the backup in the setup, neither search finished in 400 s on 3 threads.
 - Most Rust tests of restricted names and of memory reservations, and the unit tests of the claim and of the routes of credits, were never seen to fail. Their scripts were.
   `pauses_of_all_nodes_count_for_retention` passes without its fix.
 - At 150,000 payments/s, three runs had no false failover after the claim. The peak rate was not checked, and one of two overloaded runs of a debug build failed over.
-- The new and the moved mutations ran only with `--dry-run`.
+- Except for the three of `.ci/run --release`, the new and the moved mutations ran only with `--dry-run`.
 - Never seen to fail without their fix: the unit tests of `reports/copies.rs` and `time_arguments.rs`, the scripted model test of tails, the etcd test of the node's clock,
   and Java's assertions on `withTimeout`.
 
