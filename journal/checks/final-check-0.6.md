@@ -20,12 +20,14 @@ the acceptances of a base, the clock of a ledger without timers, two for clock j
 | 835 reproductions, without controls | 87fb12b0 | 826 pass or fail as expected. Six were [adapted or marked](review-of-changed-tests-0.6.md#the-last-changes), and two exceeded a limit of 400 s. `many_groups` did not pair its 100,000 groups in 75 s. |
 
 `.ci/run --release` has not passed as a whole. Its reproductions lacked the Java client and the example ledger, which it now builds.
-With those, nearly all of its 1,737 runs at 0ba9ce79 pass or fail as expected. A few long ones had not ended. These fail, and are not diagnosed:
+That change has not run. Of its 1,737 runs at 0ba9ce79, 1,672 pass and 50 fail as expected. Seven lacked those programs, and pass with them. The other eight fail:
 
 | Script | Result |
 |---|---|
 | `two_copy_cursor_blocks_catch_up` | The group is not paired in time. It passed at 87fb12b0. |
 | `outbox_blocks_trim_on_full_disk` | 51 MB of data files remain, and its limit is 50. It passed 6 earlier runs. |
+| `attested_node_acknowledges_during_recover` | It passed, although it is marked as an expected failure. |
+| `view_returns_lost_payment_before_finalization`, and its control | It prints its result under the name of another script, which pytest rejects. |
 | The control of `unary_retries_collapse_node` | 1,247 successes/s of 4,756 |
 | The controls of `expired_call_hints_own_node` and `local_rejected_credit_reuses_id_after_recovery` | A step before their check fails. |
 

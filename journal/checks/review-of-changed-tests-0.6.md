@@ -60,3 +60,6 @@ A further model read those up to bc130aee.
 | `accepted_losses_are_encoded_and_restored` | The old assertion was wrong. |
 | `repair_cursor_blocks_catch_up_after_cut` is an expected race | It also excused groups that never pair. That is now an error, which nobody has read again. |
 | The unit test of small clock steps | It lacked two cases of restarts, which hid two bugs. They are added, and nobody has read them again. |
+
+No second reader has checked the options that scripts gained for the expected failures of df253bd4 to b8d1b8ae, such as `--two-nodes` of `lost_survivor_loses_writes`.
+Each of those scripts kept its default result in a rerun.
