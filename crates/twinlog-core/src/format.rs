@@ -17,11 +17,13 @@ pub enum StoredVersion {
     V5 = 5,
     /// Release 0.6.
     V6 = 6,
+    /// Release 0.7.
+    V7 = 7,
 }
 
 impl StoredVersion {
     /// Every version that this release decodes, in ascending order.
-    pub const ALL: [Self; 6] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6];
+    pub const ALL: [Self; 7] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7];
 
     /// Returns the number that stands for this version in files.
     pub const fn get_number(self) -> u32 {
@@ -58,15 +60,17 @@ pub enum ClusterVersion {
     V5 = 5,
     /// Release 0.6.
     V6 = 6,
+    /// Release 0.7.
+    V7 = 7,
 }
 
 impl ClusterVersion {
     /// The oldest version at which this release can run.
     pub const OLDEST: Self = Self::V4;
     /// The version of a new cluster, and of a cluster after `twinlog cluster finalize-upgrade`.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
     /// Every version at which this release can run, in ascending order.
-    pub const ALL: [Self; 3] = [Self::V4, Self::V5, Self::V6];
+    pub const ALL: [Self; 4] = [Self::V4, Self::V5, Self::V6, Self::V7];
 
     /// Returns the number that stands for this version in files and messages.
     pub const fn get_number(self) -> u32 {

@@ -64,7 +64,7 @@ impl GroupClient {
     async fn read_entries(&self, request: ReadEntriesRequest) -> Result<ReadEntriesReply, Error> {
         let send_request = |has_version_6| {
             // A node of release 0.5 rejects the field.
-            let max_format_version = if has_version_6 { ClusterVersion::V6.get_number() } else { 0 };
+            let max_format_version = if has_version_6 { ClusterVersion::NEWEST.get_number() } else { 0 };
             self.send_request(ReadEntriesRequest { group: self.group, max_format_version, ..request })
         };
         let allows_version_6 = |metadata: Arc<ClusterMetadata>| metadata.allows_format_version(ClusterVersion::V6);
@@ -114,7 +114,7 @@ mod tests {
     impl Cluster for FinalizedCluster {
         fn execute_call(&self, request: Request, _: Duration) -> BoxFuture<'_, CallResult> {
             Box::pin(std::future::ready(match request {
-                Request::ReadEntries(request) if request.max_format_version == 6 => {
+                Request::ReadEntries(request) if request.max_format_version >= 6 => {
                     CallResult::ReadEntries(Box::default())
                 }
                 _ => CallResult::Error(Error::invalid_argument("max_format_version is below 6")),
