@@ -7,7 +7,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 
 use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, FORMAT_VERSION, PruneMarker};
@@ -76,10 +75,6 @@ impl Backup {
         metadata: &ClusterMetadata,
         options: CreationOptions,
     ) -> Result<Self> {
-        ensure!(
-            metadata.allows_format_version(ClusterVersion::V5),
-            "a backup needs format version 5: upgrade all nodes, and run `twinlog cluster finalize-upgrade`"
-        );
         let url = store.get_url(DESCRIPTOR_NAME);
         if read_mirrored_document::<Descriptor>(&store, DESCRIPTOR_NAME).await?.is_none() {
             let descriptor = Descriptor {

@@ -15,7 +15,6 @@ use futures::{
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
     CheckStoreRequest, ClusterMetadata, DeleteArchivesRequest, GetMetadataDeltaRequest, GetMetadataRequest,
     GetNodeInfoRequest, GetNodeStatusRequest, MetadataDelta, NodeDescriptor, NodeInfo, NodeStatus,
@@ -54,11 +53,6 @@ impl AdminClient {
     /// Creates a client without connecting to any node.
     pub fn new(network: Network) -> Self {
         Self { network, channels: Mutex::default(), local_node: None }
-    }
-
-    /// Returns whether the client has a certificate. Without TLS a caller has no name, so no access list applies.
-    pub(crate) fn uses_tls(&self) -> bool {
-        self.network.get_certificate_expiry_s() > 0
     }
 
     /// Gets the reports of `node_id`, which runs in this process, from `read_status`. Behind a NAT, a node may not reach
@@ -362,17 +356,15 @@ impl AdminClient {
         metadata: &ClusterMetadata,
         last_edit: &MetadataDelta,
     ) -> Result<(), ClusterError> {
-        if metadata.allows_format_version(ClusterVersion::V5) {
-            let send_delta = |delta: MetadataDelta| {
-                self.change_node(address, |mut stub| async move { stub.apply_metadata_delta(delta).await })
-            };
-            let mut reply = send_delta(last_edit.clone()).await?;
-            if !reply.applied && (1..last_edit.base_version).contains(&reply.metadata_version) {
-                reply = send_delta(metadata.create_delta(reply.metadata_version, last_edit.checksum)).await?;
-            }
-            if reply.applied {
-                return Ok(());
-            }
+        let send_delta = |delta: MetadataDelta| {
+            self.change_node(address, |mut stub| async move { stub.apply_metadata_delta(delta).await })
+        };
+        let mut reply = send_delta(last_edit.clone()).await?;
+        if !reply.applied && (1..last_edit.base_version).contains(&reply.metadata_version) {
+            reply = send_delta(metadata.create_delta(reply.metadata_version, last_edit.checksum)).await?;
+        }
+        if reply.applied {
+            return Ok(());
         }
         self.change_node(address, |mut stub| async move { stub.update_metadata(metadata.clone()).await })
             .await

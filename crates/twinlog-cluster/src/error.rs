@@ -60,8 +60,8 @@ pub enum ClusterError {
     #[error("the cluster's {0}; use the release that the nodes run")]
     UnsupportedFormat(#[from] UnsupportedFormatVersion),
     #[error(
-        "the cluster has format version {format_version}, and this release needs at least {}; stop every node, run \
-         `twinlog migrate --data-dir DIR` for each, and start them with this release",
+        "the cluster has format version {format_version}, and this release needs at least {}; run `twinlog \
+         cluster finalize-upgrade` with release 0.6, or stop every node and run `twinlog migrate --data-dir DIR` for each",
         twinlog_proto::format::ClusterVersion::OLDEST
     )]
     ClusterTooOld { format_version: u32 },
@@ -73,12 +73,6 @@ pub enum ClusterError {
         reasons.join("; ")
     )]
     UpgradeBlocked { format_version: u32, reasons: Vec<String> },
-    #[error(
-        "nothing was changed: format version 6 would deny every idempotency key and hold ID of the restricted names \
-         {names:?}; run `twinlog cluster access grant NAME id --prefix PREFIX` for each prefix of a name's IDs. The prefix \
-         '' allows any ID, also one that another name is about to use"
-    )]
-    UpgradeNeedsIdGrants { names: Vec<String> },
     #[error(
         "the cluster has format version {format_version}, but not every node has confirmed it: {}; these nodes adopt \
          it by themselves when they run the new release",
@@ -126,11 +120,6 @@ pub enum ClusterError {
     ReplacementInRemainingRack { node_id: u32, rack: String },
     #[error("rack {rack:?} is not lost: at least half of its nodes work; see `twinlog cluster status`")]
     RackNotLost { rack: String },
-    #[error(
-        "both copies in one rack need format version 5, and the cluster has {format_version}; `twinlog cluster \
-         replace-rack` works at this version"
-    )]
-    ColocationNotSupported { format_version: u32 },
     #[error("node {node_id} is the last active node of rack {rack:?}; add another node to that rack first")]
     LastNodeOfRack { node_id: u32, rack: String },
     #[error("{group_count} groups still have a replica on node {node_id}; drain it first")]

@@ -66,11 +66,11 @@ pub enum ClusterVersion {
 
 impl ClusterVersion {
     /// The oldest version at which this release can run.
-    pub const OLDEST: Self = Self::V4;
+    pub const OLDEST: Self = Self::V6;
     /// The version of a new cluster, and of a cluster after `twinlog cluster finalize-upgrade`.
     pub const NEWEST: Self = Self::V7;
     /// Every version at which this release can run, in ascending order.
-    pub const ALL: [Self; 4] = [Self::V4, Self::V5, Self::V6, Self::V7];
+    pub const ALL: [Self; 2] = [Self::V6, Self::V7];
 
     /// Returns the number that stands for this version in files and messages.
     pub const fn get_number(self) -> u32 {

@@ -20,6 +20,12 @@ pub enum NodeError {
     Witness(#[from] WitnessError),
     #[error("the cached cluster metadata is invalid: {0}")]
     InvalidCachedMetadata(String),
+    #[error(
+        "nothing was changed: the migration would deny every idempotency key and hold ID of the restricted names \
+         {names:?}; repeat it with --deny-ids, and before these names make calls, run `twinlog cluster access grant NAME \
+         id --prefix PREFIX` for each prefix of their IDs"
+    )]
+    MigrationNeedsIdGrants { names: Vec<String> },
     #[error("cannot start a thread: {0}")]
     SpawnThread(io::Error),
     #[error("the node cannot continue: {0}")]

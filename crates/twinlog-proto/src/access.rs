@@ -65,7 +65,7 @@ impl AccessList {
         self.iterate_prefixes(operation).any(|prefix| key.starts_with(prefix))
     }
 
-    /// Returns whether the name may change keys, but from format version 6 use no idempotency key and open no hold.
+    /// Returns whether the name may change keys, but use no idempotency key and open no hold.
     pub fn lacks_id_grant(&self) -> bool {
         let is_granted = |operation| self.iterate_prefixes(operation).next().is_some();
         (is_granted(AccessOperation::TransferIn) || is_granted(AccessOperation::TransferOut))

@@ -3,16 +3,13 @@
 //! An attempt changes a cursor only with a version that the leader has issued during the call, and that no later change
 //! has superseded. So an attempt that arrives after its call has ended undoes nothing.
 
-use crate::format::ClusterVersion;
-use crate::v1::{ClusterMetadata, Error, ErrorCode, call::Request, call_reply::Result as CallResult};
+use crate::v1::{Error, call::Request, call_reply::Result as CallResult};
 
 /// The state of one call that commits or deletes a cursor.
 #[derive(Clone, Copy, Debug)]
 pub struct CursorHandshake {
     /// The generation and the term of the leader that has issued the request's version.
     issuer: Option<(u64, u64)>,
-    /// The sender's metadata allows nodes of release 0.5, which refuse the field. That metadata may be out of date.
-    may_omit_version: bool,
 }
 
 impl Request {
@@ -36,22 +33,19 @@ impl Request {
 
 impl CursorHandshake {
     /// Prepares the first attempt, if `request` changes a cursor and has no version yet.
-    pub fn start(request: &mut Request, metadata: &ClusterMetadata) -> Option<Self> {
+    pub fn start(request: &mut Request) -> Option<Self> {
         let version = request.get_cursor_version_mut().filter(|version| version.is_none())?;
         *version = Some(0);
-        Some(Self { issuer: None, may_omit_version: !metadata.allows_format_version(ClusterVersion::V6) })
+        Some(Self { issuer: None })
     }
 
-    /// Returns whether `error` has issued a version or refused the field. `request` is then ready for its next attempt.
+    /// Returns whether `error` has issued a version. `request` is then ready for its next attempt.
     ///
     /// `has_unknown_outcome` says that an earlier attempt may have applied. If another call has changed the cursor
     /// since, a further attempt could apply this one twice, so `error` ends it.
     pub fn adopt_version(&mut self, request: &mut Request, error: &Error, has_unknown_outcome: bool) -> bool {
         let issuer = error.header.map(|header| (header.generation, header.term));
         let Some(version) = request.get_cursor_version_mut() else { return false };
-        if self.may_omit_version && error.code() == ErrorCode::InvalidArgument {
-            return version.take().is_some();
-        }
         if error.cursor_version == 0 || (has_unknown_outcome && self.issuer == issuer) {
             return false;
         }

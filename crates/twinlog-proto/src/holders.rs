@@ -1,6 +1,5 @@
 //! Which nodes may hold the tails of a node.
 
-use crate::format::ClusterVersion;
 use crate::v1::{ClusterMetadata, NodeDescriptor, NodeState};
 
 const CANDIDATE_COUNT: usize = 2;
@@ -32,10 +31,9 @@ fn select_candidates(machines: &[Vec<u32>], rank: usize, count: usize) -> Vec<u3
 
 impl ClusterMetadata {
     /// Returns the nodes that may hold the tails of `node_id`: active ones on the next machines in the cyclic order of its
-    /// rack. There are none before format version 5.
+    /// rack.
     pub fn list_holder_candidates(&self, node_id: u32) -> Vec<u32> {
-        let own_node = self.find_node(node_id).filter(|_| self.allows_format_version(ClusterVersion::V5));
-        let Some(own_node) = own_node else { return Vec::new() };
+        let Some(own_node) = self.find_node(node_id) else { return Vec::new() };
         let mut machines = self.group_rack_by_machine(own_node);
         let (own_index, rank) = locate_node(&machines, node_id);
         machines.rotate_left(own_index);
@@ -43,10 +41,8 @@ impl ClusterMetadata {
     }
 
     /// Returns the active nodes of the other rack that may hold the tails of the groups with transfers that `node_id` leads.
-    /// There are none before format version 6.
     pub fn list_remote_holder_candidates(&self, node_id: u32) -> Vec<u32> {
-        let own_node = self.find_node(node_id).filter(|_| self.allows_format_version(ClusterVersion::V6));
-        let Some(own_node) = own_node else { return Vec::new() };
+        let Some(own_node) = self.find_node(node_id) else { return Vec::new() };
         let remote_node =
             self.nodes.iter().find(|node| node.rack != own_node.rack && node.state() == NodeState::Active);
         let Some(mut machines) = remote_node.map(|node| self.group_rack_by_machine(node)) else { return Vec::new() };
@@ -79,7 +75,7 @@ mod tests {
 
     /// Each character of `hosts` is the host of one node.
     /// Upper case selects the second rack.
-    fn create_metadata(hosts: &str, format_version: u32) -> ClusterMetadata {
+    fn create_metadata(hosts: &str) -> ClusterMetadata {
         let create_node = |(node_id, host): (u32, char)| NodeDescriptor {
             node_id,
             rack: host.is_uppercase().to_string(),
@@ -88,11 +84,11 @@ mod tests {
             ..NodeDescriptor::default()
         };
         let nodes = (0..).zip(hosts.chars()).map(create_node).collect();
-        ClusterMetadata { nodes, format_version, ..ClusterMetadata::default() }
+        ClusterMetadata { nodes, ..ClusterMetadata::default() }
     }
 
     fn list_all_candidates(hosts: &str) -> Vec<Vec<u32>> {
-        let metadata = create_metadata(hosts, 5);
+        let metadata = create_metadata(hosts);
         (0..hosts.len() as u32).map(|node_id| metadata.list_holder_candidates(node_id)).collect()
     }
 
@@ -104,13 +100,11 @@ mod tests {
     }
 
     #[test]
-    fn remote_holders_are_spread_over_the_machines_of_the_other_rack_from_format_version_6() {
-        let metadata = create_metadata("aabAABB", 6);
+    fn remote_holders_are_spread_over_the_machines_of_the_other_rack() {
+        let metadata = create_metadata("aabAABB");
         let candidates = [0, 1, 2, 3].map(|node_id| metadata.list_remote_holder_candidates(node_id));
         assert_eq!(candidates, [[3, 5, 4], [4, 6, 3], [5, 3, 6], [0, 2, 1]]);
-        for (hosts, format_version) in [("aabAABB", 5), ("aab", 6)] {
-            assert_eq!(create_metadata(hosts, format_version).list_remote_holder_candidates(0), [0; 0]);
-        }
+        assert_eq!(create_metadata("aab").list_remote_holder_candidates(0), [0; 0]);
     }
 
     #[test]

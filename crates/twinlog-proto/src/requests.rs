@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::format::ClusterVersion;
 use crate::limits::{DEFAULT_CALL_TIMEOUT_MS, DEFAULT_IDEMPOTENCY_WINDOW, MAX_CALL_TIMEOUT_MS};
 use crate::v1::{
-    AppendReply, AppendRequest, BalanceChange, Call, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
-    Condition, DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, FetchReply,
-    FetchRequest, GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, HistoryReply,
-    HistoryRequest, KeyVersion, ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord,
+    AppendReply, AppendRequest, BalanceChange, Call, CommitCursorReply, CommitCursorRequest, Condition,
+    DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, FetchReply, FetchRequest,
+    GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, HistoryReply, HistoryRequest,
+    KeyVersion, ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord,
     ReadEntriesReply, ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
     ReplyHeader, RestoreReply, RestoreRequest, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest,
     TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
@@ -20,8 +19,6 @@ use crate::v1::{
 const CALL_OVERHEAD_BYTES: usize = 512;
 /// What a node keeps for each further key of a get until it builds the reply.
 const KEY_RESULT_BYTES: usize = 256;
-/// Format version 4 has no `GetLeader`. Its leader query is a read at this offset, which only a leader finds out of range.
-const V4_LEADER_QUERY_OFFSET: u64 = u64::MAX;
 
 impl NewRecord {
     /// Creates a record that sets `key` to `value`. An empty `key` creates a record without a key.
@@ -184,14 +181,9 @@ impl Call {
 }
 
 impl Request {
-    /// Creates the request that asks a replica whether it leads `group`, in the format version of `metadata`.
-    pub fn create_leader_query(group: u32, metadata: &ClusterMetadata) -> Self {
-        if metadata.allows_format_version(ClusterVersion::V5) {
-            GetLeaderRequest { group, no_forward: true, ..Default::default() }.into()
-        } else {
-            ReadRequest { group, from_offset: V4_LEADER_QUERY_OFFSET, no_forward: true, ..ReadRequest::default() }
-                .into()
-        }
+    /// Creates the request that asks a replica whether it leads `group`.
+    pub fn create_leader_query(group: u32) -> Self {
+        GetLeaderRequest { group, no_forward: true, ..Default::default() }.into()
     }
 
     /// Returns the name of the method, or of a field that is set, if it needs format version 5.
@@ -219,9 +211,9 @@ impl Request {
         }
     }
 
-    /// Returns whether this is a leader query of any format version.
+    /// Returns whether this is a leader query.
     pub fn is_leader_query(&self) -> bool {
-        matches!(self, Self::GetLeader(_) | Self::Read(ReadRequest { from_offset: V4_LEADER_QUERY_OFFSET, .. }))
+        matches!(self, Self::GetLeader(_))
     }
 
     /// Returns how long the request asks the leader to wait. A client adds this to its timeout.
@@ -345,10 +337,7 @@ impl Request {
 impl call_reply::Result {
     /// Returns whether this result of [`Request::create_leader_query`] comes from the group's leader.
     pub fn confirms_leadership(&self) -> bool {
-        match self {
-            Self::Error(error) => error.code() == ErrorCode::OffsetOutOfRange,
-            _ => true,
-        }
+        !matches!(self, Self::Error(_))
     }
 
     /// Returns the header of the reply or of the error.

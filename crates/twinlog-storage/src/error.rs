@@ -24,7 +24,7 @@ pub enum OpenError {
     UnsupportedVersion { file_name: String, error: UnsupportedFormatVersion },
     #[error(
         "the data directory has format version {0}, at which this release does not run; stop every node and run \
-         `twinlog migrate --data-dir DIR` for each, or first run `twinlog cluster finalize-upgrade` on release 0.4"
+         `twinlog migrate --data-dir DIR` for each, or first run `twinlog cluster finalize-upgrade` on release 0.6"
     )]
     NotMigrated(StoredVersion),
     #[error("the data directory belongs to node {stored_node_id}, not to node {node_id}")]

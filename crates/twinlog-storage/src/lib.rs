@@ -31,7 +31,7 @@ pub use file_system::{
     SimulatedFileSystem, is_mirrored_page,
 };
 pub use memory::{CommitPrefetchStep, GroupLog};
-pub use migration::migrate_directory;
+pub use migration::{migrate_directory, read_offline_node_file};
 pub use offline::OfflineReader;
 pub use orphans::OLD_DISK_FILE_NAME;
 pub use orphans::entry_search::LostEntries;

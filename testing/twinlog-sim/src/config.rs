@@ -136,10 +136,8 @@ impl SimulationConfig {
         config.relay_count = (seed % 3) as u32;
         config.idempotency_share = choose(random, &[0.1, 0.4]);
         config.retention.idempotency_window_ms = choose(random, &[0, 200, 2000]);
-        if seed % 4 == 3 {
+        if seed % 4 == 3 || seed % 8 == 5 {
             config.format_version = ClusterVersion::OLDEST;
-        } else if seed % 8 == 5 {
-            config.format_version = ClusterVersion::V5;
         }
         config
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use twinlog_consensus::CommitMode;
-use twinlog_proto::format::ClusterVersion;
 
 use crate::{Fault, FaultId, Simulation, Target, Violation, event::Event, violation::require};
 
@@ -19,8 +18,7 @@ impl Simulation {
         }
         let is_paired_across_racks =
             |group| self.find_pair(group).is_some_and(|[leader, follower]| leader % 2 != follower % 2);
-        if self.config.format_version >= ClusterVersion::V5
-            && self.get_metadata().version == 1
+        if self.get_metadata().version == 1
             && !self.has_limited_disk()
             && (0..self.config.group_count).all(is_paired_across_racks)
         {

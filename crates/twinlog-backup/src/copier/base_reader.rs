@@ -5,7 +5,7 @@
 
 use anyhow::{Result, ensure};
 use twinlog_core::StoredVersion;
-use twinlog_proto::v1::{Error, ErrorCode, ReadEntriesReply};
+use twinlog_proto::v1::ReadEntriesReply;
 use twinlog_state_machine::{AppliedState, Command};
 
 use super::cluster::{GroupClient, get_generation};
@@ -72,7 +72,7 @@ impl BasePart {
         while self.base.state_index == 0 && !budget.is_exhausted() {
             let needs_entries = self.base.last_index < self.base.target_index;
             let page = match needs_entries {
-                true => self.read_entries(client).await?,
+                true => client.read_page(self.base.last_index, self.allows_lost_keys).await?,
                 false => client.read_state_page(0).await?,
             };
             if !self.is_same_log(&page) {
@@ -85,16 +85,6 @@ impl BasePart {
             self.items.extend(items);
         }
         Ok(true)
-    }
-
-    /// Release 0.5.0 rejects the permission for lost keys, so only a read that has failed without it has that.
-    async fn read_entries(&self, client: &GroupClient) -> Result<ReadEntriesReply, Error> {
-        match client.read_page(self.base.last_index, false).await {
-            Err(error) if self.allows_lost_keys && error.code() == ErrorCode::DataDamaged => {
-                client.read_page(self.base.last_index, true).await
-            }
-            result => result,
-        }
     }
 
     fn accept_entries(&mut self, page: ReadEntriesReply) -> Result<Vec<Item>> {
@@ -140,19 +130,16 @@ mod tests {
     use std::{sync::Arc, time::Duration};
 
     use futures::{FutureExt, future::BoxFuture};
-    use twinlog_proto::v1::{ClusterMetadata, call::Request, call_reply::Result as CallResult};
+    use twinlog_proto::v1::{ClusterMetadata, Error, call::Request, call_reply::Result as CallResult};
 
     use super::*;
 
-    /// Rejects the field that release 0.5.0 does not know.
-    struct OldLeader;
+    /// Answers each request with an empty page.
+    struct EmptyLeader;
 
-    impl crate::Cluster for OldLeader {
-        fn execute_call(&self, request: Request, _: Duration) -> BoxFuture<'_, CallResult> {
-            Box::pin(std::future::ready(match request {
-                Request::ReadEntries(read) if !read.allow_lost_keys => CallResult::ReadEntries(Default::default()),
-                _ => CallResult::Error(Error::invalid_argument("the request has an unknown field")),
-            }))
+    impl crate::Cluster for EmptyLeader {
+        fn execute_call(&self, _: Request, _: Duration) -> BoxFuture<'_, CallResult> {
+            Box::pin(std::future::ready(CallResult::ReadEntries(Default::default())))
         }
 
         fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>> {
@@ -170,7 +157,7 @@ mod tests {
 
     #[test]
     fn replacement_from_a_less_compacted_leader_ends_with_the_incomplete_base() {
-        let client = GroupClient { cluster: Arc::new(OldLeader), group: 0, page_bytes: 1 };
+        let client = GroupClient { cluster: Arc::new(EmptyLeader), group: 0, page_bytes: 1 };
         let (series, previous) =
             (Series { compacted_index: 5, ..Series::default() }, Base { last_index: 9, ..Base::default() });
         let base = start_replacement(&client, &series, previous, 1).now_or_never().unwrap().unwrap();
@@ -179,7 +166,7 @@ mod tests {
 
     #[test]
     fn trimmed_base_below_version_6_has_the_time_of_its_copy() {
-        let client = GroupClient { cluster: Arc::new(OldLeader), group: 0, page_bytes: 1 };
+        let client = GroupClient { cluster: Arc::new(EmptyLeader), group: 0, page_bytes: 1 };
         for (start_offset, expected_time) in [(0, 100), (1, 900)] {
             let mut part =
                 BasePart { base: Base::default(), items: Vec::new(), allows_lost_keys: false, has_lost_keys: false };
@@ -188,12 +175,5 @@ mod tests {
             part.read_state(&client, page).now_or_never().unwrap().unwrap();
             assert_eq!(part.base.logical_time, expected_time, "start_offset is {start_offset}");
         }
-    }
-
-    #[test]
-    fn required_base_of_an_intact_group_uses_no_field_of_version_6() {
-        let part = BasePart { base: Base::default(), items: Vec::new(), allows_lost_keys: true, has_lost_keys: false };
-        let client = GroupClient { cluster: Arc::new(OldLeader), group: 0, page_bytes: 1 };
-        part.read_entries(&client).now_or_never().unwrap().unwrap();
     }
 }

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use twinlog_client::Client;
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::call_reply::Result as CallResult;
-use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, ReadEntriesReply, ReadEntriesRequest, call::Request};
+use twinlog_proto::v1::{ClusterMetadata, Error, ReadEntriesReply, ReadEntriesRequest, call::Request};
 
 /// An unavailable group delays the file of its partition by this time.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -60,25 +60,10 @@ impl GroupClient {
         self.cluster.execute_call(request.into(), CALL_TIMEOUT).await.try_into()
     }
 
-    /// Sends `request` for this group. Repeats it if `finalize-upgrade` has outdated the cached metadata.
+    /// Sends `request` for this group.
     async fn read_entries(&self, request: ReadEntriesRequest) -> Result<ReadEntriesReply, Error> {
-        let send_request = |has_version_6| {
-            // A node of release 0.5 rejects the field.
-            let max_format_version = if has_version_6 { ClusterVersion::NEWEST.get_number() } else { 0 };
-            self.send_request(ReadEntriesRequest { group: self.group, max_format_version, ..request })
-        };
-        let allows_version_6 = |metadata: Arc<ClusterMetadata>| metadata.allows_format_version(ClusterVersion::V6);
-        let has_version_6 = allows_version_6(self.cluster.get_cached_metadata());
-        match send_request(has_version_6).await {
-            Err(error)
-                if !has_version_6
-                    && error.code() == ErrorCode::InvalidArgument
-                    && self.cluster.fetch_metadata().await.is_ok_and(allows_version_6) =>
-            {
-                send_request(true).await
-            }
-            result => result,
-        }
+        let max_format_version = ClusterVersion::NEWEST.get_number();
+        self.send_request(ReadEntriesRequest { group: self.group, max_format_version, ..request }).await
     }
 
     /// Returns a page without entries.
@@ -98,46 +83,4 @@ impl GroupClient {
 
 pub(super) fn get_generation(page: &ReadEntriesReply) -> u64 {
     page.header.unwrap_or_default().generation
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-
-    use super::*;
-
-    /// A cluster at format version 6, of which the client has cached an earlier version.
-    struct FinalizedCluster {
-        cached_format_version: AtomicU32,
-    }
-
-    impl Cluster for FinalizedCluster {
-        fn execute_call(&self, request: Request, _: Duration) -> BoxFuture<'_, CallResult> {
-            Box::pin(std::future::ready(match request {
-                Request::ReadEntries(request) if request.max_format_version >= 6 => {
-                    CallResult::ReadEntries(Box::default())
-                }
-                _ => CallResult::Error(Error::invalid_argument("max_format_version is below 6")),
-            }))
-        }
-
-        fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<ClusterMetadata>, Error>> {
-            self.cached_format_version.store(6, Relaxed);
-            Box::pin(std::future::ready(Ok(self.get_cached_metadata())))
-        }
-
-        fn get_cached_metadata(&self) -> Arc<ClusterMetadata> {
-            Arc::new(ClusterMetadata { format_version: self.cached_format_version.load(Relaxed), ..Default::default() })
-        }
-
-        fn read_unix_ms(&self) -> u64 {
-            0
-        }
-    }
-
-    #[tokio::test]
-    async fn first_read_after_the_finalization_of_an_upgrade_succeeds() {
-        let cluster = Arc::new(FinalizedCluster { cached_format_version: 5.into() });
-        GroupClient { cluster, group: 0, page_bytes: 1 }.read_status(0).await.unwrap();
-    }
 }

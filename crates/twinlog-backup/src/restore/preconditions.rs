@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, DiskSpace, RetentionPolicy};
 
 use super::target::Target;
@@ -28,10 +27,6 @@ pub(super) fn check_identity(metadata: &ClusterMetadata, backup: &Descriptor) ->
     ensure!(
         group_count == expected_count as usize,
         "the cluster has {group_count} groups, but the backup has {expected_count}. Create it with --groups {expected_count}"
-    );
-    ensure!(
-        metadata.allows_format_version(ClusterVersion::V6),
-        "a restore needs format version 6. Run `twinlog cluster finalize-upgrade`"
     );
     Ok(())
 }

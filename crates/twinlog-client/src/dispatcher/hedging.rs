@@ -8,8 +8,6 @@
 
 use std::collections::BTreeSet;
 
-use twinlog_core::ClusterVersion;
-
 use super::call::{CallId, CallKind, PendingCall};
 use super::group::{Group, Window};
 use super::link::Link;
@@ -178,13 +176,11 @@ impl Dispatcher {
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
         let timeout_ms = (3 * (self.now_ms - hedge.start_time_ms)).clamp(PROBE_TIMEOUT_MS, MAX_PROBE_TIMEOUT_MS);
-        let mut query = Request::create_leader_query(group, &self.metadata);
+        let mut query = Request::create_leader_query(group);
         if let Request::GetLeader(request) = &mut query {
             let Group { attempted_calls, waiting_calls, .. } = &self.groups[group as usize];
             let mut call_ids = attempted_calls.iterate_from(CallId(0)).chain(waiting_calls.iterate_from(CallId(0)));
-            // A node of release 0.5 rejects the field.
-            request.for_reads = self.metadata.allows_format_version(ClusterVersion::V6)
-                && !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
+            request.for_reads = !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
             request.from_node = self.is_in_node;
         }
         let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use twinlog_core::{Backoff, ClusterVersion, StoredVersion};
+use twinlog_core::Backoff;
 use twinlog_proto::CursorHandshake;
 
 use call::{CallId, CallKind, PendingCall};
@@ -149,10 +149,9 @@ impl Dispatcher {
         self.start_unix_ms = Some(unix_ms);
     }
 
-    /// Returns the `first_attempt_ms` of a new append, if the cluster accepts one.
+    /// Returns the `first_attempt_ms` of a new append.
     fn get_attempt_unix_ms(&self) -> Option<u64> {
-        let is_supported = self.metadata.allows_format_version(twinlog_proto::format::ClusterVersion::V5);
-        self.start_unix_ms.filter(|_| is_supported).map(|start_ms| start_ms + self.now_ms)
+        self.start_unix_ms.map(|start_ms| start_ms + self.now_ms)
     }
 
     /// Sets the time of the next input.
@@ -228,7 +227,7 @@ impl Dispatcher {
         (call.is_idle_timeout, call.reserved_bytes, call.callback) = (is_idle_timeout, reserved_bytes, Some(callback));
         match (kind, node_id) {
             (CallKind::Routed(group), _) => {
-                call.cursor_handshake = CursorHandshake::start(call.get_request_mut(), &self.metadata);
+                call.cursor_handshake = CursorHandshake::start(call.get_request_mut());
                 self.submit_routed_call(group, call)
             }
             (_, node_id) => self.submit_single_attempt(node_id.expect("a direct call has a node ID"), call),
@@ -237,13 +236,6 @@ impl Dispatcher {
 
     /// Returns the group of a valid request.
     fn check_routed_call(&mut self, request: &Request) -> Result<u32, Error> {
-        // A node of release 0.1 would ignore the key, and so apply a repeated payment twice.
-        if self.metadata.format_version == StoredVersion::V1.get_number()
-            && matches!(request, Request::Append(append) if !append.idempotency_key.is_empty())
-        {
-            self.effects.needs_metadata = true;
-            return Err(Error::upgrade_not_finalized("idempotency_key", ClusterVersion::V4));
-        }
         request.validate_and_resolve_group(&self.metadata)
     }
 

@@ -141,7 +141,7 @@ async fn connect_and_request(
 
 /// Requests only the changes since the `known` metadata, if those suffice.
 pub async fn request_metadata(channel: Channel, known: Option<&ClusterMetadata>) -> Result<ClusterMetadata, Error> {
-    if let Some(known) = known.filter(|known| known.allows_format_version(ClusterVersion::V5)) {
+    if let Some(known) = known {
         let request = GetMetadataDeltaRequest { base_version: known.version }.encode_to_vec();
         let (_request, mut response) = channel.start_call("GetMetadataDelta", Some(&request)).await?;
         let delta = response.receive_message(|| ()).await?;
@@ -153,7 +153,12 @@ pub async fn request_metadata(channel: Channel, known: Option<&ClusterMetadata>)
         }
     }
     let (_request, mut response) = channel.start_call("GetMetadata", Some(&[])).await?;
-    response.receive_message(|| ()).await
+    let metadata: ClusterMetadata = response.receive_message(|| ()).await?;
+    // The nodes of such a cluster would ignore or reject fields of the requests, such as the idempotency key.
+    if !metadata.allows_format_version(ClusterVersion::OLDEST) {
+        return Err(Error::upgrade_not_finalized("this client", ClusterVersion::OLDEST));
+    }
+    Ok(metadata)
 }
 
 /// Resolves each node's name once, so that no failover waits for DNS.

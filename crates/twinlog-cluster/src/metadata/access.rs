@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::limits::{MAX_ACCESS_LIST_BYTES, MAX_GRANTS_PER_NAME, MAX_KEY_BYTES, MAX_WRITER_BYTES};
 use twinlog_proto::v1::{AccessList, ClusterMetadata, Grant};
 
@@ -35,13 +34,8 @@ impl AccessChange {
         let require = |condition: bool, reason: String| {
             condition.then_some(()).ok_or(ClusterError::InvalidAccessChange { reason })
         };
-        require(
-            metadata.allows_format_version(ClusterVersion::V5),
-            "access lists need format version 5; run `twinlog cluster finalize-upgrade`".into(),
-        )?;
         require((1..=MAX_WRITER_BYTES).contains(&name.len()), format!("a name has 1 to {MAX_WRITER_BYTES} bytes"))?;
         let (previous_list, version) = (metadata.find_access_list(name), metadata.version + 1);
-        let has_version_6 = metadata.allows_format_version(ClusterVersion::V6);
         let removed = matches!(self, Self::Remove);
         let previous_grants = previous_list.into_iter().flat_map(AccessList::iterate_versioned_grants);
         let mut grants = Vec::from_iter(previous_grants.map(|(grant, version)| (grant.clone(), version)));
@@ -72,20 +66,15 @@ impl AccessChange {
         }
         grants.sort_by_key(|(grant, version)| (grant.prefix.clone(), grant.operation, Reverse(*version)));
         grants.dedup_by_key(|(grant, _)| grant.clone());
-        let (grants, mut grant_versions): (Vec<_>, Vec<_>) = grants.into_iter().unzip();
+        let (grants, grant_versions): (Vec<_>, Vec<_>) = grants.into_iter().unzip();
         require(grants.len() <= MAX_GRANTS_PER_NAME, format!("a name has at most {MAX_GRANTS_PER_NAME} grants"))?;
         let are_prefixes_valid = grants.iter().all(|grant| grant.prefix.len() <= MAX_KEY_BYTES);
         require(are_prefixes_valid, format!("a prefix has at most {MAX_KEY_BYTES} bytes"))?;
         let previous_byte_count = metadata.count_access_list_bytes();
-        if !has_version_6 {
-            grant_versions.clear();
-        }
-        let removal_unix_ms = if removed && has_version_6 { unix_ms } else { 0 };
+        let removal_unix_ms = if removed { unix_ms } else { 0 };
         let list = AccessList { grants, grant_versions, version, removed, removal_unix_ms };
         metadata.access_lists.insert(name.to_owned(), list);
-        if has_version_6 {
-            prune_removed_lists(metadata);
-        }
+        prune_removed_lists(metadata);
         let byte_count = metadata.count_access_list_bytes();
         let reason = format!(
             "the access lists would take {byte_count} bytes, above {MAX_ACCESS_LIST_BYTES}; reset the names that are no \
@@ -121,7 +110,7 @@ mod tests {
     use crate::{CachedMetadata, merge_metadata};
 
     fn edit_access(previous: &ClusterMetadata, name: &str, change: AccessChange) -> Result<ClusterMetadata, String> {
-        let mut metadata = ClusterMetadata { format_version: previous.format_version.max(5), ..previous.clone() };
+        let mut metadata = previous.clone();
         change.apply_to(&mut metadata, name, 1000).map_err(|error| error.to_string())?;
         complete_edit(&mut metadata, previous);
         Ok(metadata)
@@ -142,14 +131,10 @@ mod tests {
     }
 
     #[test]
-    fn removal_has_its_time_from_format_version_6() {
-        for (format_version, expected_unix_ms) in [(5, 0), (6, 1000)] {
-            let metadata = ClusterMetadata { format_version, ..create_metadata(1, 1) };
-            let restricted = edit_access(&metadata, "team", AccessChange::WithdrawAll).unwrap();
-            let removed = edit_access(&restricted, "team", AccessChange::Remove).unwrap();
-            let times_ms = [restricted, removed].map(|metadata| metadata.access_lists["team"].removal_unix_ms);
-            assert_eq!(times_ms, [0, expected_unix_ms]);
-        }
+    fn removal_has_its_time() {
+        let restricted = edit_access(&create_metadata(1, 1), "team", AccessChange::WithdrawAll).unwrap();
+        let removed = edit_access(&restricted, "team", AccessChange::Remove).unwrap();
+        assert_eq!([restricted, removed].map(|metadata| metadata.access_lists["team"].removal_unix_ms), [0, 1000]);
     }
 
     #[test]
@@ -161,10 +146,6 @@ mod tests {
                 edit_access(&metadata, name, AccessChange::Withdraw(vec![Grant::new(Credit, "a/b")])).unwrap_err();
             assert!(error.contains(expected_error), "{error}");
         }
-    }
-
-    fn create_current_metadata() -> ClusterMetadata {
-        ClusterMetadata { format_version: ClusterVersion::NEWEST.get_number(), ..create_metadata(1, 1) }
     }
 
     fn add_grants(previous: &ClusterMetadata, grants: &[Grant]) -> ClusterMetadata {
@@ -180,11 +161,10 @@ mod tests {
     #[test]
     fn lost_withdrawal_outlasts_an_unrelated_grant_after_the_rebuild() {
         let [kept, withdrawn, added] = [Grant::new(Read, "a/"), Grant::new(Read, "b/"), Grant::new(Credit, "c/")];
-        for format_version in [5, 6] {
-            let initial = ClusterMetadata { format_version, ..create_metadata(1, 1) };
-            let granted = add_grants(&initial, &[kept.clone(), withdrawn.clone()]);
-            assert_eq!(granted.access_lists["team"].grant_versions.is_empty(), format_version == 5);
-            let granted = ClusterMetadata { format_version: 6, ..granted };
+        // Release 0.5 has stored no `grant_versions`.
+        for has_grant_versions in [false, true] {
+            let mut granted = add_grants(&create_metadata(1, 1), &[kept.clone(), withdrawn.clone()]);
+            granted.access_lists.get_mut("team").unwrap().grant_versions.retain(|_| has_grant_versions);
             let lost = edit_access(&granted, "team", AccessChange::Withdraw(vec![withdrawn.clone()])).unwrap();
             let stored = add_grants(&build_rebuilt_metadata(&granted, 7), std::slice::from_ref(&added));
             let mut merged = merge_cache(&stored, &lost);
@@ -198,47 +178,28 @@ mod tests {
         }
     }
 
-    /// Version 5 has no `grant_versions`, so the later edit of a name replaces its whole list.
-    #[test]
-    #[should_panic(expected = "expected failure")]
-    fn lost_withdrawal_outlasts_an_unrelated_grant_at_format_version_5() {
-        let withdrawn = Grant::new(Read, "a/");
-        let initial = ClusterMetadata { format_version: 5, ..create_metadata(1, 1) };
-        let granted = add_grants(&initial, std::slice::from_ref(&withdrawn));
-        let lost = edit_access(&granted, "team", AccessChange::WithdrawAll).unwrap();
-        let stored = add_grants(&build_rebuilt_metadata(&granted, 7), &[Grant::new(Credit, "b/")]);
-        let merged = merge_cache(&stored, &lost);
-        assert!(!merged.access_lists["team"].grants.contains(&withdrawn), "expected failure: the grant applies again");
-    }
-
     #[test]
     fn withdrawal_after_a_rebuild_wins_against_a_lost_grant() {
-        for format_version in [5, 6] {
-            let initial = ClusterMetadata { format_version, ..create_metadata(1, 1) };
-            let restricted = edit_access(&initial, "team", AccessChange::WithdrawAll).unwrap();
-            let lost = add_grants(&restricted, &[Grant::new(Read, "a/")]);
-            let stored =
-                edit_access(&build_rebuilt_metadata(&restricted, 7), "team", AccessChange::WithdrawAll).unwrap();
-            assert_eq!(merge_cache(&stored, &lost).access_lists["team"].grants, []);
-        }
+        let initial = create_metadata(1, 1);
+        let restricted = edit_access(&initial, "team", AccessChange::WithdrawAll).unwrap();
+        let lost = add_grants(&restricted, &[Grant::new(Read, "a/")]);
+        let stored = edit_access(&build_rebuilt_metadata(&restricted, 7), "team", AccessChange::WithdrawAll).unwrap();
+        assert_eq!(merge_cache(&stored, &lost).access_lists["team"].grants, []);
     }
 
     #[test]
     fn withdrawal_covers_narrower_prefixes() {
         let grants =
             [Grant::new(Read, "a/1"), Grant::new(Debit, "a/1"), Grant::new(Debit, "b/"), Grant::new(Write, "c/")];
-        for format_version in [5, 6] {
-            let metadata = add_grants(&ClusterMetadata { format_version, ..create_metadata(1, 1) }, &grants);
-            let withdraw =
-                |prefix| edit_access(&metadata, "team", AccessChange::Withdraw(vec![Grant::new(Debit, prefix)]));
-            assert_eq!(withdraw("a/").unwrap().access_lists["team"].grants, [&grants[..1], &grants[2..]].concat());
-            assert!(withdraw("").unwrap_err().contains("write on \"c/\""));
-        }
+        let metadata = add_grants(&create_metadata(1, 1), &grants);
+        let withdraw = |prefix| edit_access(&metadata, "team", AccessChange::Withdraw(vec![Grant::new(Debit, prefix)]));
+        assert_eq!(withdraw("a/").unwrap().access_lists["team"].grants, [&grants[..1], &grants[2..]].concat());
+        assert!(withdraw("").unwrap_err().contains("write on \"c/\""));
     }
 
     #[test]
     fn removed_lists_neither_block_grants_nor_accumulate_nor_return() {
-        let first = add_grants(&create_current_metadata(), &[Grant::new(Write, "")]);
+        let first = add_grants(&create_metadata(1, 1), &[Grant::new(Write, "")]);
         let mut metadata = edit_access(&first, "team", AccessChange::Remove).unwrap();
         for index in 0..2 * MAX_REMOVED_LIST_COUNT {
             let (name, previous) = (format!("{index:0MAX_WRITER_BYTES$}"), metadata.clone());
@@ -257,7 +218,7 @@ mod tests {
             edit_access(&metadata, &format!("{index:0MAX_WRITER_BYTES$}"), AccessChange::WithdrawAll)
         };
         let name_count = MAX_ACCESS_LIST_BYTES / MAX_WRITER_BYTES;
-        let metadata = (0..name_count).try_fold(create_current_metadata(), restrict_name).unwrap();
+        let metadata = (0..name_count).try_fold(create_metadata(1, 1), restrict_name).unwrap();
         assert!(restrict_name(metadata.clone(), name_count).unwrap_err().contains("would take"));
         restrict_name(metadata, 0).unwrap();
     }

@@ -2,18 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, NodeDescriptor};
 
 use super::limits::record_limit_edits;
 
 /// Gives the version of `metadata` to each item that differs from `predecessor`.
 pub(super) fn record_edit(metadata: &mut ClusterMetadata, predecessor: &ClusterMetadata) {
-    if metadata.allows_format_version(ClusterVersion::V5) {
-        let mut history = metadata.edit_history.take().unwrap_or_default();
-        record_placement_edits(&mut history, metadata, predecessor);
-        metadata.edit_history = Some(history);
-    }
+    let mut history = metadata.edit_history.take().unwrap_or_default();
+    record_placement_edits(&mut history, metadata, predecessor);
+    metadata.edit_history = Some(history);
     record_limit_edits(metadata, predecessor);
 }
 

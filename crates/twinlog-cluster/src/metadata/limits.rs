@@ -1,6 +1,6 @@
 //! The history of the retention limits, and their merge. A merge never lowers a limit, because that deletes records.
 
-use twinlog_proto::format::{ClusterVersion, StoredVersion};
+use twinlog_proto::format::StoredVersion;
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, FormerRetention, RetentionPolicy, RetentionVersions};
 
 use super::rebuild::get_rebuild_version;
@@ -88,7 +88,7 @@ pub(super) fn record_limit_edits(metadata: &mut ClusterMetadata, predecessor: &C
 
 /// Keeps the replaced `policy` for a backup, which may not run before the next edit.
 fn record_former_retention(metadata: &mut ClusterMetadata, policy: RetentionPolicy) {
-    let is_replaced = metadata.allows_format_version(ClusterVersion::V6) && metadata.get_retention() != policy;
+    let is_replaced = metadata.get_retention() != policy;
     let Some(EditHistory { former_retentions, .. }) = metadata.edit_history.as_mut().filter(|_| is_replaced) else {
         return;
     };

@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use tokio::sync::watch;
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
 use twinlog_witness::{Outcome, StoredMetadata, Witness, WitnessError};
 
@@ -156,9 +155,6 @@ impl ClusterEditor {
         let lost_node_ids = BTreeSet::from_iter(node_ids.iter().copied().filter(|id| conditions[id].fault.is_some()));
         if lost_node_ids.is_empty() || is_rack_working(&conditions, &node_ids) {
             return Err(ClusterError::RackNotLost { rack: rack.into() });
-        }
-        if !metadata.allows_format_version(ClusterVersion::V5) {
-            return Err(ClusterError::ColocationNotSupported { format_version: metadata.format_version });
         }
         Ok(lost_node_ids)
     }

@@ -87,14 +87,14 @@ async fn initialize_store(
     check_initial_addresses(&metadata.nodes)?;
     metadata.retention = Some(options.retention);
     metadata.created_for_restore = options.is_for_restore;
-    let format_version = if options.is_for_restore { ClusterVersion::V5 } else { ClusterVersion::OLDEST }.get_number();
+    let format_version = ClusterVersion::OLDEST.get_number();
     for info in infos {
         check_format_support(info, format_version)
             .map_err(|reason| ClusterError::NodeTooOld { reason, format_version })?;
     }
     metadata.format_version =
         infos.iter().map(|info| info.newest_format_version).fold(metadata.format_version, u32::min);
-    metadata.edit_history = metadata.allows_format_version(ClusterVersion::V5).then(EditHistory::default);
+    metadata.edit_history = Some(EditHistory::default());
     infos.iter().for_each(|info| record_mount(&mut metadata, info));
     let mut stored = witness.get_metadata().await?;
     let stored_cluster_id = stored.as_ref().map_or(0, |stored| stored.metadata.cluster_id);

@@ -20,22 +20,11 @@ impl ClusterEditor {
     pub async fn preview_finalization(&self) -> Result<Finalization, ClusterError> {
         let (mut stored, mut reports) = self.load_cluster().await?;
         reports.extend(self.collect_empty_node_reports(&stored.metadata, &reports).await);
-        self.check_id_grants(&stored.metadata)?;
         let finalization = raise_format_version(&mut stored.metadata, &reports)?;
         if finalization.previous_version < finalization.format_version {
             self.witness.check_before_finalization().await?;
         }
         Ok(finalization)
-    }
-
-    /// Fails if format version 6 would deny the IDs of a name that may use any so far.
-    fn check_id_grants(&self, metadata: &ClusterMetadata) -> Result<(), ClusterError> {
-        let lists = metadata.access_lists.iter().filter(|(_, list)| list.lacks_id_grant());
-        let names = Vec::from_iter(lists.map(|(name, _)| name.clone()));
-        if names.is_empty() || metadata.allows_format_version(ClusterVersion::V6) || !self.admin.uses_tls() {
-            return Ok(());
-        }
-        Err(ClusterError::UpgradeNeedsIdGrants { names })
     }
 
     /// Returns the releases of the members that run on an empty directory. They cannot join a migrated cluster
@@ -57,7 +46,6 @@ impl ClusterEditor {
         let edit = |metadata: &mut ClusterMetadata, reports: &NodeReports| {
             let mut reports = reports.clone();
             reports.extend(empty_node_reports.clone());
-            self.check_id_grants(metadata)?;
             raise_format_version(metadata, &reports)
         };
         let (metadata, finalization) = self.edit_metadata(edit).await?;
@@ -123,22 +111,22 @@ mod tests {
 
     #[test]
     fn every_old_or_silent_node_blocks_the_upgrade_and_is_named() {
-        let reports = [(0, create_report(0, 1, 6)), (1, create_report(1, 5, 5)), (2, Err("refused".into()))].into();
+        let reports = [(0, create_report(0, 1, 7)), (1, create_report(1, 6, 6)), (2, Err("refused".into()))].into();
         let mut metadata = create_metadata(1);
         let message = raise_format_version(&mut metadata, &reports).unwrap_err().to_string();
-        assert!(message.contains("node 1 runs twinlog 0.5.0") && message.contains("node 2 does not answer (refused)"));
+        assert!(message.contains("node 1 runs twinlog 0.6.0") && message.contains("node 2 does not answer (refused)"));
         assert!(!message.contains("node 0"), "{message}");
         assert_eq!(metadata, create_metadata(1));
     }
 
     #[test]
     fn version_rises_once() {
-        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 6))).collect();
+        let reports = (0..3).map(|node_id| (node_id, create_report(node_id, 2, 7))).collect();
         let mut metadata = create_metadata(2);
-        for previous_version in [2, 6] {
-            let expected = Finalization { previous_version, format_version: 6 };
+        for previous_version in [2, 7] {
+            let expected = Finalization { previous_version, format_version: 7 };
             assert_eq!(raise_format_version(&mut metadata, &reports).unwrap(), expected);
-            assert_eq!(metadata, create_metadata(6));
+            assert_eq!(metadata, create_metadata(7));
         }
     }
 
@@ -157,7 +145,7 @@ mod tests {
     #[test]
     fn node_with_a_higher_limit_than_the_store_blocks_the_upgrade() {
         let retention = Some(twinlog_proto::v1::RetentionPolicy { max_age_ms: 8, ..Default::default() });
-        let mut reports: NodeReports = (0..3).map(|node_id| (node_id, create_report(node_id, 4, 6))).collect();
+        let mut reports: NodeReports = (0..3).map(|node_id| (node_id, create_report(node_id, 6, 7))).collect();
         crate::test_support::get_node(&mut reports, 1).retention = Some(Default::default());
         let error =
             raise_format_version(&mut ClusterMetadata { retention, ..create_metadata(3) }, &reports).unwrap_err();

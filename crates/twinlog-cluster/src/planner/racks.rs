@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement};
 
 use super::{MoveGoal, MoveStart, Planner, node_actions::list_destinations};
@@ -17,8 +16,6 @@ pub(super) struct Rack {
     /// The nodes that may receive replicas, if they have the disk space.
     pub destinations: Vec<u32>,
     is_working: bool,
-    /// Release 0.4 cannot move a colocated group.
-    allows_colocation: bool,
     /// The machine of each node. It is empty in a rack of one machine, where each node counts as a machine.
     hosts: BTreeMap<u32, String>,
 }
@@ -38,7 +35,6 @@ impl Racks {
         Ok(Self(split_into_racks(&metadata.nodes)?.map(|node_ids| Rack {
             destinations: list_destinations(&node_ids, conditions, goal),
             is_working: is_rack_working(conditions, &node_ids),
-            allows_colocation: metadata.allows_format_version(ClusterVersion::V5),
             hosts: list_hosts(metadata, &node_ids),
             node_ids,
         })))
@@ -70,7 +66,7 @@ impl Planner<'_> {
         let peer_node_id = members.find(|node_id| *node_id != staying_node_id).unwrap_or(from_node_id);
         let is_colocated =
             [from_node_id, peer_node_id].iter().any(|id| staying_rack.node_ids.binary_search(id).is_ok());
-        let may_colocate = staying_rack.allows_colocation && (is_colocated || (is_lost && !other_rack.is_working));
+        let may_colocate = is_colocated || (is_lost && !other_rack.is_working);
         let mut move_to_rack = |rack: &Rack| {
             // The reversal of a move between the racks needs no copy.
             if !racks.is_same_rack(peer_node_id, from_node_id)

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeStatus, ReplicaStatus, RetainedTail, TailCheck, TailCheckState};
 
 use super::{GroupReplicas, NodeReports, find_leader, has_two_intact_copies, is_damaged, list_possible_holders};
@@ -31,7 +30,7 @@ pub(crate) struct CopyIndex<'a> {
     metadata: &'a ClusterMetadata,
     reports: &'a NodeReports,
     holders_by_group: BTreeMap<u32, Vec<u32>>,
-    unavailable_nodes_by_rack: BTreeMap<&'a str, Vec<u32>>,
+    unavailable_node_ids: Vec<u32>,
 }
 
 /// Returns the status of `node_id` if the node can send its tails. An inactive process answers no seal, because its disk
@@ -48,13 +47,10 @@ impl<'a> CopyIndex<'a> {
                 holders_by_group.entry(group).or_default().push(node_id);
             }
         }
-        let mut unavailable_nodes_by_rack = BTreeMap::<_, Vec<_>>::new();
-        for node in metadata.nodes.iter().filter(|_| metadata.allows_format_version(ClusterVersion::V5)) {
-            if find_active_status(reports, node.node_id).is_none() {
-                unavailable_nodes_by_rack.entry(node.rack.as_str()).or_default().push(node.node_id);
-            }
-        }
-        Self { metadata, reports, holders_by_group, unavailable_nodes_by_rack }
+        let node_ids = metadata.nodes.iter().map(|node| node.node_id);
+        let mut unavailable_node_ids = Vec::from_iter(node_ids.filter(|id| find_active_status(reports, *id).is_none()));
+        unavailable_node_ids.sort_unstable();
+        Self { metadata, reports, holders_by_group, unavailable_node_ids }
     }
 
     /// Returns the copies of `group`, whose reported replicas are `replicas`.
@@ -69,18 +65,10 @@ impl<'a> CopyIndex<'a> {
         let holder_node_ids = self.list_reporting_holders(group).chain(named_node_ids).collect();
         // An intact replica has everything that it has sent to its holders.
         let may_be_lost =
-            |node_id: &&u32| replicas.get(node_id).is_none_or(|replica| replica.old || replica.last_index == 0);
-        let lost_nodes =
-            Vec::from_iter(replica_node_ids.iter().filter(may_be_lost).map(|id| self.metadata.find_node(*id)));
+            |node_id: &u32| replicas.get(node_id).is_none_or(|replica| replica.old || replica.last_index == 0);
+        let has_lost_replica = replica_node_ids.iter().any(may_be_lost);
         // Only the lost log may show that the group has had transfers, and the metadata lacks the former candidates.
-        let allows_remote_holders = self.metadata.allows_format_version(ClusterVersion::V6);
-        // The rack of a removed node is unknown.
-        let may_have_holder = |rack: &str| {
-            lost_nodes.iter().any(|node| allows_remote_holders || node.is_none_or(|node| node.rack == rack))
-        };
-        let racks = self.unavailable_nodes_by_rack.iter().filter(|(rack, _)| may_have_holder(rack));
-        let unknown_node_ids = BTreeSet::from_iter(racks.flat_map(|(_, node_ids)| node_ids).copied());
-        let unknown_node_ids = unknown_node_ids.into_iter().collect();
+        let unknown_node_ids = if has_lost_replica { self.unavailable_node_ids.clone() } else { Vec::new() };
         GroupCopies { replica_node_ids, holder_node_ids, unknown_node_ids }
     }
 
@@ -165,18 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn silent_nodes_count_as_holders_only_in_the_rack_of_a_lost_replica() {
-        let (mut metadata, mut reports) = create_lost_survivor();
-        metadata.format_version = 5;
-        for node_id in [3, 5] {
-            reports.insert(node_id, Err("timeout".to_owned()));
-        }
-        let copies = locate_copies(&metadata, &reports);
-        assert_eq!((copies.holder_node_ids, copies.unknown_node_ids), ([1].into(), vec![0, 3]));
-    }
-
-    #[test]
-    fn silent_nodes_of_the_other_rack_count_as_holders_from_format_version_6() {
+    fn silent_nodes_of_the_other_rack_count_as_holders() {
         let (mut metadata, mut reports) = create_lost_survivor();
         reports.insert(5, Err("timeout".to_owned()));
         for state in [NodeState::Active, NodeState::Draining] {

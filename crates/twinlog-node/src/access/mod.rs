@@ -14,7 +14,5 @@ mod visible_metadata;
 
 pub(crate) use self::admin_log::{describe_admin_request, describe_call, log_metadata_edit};
 pub(crate) use self::replies::{ReplyFilter, filter_status};
-pub(crate) use self::requests::{
-    authorize_admin_request, authorize_call, get_admin_permission, remove_unsupported_limit,
-};
+pub(crate) use self::requests::{authorize_admin_request, authorize_call, get_admin_permission};
 pub(crate) use self::visible_metadata::VisibleMetadata;

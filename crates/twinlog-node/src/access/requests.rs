@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use twinlog_core::ClusterVersion;
 use twinlog_net::{ConnectionInfo, Permission};
 use twinlog_proto::limits::{MAX_APPEND_RECORDS, REMAINDER_CURSOR_NAME};
 use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Id, Read, TransferIn, TransferOut, Write};
@@ -60,24 +59,11 @@ pub(crate) fn authorize_call(
     match Restriction::find(connection, metadata) {
         None => Ok(ReplyFilter::default()),
         Some(restriction) => {
-            // Release 0.5 has no grant of `id`, and `finalize-upgrade` requires one of each name that writes.
-            if let Request::Append(append) = request
-                && metadata.allows_format_version(ClusterVersion::V6)
-            {
+            if let Request::Append(append) = request {
                 restriction.check_ids(append)?;
             }
             restriction.check_request(request)
         }
-    }
-}
-
-/// A leader of release 0.5 rejects a request with a `balance_limit`. `metadata` must be complete, unlike newer access lists.
-#[inline]
-pub(crate) fn remove_unsupported_limit(metadata: &ClusterMetadata, request: &mut Request) {
-    if let Request::Append(append) = request
-        && !metadata.allows_format_version(ClusterVersion::V6)
-    {
-        append.balance_limit = 0;
     }
 }
 

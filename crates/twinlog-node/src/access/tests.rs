@@ -292,16 +292,6 @@ fn name_with_a_grant_of_ids_uses_no_other_predictable_producer_id() {
 }
 
 #[test]
-fn append_has_no_balance_limit_while_its_leader_may_be_of_release_0_5() {
-    let create_request = |balance_limit| Request::from(AppendRequest { balance_limit, ..Default::default() });
-    for (format_version, expected_limit) in [(5, 0), (6, 9)] {
-        let mut request = create_request(9);
-        remove_unsupported_limit(&ClusterMetadata { format_version, ..Default::default() }, &mut request);
-        assert_eq!(request, create_request(expected_limit));
-    }
-}
-
-#[test]
 fn new_hold_carries_the_prefixes_of_the_holds_that_its_caller_may_end() {
     let append = AppendRequest::new_hold(Payer { key: "a/1".into(), minimum: 0 }, NewHold::default());
     let (request, _) = filter_call(&[(TransferOut, "a/")], append, CallResult::Append(Default::default()));

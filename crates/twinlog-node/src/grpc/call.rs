@@ -6,7 +6,6 @@
 use std::time::{Duration, Instant};
 
 use futures::future::Either;
-use twinlog_core::ClusterVersion;
 use twinlog_net::Role;
 use twinlog_proto::{
     limits::MAX_WRITER_BYTES,
@@ -22,7 +21,7 @@ use super::{
     routing::route_call,
 };
 use crate::{
-    access::{ReplyFilter, authorize_call, describe_call, remove_unsupported_limit},
+    access::{ReplyFilter, authorize_call, describe_call},
     budget::Priority,
     metrics::CallKind,
 };
@@ -99,7 +98,6 @@ pub(super) fn authorize_request(
     let (connection, lists) = (caller.get_connection_info(), caller.get_backend().metadata.get_access_lists());
     lists.require_confirmation(connection)?;
     authorize_call(connection, lists.find_newer(metadata).as_deref().unwrap_or(metadata), request)
-        .inspect(|_| remove_unsupported_limit(metadata, request))
 }
 
 /// A larger request would make the leader end the stream that carries the calls of all clients.
@@ -140,12 +138,6 @@ fn select_route(
         return Ok(Route::OwnShard);
     }
     let group = request.validate_and_resolve_group(metadata)?;
-    // The leader may run a release without this feature.
-    if !metadata.allows_format_version(ClusterVersion::V5)
-        && let Some(feature) = request.find_version_5_feature()
-    {
-        return Err(Error::upgrade_not_finalized(feature, ClusterVersion::V5));
-    }
     // This spares the shard the hashing of the keys.
     match request {
         Request::Append(append) => append.group = Some(group),

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 use twinlog_client::{Client, Consumer};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{
     ClusterMetadata, ConsumeReply, ConsumeRequest, Error, ErrorCode, FetchReply, FetchRequest, GetLeaderRequest,
     ListCursorsRequest, StalledGroup, call_reply,
@@ -44,9 +43,6 @@ pub(super) fn spawn_consumer(mut stream: CallStream) {
 async fn serve_consumer(stream: CallStream, client: Client) -> Result<(), StreamClosed> {
     let CallStream { caller, mut reader, mut response } = stream;
     let admission = async {
-        if !caller.get_backend().metadata.get_usable()?.allows_format_version(ClusterVersion::V5) {
-            return Err(Error::upgrade_not_finalized("Consume", ClusterVersion::V5));
-        }
         let permit = caller.admit_long_call()?;
         let request: ConsumeRequest = decode_request(reader.read_only_message().await?)?;
         let metadata = caller.get_backend().metadata.get_usable()?;
@@ -61,7 +57,11 @@ async fn serve_consumer(stream: CallStream, client: Client) -> Result<(), Stream
         let budget = caller.get_budget();
         let max_bytes = budget.get_limit_bytes(Priority::NewSubscription).saturating_sub(budget.get_used_bytes());
         let consumer = client.consume_in_node(request, max_bytes)?;
-        Ok((permit, budget.reserve_bytes(Priority::NewSubscription, consumer.estimate_memory_bytes())?, consumer))
+        Ok::<_, Error>((
+            permit,
+            budget.reserve_bytes(Priority::NewSubscription, consumer.estimate_memory_bytes())?,
+            consumer,
+        ))
     };
     let admission = admission.await.map_err(|error| refuse_request(&mut response, error));
     let Ok((_permit, _charge, consumer)) = admission else { return Ok(()) };

@@ -146,7 +146,7 @@ impl RoutedCall<'_> {
     }
 
     async fn execute_at_leader(&mut self, node_id: u32) -> CallResult {
-        if let Some(handshake) = CursorHandshake::start(&mut self.request, &self.metadata) {
+        if let Some(handshake) = CursorHandshake::start(&mut self.request) {
             return Box::pin(self.change_cursor(node_id, handshake)).await;
         }
         let wait = match self.find_leader(node_id).await {
@@ -494,7 +494,7 @@ impl RoutedCall<'_> {
         let (backend, now) = (self.caller.get_backend(), Instant::now());
         let query_timeout = LEADER_QUERY_TIMEOUT.max((now - self.times.arrival_time) * 3);
         let times = CallTimes { arrival_time: now, deadline: self.times.deadline.min(now + query_timeout) };
-        let mut query = Request::create_leader_query(self.group, &self.metadata);
+        let mut query = Request::create_leader_query(self.group);
         if let Request::GetLeader(request) = &mut query {
             request.from_node = true;
         }

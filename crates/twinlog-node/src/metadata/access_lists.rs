@@ -6,7 +6,6 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
-use twinlog_core::ClusterVersion;
 use twinlog_net::{ConnectionInfo, Role};
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode};
 
@@ -22,8 +21,7 @@ pub(crate) struct NewestAccessLists {
 impl NewestAccessLists {
     /// `cached` is the metadata on the disk at the start.
     pub(super) fn new(cached: Option<&ClusterMetadata>) -> Self {
-        let may_be_outdated = cached.is_some_and(|cached| cached.allows_format_version(ClusterVersion::V5));
-        let lists = Self { metadata: Mutex::default(), version: 0.into(), is_confirmed: (!may_be_outdated).into() };
+        let lists = Self { metadata: Mutex::default(), version: 0.into(), is_confirmed: cached.is_none().into() };
         cached.inspect(|cached| lists.record_metadata(cached));
         lists
     }

@@ -4,14 +4,13 @@
 //! leaves the node like one that has missed those edits.
 
 use prost::Message;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, MetadataDelta};
 use twinlog_storage::{NodeFile, OpenError};
 
 /// The delta grows with each edit, and the whole copy is written once that is less than this many times as large.
 const MIN_SIZE_RATIO: usize = 16;
 
-pub(super) struct MetadataFiles {
+pub(crate) struct MetadataFiles {
     node_file: NodeFile,
     /// The version of the whole copy. Unknown after a write of it has failed.
     base_version: Option<u64>,
@@ -63,8 +62,7 @@ pub(super) fn is_unrelated_edit(predecessor: &ClusterMetadata, metadata: &Cluste
     let is_unrelated = |(old, new): (&GroupPlacement, &GroupPlacement)| {
         old == new || old.list_node_ids().chain(new.list_node_ids()).all(|id| id != node_id)
     };
-    predecessor.allows_format_version(ClusterVersion::V5)
-        && get_settings(predecessor) == get_settings(metadata)
+    get_settings(predecessor) == get_settings(metadata)
         && predecessor.generations == metadata.generations
         && predecessor.find_node(node_id) == metadata.find_node(node_id)
         && predecessor.groups.iter().zip(&metadata.groups).all(is_unrelated)
@@ -89,7 +87,7 @@ mod tests {
 
     fn create_metadata() -> ClusterMetadata {
         let (groups, edit_history) = (vec![GroupPlacement::default(); 1000], Some(EditHistory::default()));
-        ClusterMetadata { format_version: 5, cluster_id: 1, version: 1, groups, edit_history, ..Default::default() }
+        ClusterMetadata { format_version: 6, cluster_id: 1, version: 1, groups, edit_history, ..Default::default() }
     }
 
     fn move_group(predecessor: &ClusterMetadata, group: u32, item_version: u64) -> ClusterMetadata {

@@ -3,7 +3,7 @@
 mod access_list_requests;
 mod access_lists;
 mod cache;
-mod files;
+pub(crate) mod files;
 mod former_identity;
 mod generations;
 mod peer_access_lists;

@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
-use twinlog_core::ClusterVersion;
 use twinlog_net::Network;
 
 use super::{access_list_requests::record_peer_access_lists, sync::MetadataSync};
@@ -20,8 +19,7 @@ pub(crate) async fn fetch_peer_access_lists(sync: Arc<MetadataSync>, network: Ne
     let mut has_reply = false;
     while network.get_certificate_expiry_s() > 0 {
         sleep(CHECK_INTERVAL).await;
-        let Some(metadata) = cache.get_current().filter(|metadata| metadata.allows_format_version(ClusterVersion::V5))
-        else {
+        let Some(metadata) = cache.get_current() else {
             continue;
         };
         if has_reply && !sync.is_poll_failing() {

@@ -17,7 +17,6 @@ use tokio::{
 };
 use twinlog_cluster::{ClusterError, is_cached_form, merge_metadata, record_recoveries, update_metadata};
 use twinlog_consensus::StoreId;
-use twinlog_core::ClusterVersion;
 use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, Error, ErrorCode, MetadataDelta, MountDigest, NodeInfo, RetentionPolicy};
 use twinlog_shard::MetadataPollStatus;
@@ -231,7 +230,6 @@ impl MetadataSync {
         // The first metadata can be that of a restored store, which lacks a withdrawal.
         if self.cache.get_current().is_none()
             && self.network.get_certificate_expiry_s() > 0
-            && metadata.allows_format_version(ClusterVersion::V5)
             && self.cache.check_membership(&metadata).is_ok()
         {
             record_peer_access_lists(&self.cache, &metadata, &self.network).await;
@@ -312,7 +310,7 @@ impl MetadataSync {
     }
 
     fn lacks_transfer_flag(&self, metadata: &ClusterMetadata) -> bool {
-        self.has_transfers.load(SeqCst) && !metadata.has_transfers && metadata.allows_format_version(ClusterVersion::V6)
+        self.has_transfers.load(SeqCst) && !metadata.has_transfers
     }
 
     fn has_unrecorded_transfers(&self) -> bool {

@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use twinlog_consensus::{Attestation, ProcessId, RecordKey, RecordRequest, StoreId};
-use twinlog_core::{Backoff, ClusterVersion};
+use twinlog_core::Backoff;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness::{RecordSchedule, StoreError, UNKNOWN_TERM, Witness};
 
@@ -146,10 +146,8 @@ impl StoreCheck {
                 .stored
                 .insert(self.witness.read_attestations(self.store_id, &[node_id]).await?.remove(0).unwrap_or_default()),
         };
-        // The other nodes may be of release 0.5, which attests nothing.
-        let is_upgrading = !metadata.allows_format_version(ClusterVersion::V6);
         let has_store_run = stored.admitted_term == 0 || (stored.admitted_term == term && term != UNKNOWN_TERM);
-        if !self.admission.initialized() && (is_upgrading || has_store_run || self.is_attested(metadata, term).await?) {
+        if !self.admission.initialized() && (has_store_run || self.is_attested(metadata, term).await?) {
             self.admit_node();
         }
         let is_admitted = self.admission.initialized();
@@ -359,15 +357,6 @@ mod tests {
             sleep(Duration::from_millis(50)).await;
             let attestation = cluster.witness.read_attestations(STORE_ID, &[2]).await.unwrap()[0];
             assert_eq!(attestation.unwrap_or_default().admitted_term, 2, "delay_ms {delay_ms}");
-        }
-    }
-
-    #[tokio::test]
-    async fn node_needs_no_attestation_before_format_version_6() {
-        let mut cluster = TestCluster::create_after_store_restart().await;
-        for (format_version, expected) in [(5, true), (6, false)] {
-            cluster.metadata.format_version = format_version;
-            assert_eq!(cluster.is_admitted(&mut cluster.start_node(0, 2)).await, expected, "{format_version}");
         }
     }
 

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use prost::Message;
 use tokio::task::spawn_blocking;
 use tonic::Status;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, SaveWalPositionRequest, WalPosition, WalPositions};
 use twinlog_storage::NodeFile;
 
@@ -38,12 +37,9 @@ impl WalPositionKeeper {
         request: SaveWalPositionRequest,
     ) -> Result<(), Status> {
         let SaveWalPositionRequest { cluster_id, node_id, position } = request;
-        if cluster_id != metadata.cluster_id
-            || metadata.find_node(node_id).is_none()
-            || !metadata.allows_format_version(ClusterVersion::V6)
-        {
+        if cluster_id != metadata.cluster_id || metadata.find_node(node_id).is_none() {
             return Err(Status::failed_precondition(format!(
-                "this node has no metadata of format version 6 that lists node {node_id} in cluster {cluster_id:016x}"
+                "this node has no metadata that lists node {node_id} in cluster {cluster_id:016x}"
             )));
         }
         let write_guard = self.write_lock.clone().lock_owned().await;

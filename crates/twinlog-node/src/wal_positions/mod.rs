@@ -10,7 +10,6 @@ mod keeper;
 mod rollback_check;
 mod sender;
 
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor};
 
 pub(crate) use self::{
@@ -25,7 +24,7 @@ const KEEPER_COUNT: usize = 3;
 /// Returns the nodes that follow `node_id` in the cyclic order of their IDs. A cluster of two nodes has no keeper, because the
 /// other node shows a rollback by its log unless it is restored too.
 fn list_keepers(metadata: &ClusterMetadata, node_id: u32) -> Vec<&NodeDescriptor> {
-    let has_keepers = metadata.nodes.len() > 2 && metadata.allows_format_version(ClusterVersion::V6);
+    let has_keepers = metadata.nodes.len() > 2;
     let mut nodes = Vec::from_iter(metadata.nodes.iter().filter(|node| has_keepers && node.node_id != node_id));
     nodes.sort_unstable_by_key(|node| node.node_id.wrapping_sub(node_id));
     nodes.truncate(KEEPER_COUNT);
@@ -37,12 +36,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keepers_are_the_next_nodes_of_a_finalized_cluster_with_a_third_node() {
-        let cases: [(u32, &[u32], &[u32]); 4] =
-            [(6, &[9, 0, 7, 2, 1], &[9, 0, 1]), (6, &[0, 1, 7], &[0, 1]), (6, &[0, 7], &[]), (5, &[0, 1, 7], &[])];
-        for (format_version, node_ids, expected_ids) in cases {
+    fn keepers_are_the_next_nodes_of_a_cluster_with_a_third_node() {
+        let cases: [(&[u32], &[u32]); 3] = [(&[9, 0, 7, 2, 1], &[9, 0, 1]), (&[0, 1, 7], &[0, 1]), (&[0, 7], &[])];
+        for (node_ids, expected_ids) in cases {
             let nodes = node_ids.iter().map(|&node_id| NodeDescriptor { node_id, ..Default::default() }).collect();
-            let metadata = ClusterMetadata { format_version, nodes, ..Default::default() };
+            let metadata = ClusterMetadata { nodes, ..Default::default() };
             assert_eq!(Vec::from_iter(list_keepers(&metadata, 7).iter().map(|node| node.node_id)), expected_ids);
         }
     }

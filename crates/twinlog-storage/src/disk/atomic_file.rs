@@ -9,7 +9,7 @@ use bytes::{BufMut, Bytes};
 use super::pacing::StepMeter;
 use crate::codec::{DecodeError, Decoder, compute_checksum};
 use crate::file_system::{AlignedBuffer, add_file_name, is_file_error};
-use crate::{ClusterVersion, File, FileSystem, OpenError, OpenMode, PAGE_BYTES, StoredVersion};
+use crate::{File, FileSystem, OpenError, OpenMode, PAGE_BYTES, StoredVersion};
 
 const MAGIC: [u8; 8] = *b"twinlog\0";
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -37,13 +37,13 @@ struct FileCopy {
 pub(super) async fn write_atomic_file(
     file_system: &dyn FileSystem,
     name: &str,
-    version: ClusterVersion,
+    version: impl Into<StoredVersion>,
     write_number: u64,
     payload: &[u8],
     meter: &StepMeter,
 ) -> io::Result<u64> {
     let mut copy = MAGIC.to_vec();
-    copy.put_u32_le(version.get_number());
+    copy.put_u32_le(version.into().get_number());
     let suffix = write_number.to_le_bytes();
     copy.put_u64_le((payload.len() + suffix.len()) as u64);
     copy.put_slice(payload);

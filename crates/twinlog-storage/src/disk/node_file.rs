@@ -131,7 +131,7 @@ impl NodeFile {
     }
 
     /// Returns the version in the header of the stored file.
-    pub(crate) fn get_stored_version(&self) -> StoredVersion {
+    pub fn get_stored_version(&self) -> StoredVersion {
         StoredVersion::try_from(self.0.durable_version.load(SeqCst)).expect("only supported versions are stored")
     }
 

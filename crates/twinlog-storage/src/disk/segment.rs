@@ -11,8 +11,8 @@ use super::key_directory::{DirectoryBuilder, verify_directory};
 use super::pacing::PacedDisk;
 use super::read_retry::LossPolicy;
 use super::{Disk, ReadError, ReadErrorKind};
+use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, decode_entries, get_payload_bytes, put_entry};
-use crate::{ClusterVersion, OpenMode};
 
 pub(super) const INDEX_ROW_BYTES: usize = 24;
 /// The size of one read of a long scan.
@@ -135,8 +135,7 @@ pub(crate) struct SegmentBuilder<'a, 'b> {
 impl<'a, 'b> SegmentBuilder<'a, 'b> {
     pub fn new(writer: &'a mut DataWriter<'b>, expected_bytes: u64) -> Self {
         let (segments, block, index) = Default::default();
-        let has_directory = expected_bytes > writer.disk.config.block_bytes
-            && writer.disk.node_file.get_stored_version() >= ClusterVersion::V5.into();
+        let has_directory = expected_bytes > writer.disk.config.block_bytes;
         let directory = has_directory.then(DirectoryBuilder::default);
         Self {
             writer,

@@ -8,12 +8,12 @@ use std::ops::{ControlFlow, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use twinlog_consensus::{Entries, Entry, LogIndex};
 
+use crate::OpenMode;
 use crate::codec::{DecodeError, Decoder, compute_checksum, encode_value, get_payload_bytes, put_value, read_value};
 use crate::disk::data_file::{DataWriter, Extent, ExtentReader};
 use crate::disk::pacing::PacedDisk;
 use crate::disk::segment::{Scan, Segment, read_index, scan_paced};
 use crate::disk::{Disk, ReadError, ReadErrorKind};
-use crate::{ClusterVersion, OpenMode};
 
 /// Limits the duration of one read. The next one continues the search.
 const MAX_LINKS_PER_READ: usize = 4096;
@@ -186,7 +186,7 @@ impl Chain {
                 fallback: None,
             },
         };
-        chain.fallback = link.previous.filter(|_| writer.disk.node_file.get_format_version() >= ClusterVersion::V6);
+        chain.fallback = link.previous;
         for segment in segments {
             chain.first_index = chain.first_index.min(segment.first_index);
             chain.last_index = chain.last_index.max(segment.last_index);

@@ -21,7 +21,7 @@ use crate::disk::pacing::PacedDisk;
 use crate::disk::segment::{Segment, write_segments};
 use crate::file_system::is_disk_full_error;
 use crate::memory::ReplicaTable;
-use crate::{ClusterVersion, OpenMode, PAGE_BYTES};
+use crate::{OpenMode, PAGE_BYTES};
 
 pub(super) struct ArchiveCompletion {
     freed_bytes: u64,
@@ -103,10 +103,11 @@ impl ArchiveWriter {
 
 fn list_unwritten_entries(context: &Context) -> Vec<UnwrittenEntries> {
     let archives = context.replicas.get_archives().iter().filter(|archive| !archive.entries.is_empty());
-    let detached = context.replicas.get_detached_entries().iter().filter(|(_, detached)| {
-        context.get_format_version() >= ClusterVersion::V5
-            && detached.fragments.iter().any(|fragment| fragment.get_segments().is_empty())
-    });
+    let detached = context
+        .replicas
+        .get_detached_entries()
+        .iter()
+        .filter(|(_, detached)| detached.fragments.iter().any(|fragment| fragment.get_segments().is_empty()));
     let detached = detached.map(|(group_id, detached)| UnwrittenEntries::Detached(*group_id, detached.clone()));
     archives.cloned().map(UnwrittenEntries::Archive).chain(detached).collect()
 }

@@ -31,7 +31,7 @@ use crate::disk::trimmed_prefix::TrimmedPrefix;
 use crate::memory::Capture;
 use crate::memory::memtable::Slot;
 use crate::tails::checkpoint::{TailCapture, WrittenTails};
-use crate::{ClusterVersion, JobClass, OpenMode, PAGE_BYTES};
+use crate::{JobClass, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
 const PREFETCHED_ENTRY_COUNT: usize = 32;
@@ -311,9 +311,7 @@ fn lacks_space_for_detached_entries(context: &Context) -> bool {
         .get_detached_entries()
         .iter()
         .filter(|(group_id, _)| context.replicas.are_detached_entries_replayable(**group_id));
-    let is_in_manifest = |fragment: &&Fragment| {
-        context.get_format_version() < ClusterVersion::V5 || fragment.location == FragmentLocation::Manifest
-    };
+    let is_in_manifest = |fragment: &&Fragment| fragment.location == FragmentLocation::Manifest;
     let fragments = groups.flat_map(|(_, detached)| &detached.fragments).filter(is_in_manifest);
     context.space.lacks_manifest_space(count_entry_bytes(fragments.flat_map(|fragment| &fragment.entries)))
 }

@@ -290,7 +290,7 @@ impl Wal {
             self.flush = Some((context.timers.get_time(), batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = self.is_current_file_lost();
-            let encoding = FileEncoding::select_for_version(context.get_format_version());
+            let encoding = FileEncoding::NEWEST;
             writer.raise_encoding(encoding);
             let is_outdated = writer.get_file_info().encoding < encoding;
             let needs_file = std::mem::take(&mut self.is_switch_requested) || !writer.has_space(batch) || is_outdated;
@@ -302,14 +302,14 @@ impl Wal {
                 writer.switch_file(file, self.durable_sequence, is_lost);
                 writer.raise_encoding(encoding);
                 // The later entries depend on those that have only one copy.
-                if is_lost || (is_outdated && encoding == FileEncoding::Mirrored) {
+                if is_lost || is_outdated {
                     context.request_checkpoint();
                 }
             }
         }
         let flush = move |disk: &Disk| {
             if let Some(batch) = &mut batch {
-                writer.append_frame(batch, disk.node_file.get_format_version());
+                writer.append_frame(batch);
             }
             let start_time = Instant::now();
             let result = writer.flush(disk).map(|byte_count| (byte_count, start_time.elapsed()));
@@ -473,7 +473,7 @@ impl Wal {
 
 /// Returns the sizes of the smallest and the largest new file, with all copies.
 fn get_file_size_limits(context: &Context) -> (u64, u64) {
-    let (encoding, config) = (FileEncoding::select_for_version(context.get_format_version()), &context.disk.config);
+    let (encoding, config) = (FileEncoding::NEWEST, &context.disk.config);
     (encoding.compute_file_size(config.min_wal_file_bytes), encoding.compute_file_size(config.get_max_wal_file_bytes()))
 }
 

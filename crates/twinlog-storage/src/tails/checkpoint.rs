@@ -6,12 +6,12 @@ use bytes::Bytes;
 use twinlog_consensus::LogIndex;
 use twinlog_state_machine::EntrySummary;
 
+use crate::WriteSequence;
 use crate::codec::decode_entries;
 use crate::disk::data_file::DataWriter;
 use crate::disk::segment::SegmentBuilder;
 use crate::disk::tail_chain::Chain;
 use crate::disk::tail_format::{CheckpointedTail, TailFile};
-use crate::{ClusterVersion, WriteSequence};
 
 /// Consecutive encoded entries.
 #[derive(Clone, Default)]
@@ -41,9 +41,7 @@ impl TailCapture {
     pub async fn write_file(self, writer: &mut DataWriter<'_>) -> io::Result<WrittenTails> {
         let mut written =
             WrittenTails { sequence: self.sequence, tails: Vec::with_capacity(self.tails.len()), file: None };
-        if writer.disk.node_file.get_format_version() >= ClusterVersion::V6 {
-            writer.start_parity();
-        }
+        writer.start_parity();
         for (tail, mut chunks) in self.tails {
             chunks.sort_unstable_by_key(|chunk| chunk.first_index);
             let (mut builder, mut last_index) = (SegmentBuilder::new(writer, 0), LogIndex(0));

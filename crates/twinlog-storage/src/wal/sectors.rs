@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use crate::codec::compute_bound_checksum;
 use crate::file_system::AlignedBuffer;
-use crate::{ClusterVersion, File, PAGE_BYTES};
+use crate::{File, PAGE_BYTES};
 
 const SECTOR_BYTES: usize = 512;
 const TRAILER_BYTES: usize = 8;
@@ -34,9 +34,8 @@ pub(crate) enum FileEncoding {
 }
 
 impl FileEncoding {
-    pub fn select_for_version(version: ClusterVersion) -> Self {
-        if version >= ClusterVersion::V6 { Self::Mirrored } else { Self::Sectors }
-    }
+    /// The encoding of new files.
+    pub const NEWEST: Self = Self::Mirrored;
 
     pub fn has_trailers(self) -> bool {
         self != Self::Plain

@@ -13,7 +13,7 @@ use crate::codec::compute_checksum;
 use crate::disk::pacing::{PacedDisk, run_unpaced};
 use crate::disk::{Disk, data_file::WRITE_BYTES, node_file::Identity};
 use crate::file_system::{AlignedBuffer, is_disk_full_error};
-use crate::{ClusterVersion, File, FileSystem, OpenMode, PAGE_BYTES, WriteSequence};
+use crate::{File, FileSystem, OpenMode, PAGE_BYTES, WriteSequence};
 
 /// What is known of a WAL file without reading it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -240,9 +240,9 @@ impl WalWriter {
     }
 
     /// Buffers `batch` as one frame.
-    pub fn append_frame(&mut self, batch: &mut Batch, version: ClusterVersion) {
+    pub fn append_frame(&mut self, batch: &mut Batch) {
         let frame_seed = compute_frame_seed(self.identity.wal_magic, self.file.info.number, batch.last_sequence);
-        seal_records(&mut batch.records, (version >= ClusterVersion::V5).then_some(frame_seed));
+        seal_records(&mut batch.records, Some(frame_seed));
         self.buffer_frame(batch);
     }
 

@@ -129,7 +129,7 @@ fn archives_survive_random_crashes_on_a_disk_that_is_often_full() {
     for seed in 0..60 {
         let mut random = SmallRng::seed_from_u64(seed);
         let config = StorageConfig { checkpoint_bytes: 32 << 10, ..StorageConfig::new_for_simulation() };
-        let mut pair = NodePair::new_at_version(0, config.clone(), ClusterVersion::V4);
+        let mut pair = NodePair::new_at_version(0, config.clone(), ClusterVersion::OLDEST);
         let (disk, mut expected_entries) = (pair.disks[0].clone(), Vec::new());
         for _ in 0..150 {
             let (node, log) = (&mut pair.nodes[0], &mut pair.log);
@@ -138,7 +138,7 @@ fn archives_survive_random_crashes_on_a_disk_that_is_often_full() {
                 5 => node.storage.request_checkpoint(),
                 6 => set_free_bytes(&disk, random.random_range(0..30_000)),
                 7 => disk.set_capacity(None),
-                8 if random.random_bool(0.3) => node.storage.raise_format_version(ClusterVersion::V5),
+                8 if random.random_bool(0.3) => node.storage.raise_format_version(ClusterVersion::NEWEST),
                 9 => {
                     node.storage.quarantine_replica(GROUP).unwrap();
                     expected_entries.extend(std::mem::replace(log, node.create_group(GROUP)).entries);
@@ -150,7 +150,7 @@ fn archives_survive_random_crashes_on_a_disk_that_is_often_full() {
                     node.run_for(Duration::from_secs(random.random_range(0..3)));
                     disk.limit_operations(None);
                     disk.lose_power(random.random());
-                    *node = TestNode::open_at_version(&disk, config.clone(), 0, ClusterVersion::V4);
+                    *node = TestNode::open_at_version(&disk, config.clone(), 0, ClusterVersion::OLDEST);
                     assert_ne!(node.recovery.disk_status, DiskStatus::RolledBack, "seed {seed}");
                     assert_eq!(node.get_last_index(GROUP), log.get_last_index(), "seed {seed}");
                     assert!(read_archived_entries(&pair, 0) == expected_entries, "seed {seed}");

@@ -17,26 +17,14 @@ use crate::node::{
 
 /// Opens a node that keeps everything in one WAL file.
 fn open_without_checkpoints(disk: &SimulatedFileSystem) -> TestNode {
-    open_at_version(disk, ClusterVersion::NEWEST)
-}
-
-fn open_at_version(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
-    TestNode::open_at_version(
-        disk,
-        StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() },
-        0,
-        version,
-    )
+    let config = StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
+    TestNode::open_at_version(disk, config, 0, ClusterVersion::NEWEST)
 }
 
 /// Returns a disk whose two groups have five records each, in alternating flushes.
 fn create_wal_disk() -> (SimulatedFileSystem, [ModelLog; 2]) {
-    create_wal_disk_at_version(ClusterVersion::NEWEST)
-}
-
-fn create_wal_disk_at_version(version: ClusterVersion) -> (SimulatedFileSystem, [ModelLog; 2]) {
     let disk = SimulatedFileSystem::default();
-    let mut node = open_at_version(&disk, version);
+    let mut node = open_without_checkpoints(&disk);
     let mut logs = [node.create_group(GROUP), node.create_group(OTHER_GROUP)];
     for key_number in 0..5 {
         node.put_keys(GROUP, &mut logs[0], [key_number]);
@@ -47,22 +35,16 @@ fn create_wal_disk_at_version(version: ClusterVersion) -> (SimulatedFileSystem, 
 
 #[test]
 fn torn_tail_is_dropped_and_later_writes_survive() {
-    [ClusterVersion::V5, ClusterVersion::V6].into_iter().for_each(check_torn_tail);
-}
-
-fn check_torn_tail(version: ClusterVersion) {
-    let open_without_checkpoints = |disk: &SimulatedFileSystem| open_at_version(disk, version);
     // A partial record, zero fill, and a later sector without an earlier one.
     for lost_range in [1500..usize::MAX, 0..usize::MAX, 0..512, 512..1024] {
-        let (disk, [mut log, _]) = create_wal_disk_at_version(version);
+        let (disk, [mut log, _]) = create_wal_disk();
         let mut node = open_without_checkpoints(&disk);
         let before = disk.save_image();
         let entry = log.clone().push_records(&[(format_key(9), Some(vec![7; 2000]))], None);
         node.commit_entry(GROUP, entry);
         let mut torn = disk.save_image();
         for (name, contents) in torn.0.iter_mut().filter(|(name, _)| name.ends_with(".wal")) {
-            let first_copy =
-                (0..contents.len()).filter(|position| version == ClusterVersion::V5 || position & PAGE_BYTES == 0);
+            let first_copy = (0..contents.len()).filter(|position| position & PAGE_BYTES == 0);
             let changed = first_copy.filter(|position| contents[*position] != before.0[name][*position]);
             let lost = changed.skip(lost_range.start).take(lost_range.len());
             let lost: Vec<_> = lost.flat_map(|position| list_copy_positions(contents, position)).collect();

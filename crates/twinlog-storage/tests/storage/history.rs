@@ -81,7 +81,7 @@ fn list_expected_offsets(records: &[Record], key: &[u8], timestamps_ms: Range<u6
 
 #[test]
 fn statements_have_every_retained_record_of_their_time_range_and_report_a_trim() {
-    for (seed, version) in (0..8).zip([ClusterVersion::V4, ClusterVersion::V5].into_iter().cycle()) {
+    for (seed, version) in (0..8).zip(ClusterVersion::ALL.into_iter().cycle()) {
         let (disk, random) = (SimulatedFileSystem::default(), &mut SmallRng::seed_from_u64(seed));
         let mut node = TestNode::open_at_version(&disk, StorageConfig::new_for_simulation(), 0, version);
         let mut log = node.create_group(GROUP);

@@ -1,4 +1,4 @@
-//! The migration of directories of format versions 1 to 3.
+//! The migration of directories of format versions 1 to 5.
 
 use std::{fs, ops::ControlFlow, sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use twinlog_storage::{
 
 use crate::node::TestNode;
 
-const OLD_VERSIONS: [u32; 3] = [1, 2, 3];
+const OLD_VERSIONS: [u32; 5] = [1, 2, 3, 4, 5];
 
 /// Returns a disk with the files of `tests/fixtures/NAME`.
 fn load_fixture(name: &str) -> SimulatedFileSystem {
@@ -24,7 +24,7 @@ fn load_fixture(name: &str) -> SimulatedFileSystem {
 
 pub fn load_migrated_fixture(name: &str) -> SimulatedFileSystem {
     let disk = load_fixture(name);
-    assert_eq!(migrate_directory(Arc::new(disk.clone())).unwrap(), ClusterVersion::V4);
+    assert_eq!(migrate_directory(Arc::new(disk.clone())).unwrap(), ClusterVersion::OLDEST);
     disk
 }
 
@@ -61,7 +61,7 @@ fn directory_that_is_not_migrated_is_rejected_unchanged_even_if_it_has_lost_a_fi
         let disk = load_fixture(&format!("version-{version}"));
         assert_eq!(disk.remove_file(lost_name).is_err(), lost_name.is_empty());
         let image = disk.save_image();
-        let message = try_open(&disk, ClusterVersion::V4).err().unwrap().to_string();
+        let message = try_open(&disk, ClusterVersion::OLDEST).err().unwrap().to_string();
         assert!(message.contains(&format!("has format version {version}")), "{message}");
         assert!(message.contains("twinlog migrate --data-dir"), "{message}");
         assert!(disk.save_image().0 == image.0, "version {version} without {lost_name:?} was changed");
@@ -71,24 +71,24 @@ fn directory_that_is_not_migrated_is_rejected_unchanged_even_if_it_has_lost_a_fi
         assert_eq!(migrate_directory(Arc::new(disk.clone())).is_ok(), is_recoverable);
         assert_eq!(disk.save_image().0 != image.0, is_recoverable);
         assert_eq!(
-            try_open(&disk, ClusterVersion::V4).is_ok_and(|node| node.recovery.replicas.len() >= 2),
+            try_open(&disk, ClusterVersion::OLDEST).is_ok_and(|node| node.recovery.replicas.len() >= 2),
             is_recoverable
         );
     }
 }
 
 #[test]
-fn directory_of_version_2_or_3_that_has_joined_no_cluster_needs_no_migration() {
-    let node = try_open(&load_fixture("version-3-expiry"), ClusterVersion::V4).unwrap();
+fn directory_that_has_joined_no_cluster_needs_no_migration() {
+    let node = try_open(&load_fixture("version-3-expiry"), ClusterVersion::OLDEST).unwrap();
     assert_eq!(
         (node.recovery.node_file.get_cluster_id(), node.storage.get_format_version()),
-        (None, ClusterVersion::V4)
+        (None, ClusterVersion::OLDEST)
     );
 }
 
 #[test]
 fn migration_does_not_change_a_current_directory() {
-    assert!(load_migrated_fixture("version-4").save_image().0 == load_fixture("version-4").save_image().0);
+    assert!(load_migrated_fixture("version-6").save_image().0 == load_fixture("version-6").save_image().0);
 }
 
 /// Migrates `disk`, and runs a node until a checkpoint has replaced the old files. Returns false after a crash.
@@ -138,14 +138,14 @@ fn crash_at_each_operation_of_the_migration_and_of_the_first_run_loses_nothing()
 #[test]
 fn manifest_of_version_3_may_name_a_wal_file_without_a_frame() {
     let disk = load_migrated_fixture("version-3-expiry");
-    try_open(&disk, ClusterVersion::V4).unwrap().recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
+    try_open(&disk, ClusterVersion::OLDEST).unwrap().recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
     let mut image = disk.save_image();
     image.0.iter_mut().filter(|(name, _)| name.ends_with(".wal")).for_each(|(_, contents)| contents.fill(0));
     disk.restore_image(image);
-    // The first run writes a manifest of version 4.
+    // The first run writes a manifest of a later version.
     for _ in 0..2 {
         disk.lose_power(0);
-        let mut node = try_open(&disk, ClusterVersion::V4).unwrap();
+        let mut node = try_open(&disk, ClusterVersion::OLDEST).unwrap();
         assert_eq!(node.list_disk_statuses(), [DiskStatus::Unverified]);
         node.run_for(Duration::from_secs(1));
     }

@@ -10,8 +10,8 @@ use twinlog_consensus::{
     TailWrite, Term, Verification,
 };
 use twinlog_storage::{
-    ClusterVersion, DiskStatus, Event, FileSystem, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig,
-    TailEvent, TailReadError,
+    DiskStatus, Event, FileSystem, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TailEvent,
+    TailReadError,
 };
 
 use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes};
@@ -119,20 +119,15 @@ fn entries_leave_the_wal_and_the_memory_without_enlarging_the_manifest() {
 
 #[test]
 fn budget_trims_the_oldest_tail_up_to_its_commit_position() {
-    check_budget(ClusterVersion::V5, 2 << 20);
-    // The parity takes at least a page, and these tail files have two.
-    check_budget(ClusterVersion::V6, 4 << 20);
-}
-
-fn check_budget(version: ClusterVersion, capacity_bytes: u64) {
     let disk = SimulatedFileSystem::default();
-    disk.set_capacity(Some(capacity_bytes));
-    let mut node = TestNode::open_at_version(&disk, StorageConfig::new_for_simulation(), 0, version);
+    // The parity takes at least a page, and these tail files have two.
+    disk.set_capacity(Some(4 << 20));
+    let mut node = TestNode::open(&disk);
     append_to_tail(&mut node, KEY, 11..=1000);
     assert_eq!(read_tail(&mut node, KEY), Ok(11..=1000));
     append_to_tail(&mut node, OTHER_KEY, 11..=1000);
     assert_eq!([KEY, OTHER_KEY].map(|key| read_tail(&mut node, key)), [Ok(1000..=1000), Ok(11..=1000)]);
-    assert!(count_file_bytes(&disk, ".data") < capacity_bytes / 10);
+    assert!(count_file_bytes(&disk, ".data") < (4 << 20) / 10);
 }
 
 #[test]

@@ -41,16 +41,16 @@ fn trim_frees_disk_space_and_keeps_latest_records() {
 fn trim_makes_room_on_a_full_disk() {
     // The boot ID seeds the jitter of checkpoints, and so decides how many WAL files remain for reuse.
     for boot_id in 1..=40 {
-        check_trim_on_full_disk(boot_id, ClusterVersion::V5, 1);
-        check_trim_on_full_disk(boot_id, ClusterVersion::NEWEST, 2);
+        check_trim_on_full_disk(boot_id);
     }
 }
 
-fn check_trim_on_full_disk(boot_id: u64, version: ClusterVersion, wal_copy_count: u64) {
+fn check_trim_on_full_disk(boot_id: u64) {
     let disk = SimulatedFileSystem::default();
     disk.set_capacity(Some(400 << 10));
     let config = StorageConfig { min_free_disk_bytes: 80 << 10, ..StorageConfig::new_for_simulation() };
-    let mut node = TestNode::try_open_at_version(Arc::new(disk.clone()), config, 0, boot_id, version).unwrap();
+    let mut node =
+        TestNode::try_open_at_version(Arc::new(disk.clone()), config, 0, boot_id, ClusterVersion::NEWEST).unwrap();
     let mut log = node.create_group(GROUP);
     while !node.storage.get_pressure().is_disk_full {
         node.put_keys(GROUP, &mut log, 0..10);
@@ -61,9 +61,9 @@ fn check_trim_on_full_disk(boot_id: u64, version: ClusterVersion, wal_copy_count
     let files = disk.list_files().unwrap();
     let wal_bytes = count_file_bytes(&disk, ".wal");
     let other_bytes = disk.get_used_bytes() - wal_bytes - count_file_bytes(&disk, "reserve");
-    let description = format!("boot_id {boot_id}, {version:?}: {files:?}");
+    let description = format!("boot_id {boot_id}: {files:?}");
     assert!(!node.storage.get_pressure().is_disk_full, "{description}");
-    assert!(other_bytes < 40 << 10 && other_bytes + wal_bytes / wal_copy_count < 68 << 10, "{description}");
+    assert!(other_bytes < 40 << 10 && other_bytes + wal_bytes / 2 < 68 << 10, "{description}");
     assert!(node.get_metric("segment_bytes") < 2 << 10, "more than the 10 latest records remain: {description}");
     node.verify_group(GROUP, &log);
 }

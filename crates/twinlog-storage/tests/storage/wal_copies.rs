@@ -1,10 +1,11 @@
-//! From format version 6 the WAL has each page twice, so the loss of one copy costs no write.
+//! The WAL has each page twice, so the loss of one copy costs no write.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_storage::{ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, SimulatedFileSystem, StorageConfig};
 
+use crate::migration::{load_migrated_fixture, read_logs};
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes, format_key, format_value};
 
@@ -134,34 +135,38 @@ fn checkpoint_replaces_a_write_that_has_lost_a_copy() {
     assert_log_is_whole(&disk, &log, "both copies");
 }
 
-#[test]
-fn checkpoint_replaces_the_writes_from_before_format_version_6() {
-    let disk = SimulatedFileSystem::default();
-    let mut node = open_node(&disk, ClusterVersion::V5);
-    let mut log = node.create_group(GROUP);
-    node.put_keys(GROUP, &mut log, 0..3);
-    node.storage.raise_format_version(ClusterVersion::V6);
-    node.put_keys(GROUP, &mut log, 3..6);
-    node.run_for(Duration::from_secs(5));
-    for (name, position) in find_all_bytes(&disk, ".wal", &format_value(GROUP, 1)) {
-        disk.flip_bit(&name, position);
-    }
-    disk.lose_power(0);
-    assert_log_is_whole(&disk, &log, "a write from before the change");
+/// Returns a migrated disk whose WAL has one copy of each page, its running node, and its log.
+fn open_migrated_node() -> (SimulatedFileSystem, TestNode, ModelLog) {
+    let disk = load_migrated_fixture("version-3-expiry");
+    let log = ModelLog { entries: read_logs(&disk).remove(0) };
+    let mut node = open_node(&disk, ClusterVersion::OLDEST);
+    node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
+    node.run_jobs();
+    (disk, node, log)
 }
 
 #[test]
-fn first_write_at_format_version_6_has_two_copies() {
-    let disk = SimulatedFileSystem::default();
-    let mut node = open_node(&disk, ClusterVersion::V5);
-    let mut log = node.create_group(GROUP);
-    node.put_keys(GROUP, &mut log, 0..3);
-    node.storage.raise_format_version(ClusterVersion::V6);
-    node.put_keys(GROUP, &mut log, 3..6);
-    let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 3));
+fn checkpoint_replaces_the_wal_files_from_before_a_migration() {
+    let (disk, mut node, mut log) = open_migrated_node();
+    node.put_keys(GROUP, &mut log, 1003..1006);
+    node.run_for(Duration::from_secs(5));
+    let image = disk.save_image();
+    let mut wal_files = image.0.iter().filter(|(name, _)| name.ends_with(".wal"));
+    assert!(wal_files.all(|(_, contents)| {
+        contents.chunks(2 * PAGE_BYTES).all(|pages| pages[..PAGE_BYTES] == pages[PAGE_BYTES..])
+    }));
+    disk.lose_power(0);
+    assert_log_is_whole(&disk, &log, "a write from before the migration");
+}
+
+#[test]
+fn first_write_after_a_migration_has_two_copies() {
+    let (disk, mut node, mut log) = open_migrated_node();
+    node.put_keys(GROUP, &mut log, 1003..1006);
+    let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 1003));
     disk.flip_bit_of_one_copy(&name, position);
     disk.lose_power(0);
-    assert_log_is_whole(&disk, &log, "the first write after the change");
+    assert_log_is_whole(&disk, &log, "the first write after the migration");
 }
 
 /// Appends one record of `value` in its own flush.

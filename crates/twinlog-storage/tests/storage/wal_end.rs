@@ -14,16 +14,8 @@ const LAST_KEY: &[u8] = b"the last key";
 /// Returns the files of a node of a cluster whose last frame has a value of `value_length` zeros, and the file and the
 /// position of that value's key.
 fn create_image(record_count: u64, value_length: usize) -> (DiskImage, String, usize) {
-    create_image_at_version(record_count, value_length, ClusterVersion::NEWEST)
-}
-
-fn create_image_at_version(
-    record_count: u64,
-    value_length: usize,
-    version: ClusterVersion,
-) -> (DiskImage, String, usize) {
     let disk = SimulatedFileSystem::default();
-    let mut node = TestNode::open_at_version(&disk, StorageConfig::new_for_simulation(), 0, version);
+    let mut node = TestNode::open(&disk);
     node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
     let mut log = node.create_group(GROUP);
     node.put_keys(GROUP, &mut log, 0..record_count);
@@ -54,13 +46,9 @@ fn recover_changed_image(image: &DiskImage, name: &str, change: impl FnOnce(&mut
 
 #[test]
 fn corruption_in_the_last_frame_makes_the_disk_old() {
-    check_corruption_in_the_last_frame(ClusterVersion::V5, 1);
-    check_corruption_in_the_last_frame(ClusterVersion::V6, 2);
-}
-
-fn check_corruption_in_the_last_frame(version: ClusterVersion, copy_count: usize) {
+    let copy_count = 2;
     for (record_count, value_length) in [(3, 10), (3, 1500), (200, 1500)] {
-        let (image, name, key_position) = create_image_at_version(record_count, value_length, version);
+        let (image, name, key_position) = create_image(record_count, value_length);
         // The range includes most of the header of the frame.
         let stream_position = key_position / (copy_count * PAGE_BYTES) * PAGE_BYTES + key_position % PAGE_BYTES;
         for position in stream_position.saturating_sub(80)..stream_position + value_length {
@@ -106,7 +94,7 @@ fn no_crash_or_power_loss_looks_like_damage_during_or_after_a_change_of_the_form
         let disk = crate::migration::load_migrated_fixture("version-3-expiry");
         let open_node = |boot_id| {
             let config = StorageConfig { checkpoint_bytes: 32 << 10, ..StorageConfig::new_for_simulation() };
-            TestNode::try_open_at_version(Arc::new(disk.clone()), config, 0, boot_id, ClusterVersion::V4)
+            TestNode::try_open_at_version(Arc::new(disk.clone()), config, 0, boot_id, ClusterVersion::OLDEST)
         };
         open_node(1).unwrap().recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
         let mut log = ModelLog { entries: crate::migration::read_logs(&disk).remove(0) };
@@ -125,7 +113,7 @@ fn no_crash_or_power_loss_looks_like_damage_during_or_after_a_change_of_the_form
             log.entries.truncate(node.get_last_index(GROUP).0 as usize);
             while !disk.is_operation_limit_reached() {
                 if random.random_bool(0.05) {
-                    node.storage.raise_format_version(ClusterVersion::V5);
+                    node.storage.raise_format_version(ClusterVersion::NEWEST);
                 }
                 if put_random_value(&mut node, &mut log, &mut random) {
                     durable_index = log.get_last_index();

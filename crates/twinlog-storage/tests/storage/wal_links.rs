@@ -130,7 +130,7 @@ fn assert_log_survives(image: &DiskImage, log: &ModelLog, range: Range<usize>) {
 
 #[test]
 fn no_corrupt_body_of_another_record_costs_an_entry() {
-    for version in [ClusterVersion::V4, ClusterVersion::V5] {
+    for version in ClusterVersion::ALL {
         let (image, log) = create_image(version);
         for part in list_parts_without_entries(&image) {
             if let WalPart::Body(range) = part {
@@ -142,7 +142,7 @@ fn no_corrupt_body_of_another_record_costs_an_entry() {
 
 #[test]
 fn no_corrupt_byte_of_a_header_costs_an_entry() {
-    let (image, log) = create_image(ClusterVersion::V5);
+    let (image, log) = create_image(ClusterVersion::NEWEST);
     for part in list_parts_without_entries(&image) {
         if let WalPart::Header(range) = part {
             range.for_each(|position| assert_log_survives(&image, &log, position..position + 1));
@@ -152,7 +152,7 @@ fn no_corrupt_byte_of_a_header_costs_an_entry() {
 
 #[test]
 fn corruption_of_all_bytes_between_two_appends_costs_no_entry() {
-    let (image, log) = create_image(ClusterVersion::V5);
+    let (image, log) = create_image(ClusterVersion::NEWEST);
     let mut ranges = Vec::<Range<usize>>::new();
     for WalPart::Header(range) | WalPart::Body(range) in list_parts_without_entries(&image) {
         match ranges.last_mut() {

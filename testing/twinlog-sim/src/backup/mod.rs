@@ -16,7 +16,6 @@ use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle};
 use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CopierStatus, CreationOptions};
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
 };
@@ -174,13 +173,13 @@ fn convert_error(error: impl Into<anyhow::Error>) -> Violation {
 }
 
 impl Simulation {
-    /// Starts backups after `delay`, once the cluster has format version 5.
+    /// Starts backups after `delay`.
     pub fn start_backup(&mut self, delay: Duration) {
         self.schedule(delay, Event::StepBackup);
     }
 
     fn create_backup(&mut self) -> Result<(), Violation> {
-        if self.backup.is_none() && self.get_metadata().allows_format_version(ClusterVersion::V5) {
+        if self.backup.is_none() {
             self.backup = Some(
                 SimulatedBackup::create(self.config.seed, self.get_metadata().clone()).map_err(convert_error)?.into(),
             );

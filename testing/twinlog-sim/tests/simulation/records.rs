@@ -384,7 +384,7 @@ fn measure_cut(config: SimulationConfig, witness_delay: Duration) -> Result<Stat
 #[test]
 fn writes_without_a_holder_do_not_overlap() -> TestResult {
     let round_trips_per_second = 100;
-    for format_version in [ClusterVersion::V4, ClusterVersion::V5] {
+    for format_version in ClusterVersion::ALL {
         let config = SimulationConfig { format_version, ..SimulationConfig::new(0, 2, 4) };
         let write_count = measure_cut(config, SECOND / round_trips_per_second)?.get_count("witness_record_writes");
         assert!((1..=u64::from(2 * round_trips_per_second)).contains(&write_count), "{write_count} writes");

@@ -1,7 +1,6 @@
 //! With both replicas and the holder healthy and connected, a group serves.
 
 use twinlog_consensus::Replica;
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request};
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, run_rejoin_seed};
 
@@ -68,8 +67,8 @@ fn tail_that_was_sealed_for_a_silent_leader_does_not_block_the_rejoin() -> TestR
 }
 
 /// Stops A gracefully in a tail epoch, and starts it again while its holder and its peer are down.
-fn restart_without_holder(format_version: ClusterVersion, reboots: bool) -> Result<Simulation, twinlog_sim::Violation> {
-    let mut simulation = start_cluster(SimulationConfig { format_version, ..SimulationConfig::new(0, 4, 1) })?;
+fn restart_without_holder(reboots: bool) -> Result<Simulation, twinlog_sim::Violation> {
+    let mut simulation = start_cluster(SimulationConfig::new(0, 4, 1))?;
     simulation.start_fault(RACK_CUT);
     wait_until_tail_is_protected(&mut simulation)?;
     let stop = simulation.start_fault(Fault::Stop { node_id: NODE_A });
@@ -87,19 +86,11 @@ fn restart_without_holder(format_version: ClusterVersion, reboots: bool) -> Resu
 #[test]
 fn planned_restart_of_a_survivor_does_not_need_its_holder() -> TestResult {
     for reboots in [false, true] {
-        let mut simulation = restart_without_holder(ClusterVersion::V6, reboots)?;
+        let mut simulation = restart_without_holder(reboots)?;
         wait_until_solo(&mut simulation, NODE_A)?;
         simulation.finish()?;
     }
     Ok(())
-}
-
-/// Release 0.5 cannot read the hard state of a replica that has resigned.
-#[test]
-fn survivor_does_not_resign_before_the_upgrade_is_finalized() -> TestResult {
-    let mut simulation = restart_without_holder(ClusterVersion::V5, false)?;
-    assert_eq!(simulation.get_replica(NODE_A, 0).unwrap().get_hard_state().resigned_at, None);
-    simulation.finish()
 }
 
 /// Its peers would otherwise keep their links to it, and refuse the copy that has the node's record.

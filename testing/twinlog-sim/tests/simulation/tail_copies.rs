@@ -2,7 +2,6 @@
 
 use twinlog_cluster::{MetadataChange, MoveGoal, SingleCopyGroup, find_needed_holder};
 use twinlog_consensus::{GroupState, LogPosition, Replica};
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
     self as api, HistoryRequest, ReadRequest, Record, SealRequest, call_reply::Result as CallResult,
 };
@@ -19,15 +18,7 @@ fn get_solo_group(simulation: &mut Simulation) -> Result<SingleCopyGroup, Violat
 
 /// Returns an idle group whose leader A has committed several checkpoints on [`HOLDER`], the kill of B, and the last position.
 fn start_protected_group(seed: u64) -> Result<(Simulation, FaultId, LogPosition), Violation> {
-    start_protected_group_at(seed, ClusterVersion::NEWEST)
-}
-
-fn start_protected_group_at(
-    seed: u64,
-    format_version: ClusterVersion,
-) -> Result<(Simulation, FaultId, LogPosition), Violation> {
     let config = SimulationConfig {
-        format_version,
         has_two_copy_appends: false,
         has_client_trims: false,
         cold_key_count: 3000,
@@ -218,17 +209,8 @@ fn tail_repairs_a_corrupt_survivor() -> TestResult {
 
 #[test]
 fn holder_that_returns_after_the_pairing_restores_the_lost_records_before_it_deletes_its_tail() -> TestResult {
-    check_return_of_holder(ClusterVersion::NEWEST)
-}
-
-#[test]
-fn holder_that_returns_before_the_finalization_restores_the_lost_records_before_it_deletes_its_tail() -> TestResult {
-    check_return_of_holder(ClusterVersion::V5)
-}
-
-fn check_return_of_holder(format_version: ClusterVersion) -> TestResult {
     for seed in 0..4 {
-        let (mut simulation, peer_kill, _) = start_protected_group_at(seed, format_version)?;
+        let (mut simulation, peer_kill, _) = start_protected_group(seed)?;
         simulation.allow_lost_records();
         flip_data_bits(&mut simulation, NODE_A);
         let holder_kill = simulation.start_fault(Fault::Kill { node_id: HOLDER });

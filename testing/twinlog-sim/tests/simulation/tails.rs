@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_consensus::Replica;
-use twinlog_proto::format::ClusterVersion;
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
@@ -226,16 +225,4 @@ fn holders_delete_their_tails_after_the_rejoin() {
         assert_eq!(simulation.sum_metric("held_tails")?, 0);
         Ok(())
     });
-}
-
-#[test]
-fn leader_gets_a_holder_only_after_the_upgrade_is_finalized() -> TestResult {
-    let mut simulation = start_cluster(SimulationConfig { format_version: ClusterVersion::V4, ..create_config(0) })?;
-    simulation.start_fault(RACK_CUT);
-    wait_until_solo(&mut simulation, NODE_A)?;
-    simulation.run_for(SECOND * 2)?;
-    assert_eq!((get_holder(&simulation), simulation.sum_metric("held_tails")?), (None, 0));
-    simulation.finalize_upgrade()?;
-    wait_for_holder(&mut simulation, Some(HOLDER))?;
-    simulation.finish()
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use twinlog_consensus::BlockedReason;
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, ReplicaStatus, TailCheckState, TakeOverFromTailRequest};
 
 use super::{ReplicaExtent, execution::POLL_INTERVAL};
@@ -62,18 +61,14 @@ pub async fn wait_for_tail_checks(
     is_selected: impl Fn(u32) -> bool,
     timeout: Duration,
 ) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
-    if metadata.allows_format_version(ClusterVersion::V5) {
-        let kept_replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
-        let is_refused =
-            |replica: &&ReplicaStatus| replica.tail_check.is_some() || !replica.fencing_node_ids.is_empty();
-        let groups: Vec<_> = kept_replicas.filter(is_refused).map(|replica| replica.group).collect();
-        // The survivor may have changed its holder since the kept replica has read the register.
-        for group in groups.into_iter().filter(|group| is_selected(*group)) {
-            request_takeover(admin, &metadata, keep_node_id, TakeOverFromTailRequest { group, check_only: true })
-                .await?;
-        }
-        (metadata, reports) = admin.inspect_nodes(metadata).await?;
+    let kept_replicas = reports.get(&keep_node_id).into_iter().flatten().flat_map(|status| &status.replicas);
+    let is_refused = |replica: &&ReplicaStatus| replica.tail_check.is_some() || !replica.fencing_node_ids.is_empty();
+    let groups: Vec<_> = kept_replicas.filter(is_refused).map(|replica| replica.group).collect();
+    // The survivor may have changed its holder since the kept replica has read the register.
+    for group in groups.into_iter().filter(|group| is_selected(*group)) {
+        request_takeover(admin, &metadata, keep_node_id, TakeOverFromTailRequest { group, check_only: true }).await?;
     }
+    (metadata, reports) = admin.inspect_nodes(metadata).await?;
     let start_time = Instant::now();
     let mut campaign_deadline = start_time + CAMPAIGN_TIMEOUT;
     let no_quorum_reason = BlockedReason::NoQuorum.to_string();

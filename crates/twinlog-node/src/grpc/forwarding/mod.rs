@@ -17,7 +17,6 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
-use twinlog_core::ClusterVersion;
 use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, Error};
 
@@ -64,9 +63,9 @@ impl Forwarder {
         Self { node_id, network, fence_timeout, max_mesh_node_count, spawner, grid, tables }
     }
 
-    /// Returns whether this node forwards directly to every other. A relay of release 0.4 would not ask the other replica.
+    /// Returns whether this node forwards directly to every other.
     pub fn is_mesh(&self, metadata: &ClusterMetadata) -> bool {
-        metadata.nodes.len() <= self.max_mesh_node_count || !metadata.allows_format_version(ClusterVersion::V5)
+        metadata.nodes.len() <= self.max_mesh_node_count
     }
 
     /// See [`RelayGrid::list_next_hops`].
@@ -179,12 +178,12 @@ mod tests {
     use crate::client_threads::ClientThreads;
 
     #[tokio::test]
-    async fn calls_pass_through_relays_only_from_format_version_5() {
+    async fn calls_pass_through_relays_only_above_max_mesh_nodes() {
         let threads = ClientThreads::start(0, Duration::ZERO).unwrap();
         let forwarder = Forwarder::new(0, Network::default(), &NodeConfig::default(), threads.get_spawner());
-        for (node_count, format_version, is_mesh) in [(64, 5, true), (65, 4, true), (65, 5, false)] {
+        for (node_count, is_mesh) in [(64, true), (65, false)] {
             let nodes = vec![NodeDescriptor::default(); node_count];
-            assert_eq!(forwarder.is_mesh(&ClusterMetadata { nodes, format_version, ..Default::default() }), is_mesh);
+            assert_eq!(forwarder.is_mesh(&ClusterMetadata { nodes, ..Default::default() }), is_mesh);
         }
     }
 

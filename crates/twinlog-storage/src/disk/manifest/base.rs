@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Manifest, StoredReplica, v2};
 use crate::disk::atomic_file::{has_complete_size, read_atomic_file, write_atomic_file};
 use crate::disk::{layout::Layout, pacing::PacedDisk, segment::Segment};
-use crate::{ClusterVersion, DecodeError, FileSystem, OpenError};
+use crate::{DecodeError, FileSystem, OpenError, StoredVersion};
 
 /// A new base takes the name that the durable manifest does not refer to.
 pub(crate) const FILE_NAMES: [&str; 2] = ["manifest-base-0", "manifest-base-1"];
@@ -190,7 +190,7 @@ impl BaseWriter {
             let is_second_file = previous.as_ref().is_some_and(|previous| !previous.is_second_file);
             let file_name = base.insert(Arc::new(Base::new(manifest, is_second_file, &payload))).get_file_name();
             let size =
-                write_atomic_file(&*disk.file_system, file_name, ClusterVersion::V4, 0, &payload, disk.get_meter())
+                write_atomic_file(&*disk.file_system, file_name, StoredVersion::V4, 0, &payload, disk.get_meter())
                     .await?;
             disk.written_bytes.fetch_add(size, std::sync::atomic::Ordering::Relaxed);
         }

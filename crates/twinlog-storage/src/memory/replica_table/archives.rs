@@ -141,16 +141,6 @@ impl ReplicaTable {
         fragments.any(|fragment| fragment.get_wal_range().is_some())
             || self.archived.iter().any(|archive| archive.wal_range.is_some())
     }
-
-    /// Makes manifests hold those entries themselves, as format version 4 requires.
-    pub fn forget_wal_ranges(&mut self) {
-        for archive in self.archived.iter_mut().filter(|archive| archive.wal_range.is_some()) {
-            Arc::make_mut(archive).wal_range = None;
-        }
-        for fragment in self.detached.values_mut().flat_map(|detached| &mut Arc::make_mut(detached).fragments) {
-            fragment.location = FragmentLocation::Manifest;
-        }
-    }
 }
 
 /// Returns an archive of the entries after `previous_index` that `log` has in memory.

@@ -7,7 +7,7 @@ use twinlog_core::MonotonicTime;
 use crate::disk::detached_entries::{FIRST_GENERATION, get_generation_at};
 use crate::disk::manifest::StoredReplica;
 use crate::wal::format::{NO_GROUP, WalRecord};
-use crate::{ClusterVersion, GroupLog, Storage, StorageError, WriteSequence};
+use crate::{GroupLog, Storage, StorageError, WriteSequence};
 
 impl Storage {
     /// Creates a replica with an empty log.
@@ -88,7 +88,6 @@ impl Storage {
             self.wal.write_record(&mut self.context, group_id, &WalRecord::LogEnd(position));
         }
         self.context.counters.appended_entries += entries.len() as u64;
-        let previous_position = previous_position.filter(|_| self.context.get_format_version() >= ClusterVersion::V5);
         let record = WalRecord::Append { applied_index, previous_generation, previous_position, entries };
         Ok(self.wal.write_record(&mut self.context, group_id, &record))
     }

@@ -11,7 +11,6 @@ use super::scheduler::{IoClass, compute_duration};
 use super::tails::compute_budget_bytes;
 use super::timers::Timer;
 use super::wal::Wal;
-use crate::ClusterVersion;
 use crate::disk::data_file;
 use crate::disk::manifest::{FileUsage, Manifest, WalStart};
 use crate::disk::pacing::PacedDisk;
@@ -156,13 +155,9 @@ impl ManifestWriter {
     }
 
     fn update_wal_start(&mut self, context: &mut Context) {
-        if context.replicas.has_wal_ranges() {
-            if context.get_format_version() >= ClusterVersion::V5 {
-                return;
-            }
-            context.replicas.forget_wal_ranges();
+        if !context.replicas.has_wal_ranges() {
+            self.wal_start = self.checkpointed_wal_start;
         }
-        self.wal_start = self.checkpointed_wal_start;
     }
 
     fn is_manifest_due(&self, context: &Context) -> bool {

@@ -14,7 +14,7 @@ use crate::disk::detached_entries::{DetachedEntries, Fragment, get_last_generati
 use crate::storage::context::Context;
 use crate::storage::transfer::message::{GapRequest, Message, Offer, send_message};
 use crate::storage::transfer::ranges::collect_chunk;
-use crate::{ClusterVersion, DecodeError, Event, RestorationStep};
+use crate::{DecodeError, Event, RestorationStep};
 
 #[derive(Default)]
 pub(in crate::storage) struct Reattachment {
@@ -61,9 +61,7 @@ impl Reattachment {
                 let message = Message::RequestGap(GapRequest { generation, previous, link });
                 sources.iter().for_each(|peer| send_message(context, group_id, *peer, &message));
             }
-            if context.get_format_version() >= ClusterVersion::V6 {
-                self.requests.insert(group_id, requests);
-            }
+            self.requests.insert(group_id, requests);
         }
         step
     }

@@ -11,7 +11,7 @@ use crate::disk::detached_entries::get_last_generation;
 use crate::disk::segment::Scan;
 use crate::disk::{Disk, ReadError};
 use crate::storage::context::Context;
-use crate::{ClusterVersion, Event, JobClass};
+use crate::{Event, JobClass};
 
 /// A request beyond this number is ignored, and repeated at the requester's next tick.
 const MAX_RUNNING_READ_COUNT: usize = 64;
@@ -117,7 +117,5 @@ impl GapServer {
 }
 
 fn reject_request(context: &mut Context, group_id: GroupId, peer: NodeId, request: GapRequest) {
-    if context.get_format_version() >= ClusterVersion::V6 {
-        send_message(context, group_id, peer, &Message::GapUnavailable(request));
-    }
+    send_message(context, group_id, peer, &Message::GapUnavailable(request));
 }

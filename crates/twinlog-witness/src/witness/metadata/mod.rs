@@ -259,13 +259,8 @@ impl Witness {
     ) -> Result<Option<StoredMetadata>, WitnessError> {
         let encoded = Bytes::from(metadata.encode_to_vec());
         let head = Head::new(&metadata, &encoded)?;
-        let (upload, is_listed) = (head.upload, metadata.allows_format_version(ClusterVersion::V5));
-        let uploads = if is_listed {
-            let Some(uploads) = self.register_upload(upload, previous.as_mut()).await? else { return Ok(None) };
-            uploads
-        } else {
-            previous.iter().map(|previous| previous.head.upload).collect()
-        };
+        let upload = head.upload;
+        let Some(uploads) = self.register_upload(upload, previous.as_mut()).await? else { return Ok(None) };
         self.write_chunks(upload, &encoded).await?;
         self.write_deltas(&head, &metadata, encoded.len()).await?;
         let previous_value = previous.as_ref().map(|previous| &previous.stored).or(leftover.as_ref());
@@ -277,8 +272,7 @@ impl Witness {
                 self.delete_uploads(&[upload].into()).await
             }
             // The edit that has cancelled this one may have removed its entry before the last chunk was written.
-            Err(_) if is_listed => self.update_uploads(|uploads| uploads.extend([upload])).await.map(drop),
-            Err(_) => Ok(()),
+            Err(_) => self.update_uploads(|uploads| uploads.extend([upload])).await.map(drop),
         };
         if let Err(error) = cleanup_result {
             tracing::warn!(%error, "unused metadata chunks remain in the store");

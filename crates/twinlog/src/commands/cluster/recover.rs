@@ -11,7 +11,6 @@ use twinlog_cluster::{
     check_store_waits, execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers,
     select_remaining_groups, select_unavailable_groups, wait_for_tail_checks,
 };
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, TransferStatus};
 
 use super::inspect_selected_cluster;
@@ -196,7 +195,7 @@ async fn recover_groups(arguments: Arguments, output: OutputArguments, report: &
             }
         })?;
     }
-    if arguments.dry_run || !metadata.allows_format_version(ClusterVersion::V5) {
+    if arguments.dry_run {
         return Ok(());
     }
     // The kept node has read the store during the recovery, so its metadata is current.

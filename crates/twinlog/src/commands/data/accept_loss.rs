@@ -5,8 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use twinlog_client::{ReconcileReply, ReconcileRequest, ScanRequest};
-use twinlog_proto::format::ClusterVersion;
-use twinlog_proto::v1::{Error, OffsetRange};
+use twinlog_proto::v1::OffsetRange;
 
 use super::CommonArguments;
 use super::record_format::create_json_reply;
@@ -37,10 +36,6 @@ fn parse_offsets(text: &str) -> anyhow::Result<Range<u64>> {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { group, offsets, common } = arguments;
     common.run_with_client(async |client| {
-        // Release 0.5 would ignore the field, and mark the channels of the group as checked.
-        if client.get_metadata().get_format_version()? < ClusterVersion::V6 {
-            return Err(Error::upgrade_not_finalized("accept-loss", ClusterVersion::V6).into());
-        }
         let page = client.scan(ScanRequest { group, max_records: 1, allow_lost_keys: true, ..Default::default() });
         let generation = page.await?.header.unwrap_or_default().generation;
         let accepted_loss = Some(OffsetRange { start_offset: offsets.start, end_offset: offsets.end });

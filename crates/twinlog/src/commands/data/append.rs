@@ -203,13 +203,9 @@ async fn append_within_result_limit(client: &Client, mut request: AppendRequest)
     }
 }
 
-/// Returns a higher `confirmed_sequence` for `request`. A node of release 0.4 names no median, so the range of
-/// unconfirmed sequences is halved instead.
+/// Returns a higher `confirmed_sequence` for `request`.
 fn find_next_confirmation(request: &AppendRequest, error: &Error) -> Option<u64> {
-    let sequence = match error.median_unconfirmed_sequence {
-        0 => request.confirmed_sequence.midpoint(request.sequence),
-        median_sequence => median_sequence,
-    };
+    let sequence = error.median_unconfirmed_sequence;
     (sequence > request.confirmed_sequence).then_some(sequence)
 }
 

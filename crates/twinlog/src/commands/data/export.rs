@@ -8,7 +8,6 @@ use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use twinlog_client::{Client, Record, ReplyHeader, ScanRequest, ScanScope};
-use twinlog_proto::format::ClusterVersion;
 
 use super::output_file::OutputFile;
 use super::range_reader::{RangeArguments, RangeReader};
@@ -162,9 +161,7 @@ async fn write_trimmed_keys(
     if offsets.start == 0 {
         return Ok(range);
     }
-    let supports_transfers = client.get_metadata().allows_format_version(ClusterVersion::V5);
-    let scope = if supports_transfers { ScanScope::Snapshot } else { ScanScope::Keys };
-    let selection = ScanRequest { group: range.group, scope: scope.into(), ..ScanRequest::default() };
+    let selection = ScanRequest { group: range.group, scope: ScanScope::Snapshot.into(), ..ScanRequest::default() };
     let mut write_trimmed_records = |range: &mut RangeArguments, header, mut records: Vec<Record>| {
         records.retain(|record| Some(record.offset) < range.from);
         for record in &mut records {
@@ -192,9 +189,7 @@ async fn write_trimmed_keys(
             break;
         }
     }
-    if supports_transfers {
-        let credits = client.list_pending_credits(range.group).await?;
-        write_trimmed_records(&mut range, credits.header, credits.records)?;
-    }
+    let credits = client.list_pending_credits(range.group).await?;
+    write_trimmed_records(&mut range, credits.header, credits.records)?;
     Ok(range)
 }

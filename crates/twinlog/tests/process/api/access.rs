@@ -172,31 +172,6 @@ async fn credit_grant_allows_only_credits_and_reveals_no_balance() {
     assert_denied(team.client.append(create_put("key", 0)).await);
 }
 
-#[tokio::test]
-async fn finalization_requires_a_grant_of_ids_for_each_name_that_writes() {
-    use twinlog_cluster::{AccessChange, AdminClient, ClusterEditor, ClusterError};
-    use twinlog_proto::v1::{AccessOperation, ClusterMetadata, Grant};
-    use twinlog_witness::{MemoryStore, Witness};
-
-    let directory = tempfile::tempdir().unwrap();
-    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
-    let network = Network::new(&authority.issue_certificate("alice", Role::Operator, &[], 1).unwrap()).unwrap();
-    let witness = Witness::new(std::sync::Arc::new(MemoryStore::default()));
-    witness.create_metadata(ClusterMetadata { format_version: 5, ..Default::default() }).await.unwrap();
-    let editor = ClusterEditor::new(AdminClient::new(network), witness);
-    let grant_operation = async |name, operation| {
-        editor.change_access(name, &AccessChange::Grant(vec![Grant::new(operation, "a/")])).await.unwrap()
-    };
-    grant_operation("reports", AccessOperation::Read).await;
-    grant_operation("points", AccessOperation::Credit).await;
-    for result in [editor.preview_finalization().await, editor.finalize_upgrade().await] {
-        let Err(ClusterError::UpgradeNeedsIdGrants { names }) = result else { panic!("{result:?}") };
-        assert_eq!(names, ["points"]);
-    }
-    assert_eq!(grant_operation("points", AccessOperation::Id).await.format_version, 5);
-    assert_eq!(editor.finalize_upgrade().await.unwrap().format_version, 6);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn reader_of_a_prefix_sees_and_captures_nothing_of_other_keys() {
     let cluster = SecureCluster::start().await;

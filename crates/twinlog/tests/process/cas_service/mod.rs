@@ -88,7 +88,7 @@ async fn malformed_connections_are_logged_at_a_limited_rate() {
 #[tokio::test]
 #[ignore = "run .ci/test-upgrade"]
 async fn snapshots_pass_between_the_releases() {
-    let previous_program = std::env::var("TWINLOG_0_5").expect("run .ci/test-upgrade");
+    let previous_program = std::env::var("TWINLOG_0_6").expect("run .ci/test-upgrade");
     let mut service = Service::new();
     (0..PROCESS_COUNT).for_each(|index| service.start_process(index, &previous_program));
     let config = WitnessConfig { endpoints: service.get_addresses(), ..WitnessConfig::default() };

@@ -284,7 +284,7 @@ async fn history_is_linearizable_and_the_service_recovers_with_a_wal() {
 #[tokio::test]
 #[ignore = "run .ci/test-upgrade"]
 async fn each_start_can_use_this_release_or_the_previous_one() {
-    let previous_program = env::var("TWINLOG_0_5").expect("run .ci/test-upgrade");
+    let previous_program = env::var("TWINLOG_0_6").expect("run .ci/test-upgrade");
     for storage_format in [StorageFormat::Tables, StorageFormat::Wal] {
         run_seeds(&[PROGRAM, &previous_program], 2, storage_format).await;
     }

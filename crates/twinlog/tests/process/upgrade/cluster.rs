@@ -31,7 +31,7 @@ const DECODING_FAILURES: [&str; 4] = ["malformed", "damaged", "corruption", "pan
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
-    /// 0.5.0.
+    /// 0.6.0.
     Previous,
     Current,
     /// The release that writes the fixture of `format_version`.
@@ -43,7 +43,7 @@ pub enum Release {
 impl Release {
     fn get_program(self) -> String {
         match self {
-            Self::Previous => env::var("TWINLOG_0_5").expect("run .ci/test-upgrade"),
+            Self::Previous => env::var("TWINLOG_0_6").expect("run .ci/test-upgrade"),
             Self::Current => PROGRAM.to_owned(),
             Self::FixtureWriter { .. } => env::var(FIXTURE_WRITER_VARIABLE).unwrap(),
         }

@@ -40,6 +40,8 @@ const ADDRESS_TIMEOUT: Duration = CONDITION_TIMEOUT.saturating_mul(5);
 pub struct Fixture {
     pub cluster: MixedCluster,
     pub format_version: u32,
+    /// The fixture has the restricted name `points`, which writes and has no grant of `id`.
+    pub lacks_id_grant: bool,
     archive_path: PathBuf,
     _address_lock: TcpListener,
 }
@@ -65,6 +67,7 @@ impl Fixture {
         Self {
             cluster: MixedCluster::new(&addresses[1..], None, &settings),
             format_version,
+            lacks_id_grant: false,
             archive_path: Path::new(env!("CARGO_MANIFEST_DIR"))
                 .join(format!("tests/process/upgrade/fixtures/{name}.tar.gz")),
             _address_lock: listener.unwrap(),
@@ -108,8 +111,8 @@ impl Fixture {
     pub async fn start_processes(&mut self) {
         let cluster = &mut self.cluster;
         for node_id in 0..cluster.nodes.len() {
-            if self.format_version < 4 && cluster.nodes[node_id].data_directory.exists() {
-                migrate_node(cluster, node_id).await;
+            if self.format_version < 6 && cluster.nodes[node_id].data_directory.exists() {
+                migrate_node(cluster, node_id, self.lacks_id_grant).await;
             }
         }
         cluster.start_all_processes(Current).await;
@@ -118,12 +121,8 @@ impl Fixture {
 
     async fn finalize_upgrade(&self) {
         let output = self.cluster.require_success(Current, FINALIZE_COMMAND).await;
-        let expected_text = match self.format_version {
-            6 => "already has format version 6".to_owned(),
-            format_version => format!("from {format_version} to 6"),
-        };
-        assert!(output.contains(&expected_text), "{output}");
-        assert_eq!(self.cluster.wait_until_paired("").await["format_version"], 6);
+        assert!(output.ends_with("to 7\n") || self.format_version == 7, "{output}");
+        assert_eq!(self.cluster.wait_until_paired("").await["format_version"], 7);
     }
 
     pub async fn connect_client(&self) -> Client {
@@ -139,16 +138,22 @@ impl Fixture {
 }
 
 /// Checks that the node does not start before its migration, and that the migration can be repeated.
-async fn migrate_node(cluster: &mut MixedCluster, node_id: usize) {
+async fn migrate_node(cluster: &mut MixedCluster, node_id: usize, lacks_id_grant: bool) {
     let node = &mut cluster.nodes[node_id];
     let expected_files = read_files(&node.data_directory);
     node.start(Current);
     assert!(!node.wait_for_exit().await);
     assert!(node.read_log().contains("twinlog migrate --data-dir"));
     assert!(read_files(&node.data_directory) == expected_files);
-    let command = format!("migrate --data-dir {}", node.data_directory.display());
+    let data_directory = node.data_directory.clone();
+    let mut command = format!("migrate --data-dir {}", data_directory.display());
+    if lacks_id_grant {
+        assert!(cluster.require_failure(&command).await.contains(r#"restricted names ["points"]"#));
+        assert!(read_files(&data_directory) == expected_files);
+        command += " --deny-ids";
+    }
     for _ in 0..2 {
-        assert!(cluster.require_success(Current, &command).await.contains("has format version 4"));
+        assert!(cluster.require_success(Current, &command).await.contains("has format version 6"));
     }
 }
 
@@ -212,7 +217,7 @@ async fn check_ledger_fixture(format_version: u32) {
     let mut fixture = reserve_fixture().await;
     fixture.unpack_archive();
     fixture.start_processes().await;
-    assert_eq!(fixture.cluster.wait_until_paired("").await["format_version"], format_version.max(4));
+    assert_eq!(fixture.cluster.wait_until_paired("").await["format_version"], format_version.max(6));
     let command = format!("migrate --data-dir {}", fixture.cluster.nodes[0].data_directory.display());
     assert!(fixture.cluster.require_failure(&command).await.contains("is locked by another process"));
 
@@ -326,8 +331,8 @@ async fn group_of_format_1_whose_producer_state_exceeds_a_frame_gets_its_second_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn backup_follows_the_format_version_and_keeps_out_release_0_5() {
-    let mut fixture = Fixture::reserve("format-5", 5, 5, 2, &[]).await;
+async fn backup_follows_the_format_version_and_keeps_out_the_previous_release() {
+    let mut fixture = Fixture::reserve("format-6", 6, 6, 2, &[]).await;
     fixture.unpack_archive();
     fixture.start_processes().await;
     fixture.cluster.wait_until_paired("").await;
@@ -337,9 +342,9 @@ async fn backup_follows_the_format_version_and_keeps_out_release_0_5() {
         let descriptor = std::fs::read(directory.path().join("backup.json")).unwrap();
         serde_json::from_slice::<serde_json::Value>(&descriptor).unwrap()["format_version"].clone()
     };
-    // This is the request of release 0.5.
-    let read_entries =
-        async || ReadEntriesReply::try_from(client.execute(ReadEntriesRequest::default(), CONDITION_TIMEOUT).await);
+    // This is the request of release 0.6.
+    let request = ReadEntriesRequest { max_format_version: 6, ..Default::default() };
+    let read_entries = async || ReadEntriesReply::try_from(client.execute(request, CONDITION_TIMEOUT).await);
     fixture.cluster.require_success(Current, &format!("backup run --once --timeout 2m --to {url}")).await;
     assert_eq!(read_backup_version(), 2);
     read_entries().await.unwrap();
@@ -347,8 +352,8 @@ async fn backup_follows_the_format_version_and_keeps_out_release_0_5() {
     let backup = Backup::open(BackupStore::open(url, Default::default()).unwrap()).await.unwrap();
     let earlier_copier = Copier::new(Arc::new(client.clone()), backup, Default::default());
     fixture.finalize_upgrade().await;
-    let is_refused = async || read_entries().await.is_err_and(|error| error.message.contains("release 0.6"));
-    wait_until("the leader to refuse release 0.5", CONDITION_TIMEOUT, is_refused).await.unwrap();
+    let is_refused = async || read_entries().await.is_err_and(|error| error.message.contains("release 0.7"));
+    wait_until("the leader to refuse release 0.6", CONDITION_TIMEOUT, is_refused).await.unwrap();
     earlier_copier.run_once(CONDITION_TIMEOUT).await.unwrap();
     fixture.cluster.require_success(Current, &format!("backup verify --from {url}")).await;
 }

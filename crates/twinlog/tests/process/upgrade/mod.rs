@@ -21,7 +21,7 @@ use rustix::process::Signal;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_tools::wait::wait_until;
 
-const VERSION_ERROR: &str = "format version 6 is not supported: twinlog 0.5.0";
+const VERSION_ERROR: &str = "format version 7 is not supported: twinlog 0.6.0";
 const GROUP_COUNT: u32 = 7;
 const FINALIZE_COMMAND: &str = "cluster finalize-upgrade";
 
@@ -29,7 +29,7 @@ const FINALIZE_COMMAND: &str = "cluster finalize-upgrade";
 async fn start_cluster(node_count: usize, init_release: Release, settings: &[&str]) -> (MixedCluster, Arc<Ledger>) {
     let cluster = MixedCluster::start(node_count, Previous, settings).await;
     cluster.require_success(init_release, &format!("cluster init --groups {GROUP_COUNT} --node-timeout 2m")).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 5);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 6);
     let ledger = Ledger::connect(&cluster.list_endpoints(), 1..GROUP_COUNT).await;
     (cluster, Arc::new(ledger))
 }
@@ -95,7 +95,7 @@ async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record(
         fs::remove_file(marker_path).unwrap();
     }
     cluster.start_all_processes(Current).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 6);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 7);
     ledger.verify_cluster().await;
     producers.verify_results(&cluster.list_endpoints()).await;
     cluster.assert_no_decoding_failure();
@@ -159,14 +159,14 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     let load = ledger.start_load();
     cluster.restart_node(0, Current).await;
     let status = cluster.wait_until_paired("").await;
-    assert_eq!([&status["nodes"][0]["release"], &status["nodes"][1]["release"]], [env!("CARGO_PKG_VERSION"), "0.5.0"]);
-    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 runs twinlog 0.5.0"));
+    assert_eq!([&status["nodes"][0]["release"], &status["nodes"][1]["release"]], [env!("CARGO_PKG_VERSION"), "0.6.0"]);
+    assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 runs twinlog 0.6.0"));
     cluster.stop_node(1, Signal::TERM).await;
     assert!(cluster.require_failure(FINALIZE_COMMAND).await.contains("node 1 does not answer"));
     cluster.start_node(1, Current).await;
     cluster.upgrade_witnesses().await;
     cluster.require_success(Current, &format!("{FINALIZE_COMMAND} --dry-run")).await;
-    assert_eq!(cluster.wait_until_paired("").await["format_version"], 5);
+    assert_eq!(cluster.wait_until_paired("").await["format_version"], 6);
 
     let count_disturbances = async || {
         let link_count = cluster.nodes[0].read_log().matches("the peer link is established").count();
@@ -174,8 +174,8 @@ async fn finalization_needs_every_node_and_disturbs_no_link() {
     };
     ledger.wait_for_trims().await;
     let expected_counts = count_disturbances().await;
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 5 to 6"));
-    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 6"));
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("from 6 to 7"));
+    assert!(cluster.require_success(Current, FINALIZE_COMMAND).await.contains("already has format version 7"));
     ledger.wait_for_trims().await;
     assert_eq!(count_disturbances().await, expected_counts);
     load.stop().await;
@@ -235,12 +235,12 @@ async fn rebuilt_store_keeps_the_format_version_and_a_later_version_is_not_edite
     store_format_version(4).await;
     let output = cluster.run_command(&["cluster", "rebuild-store", "--restored-from-backup", "--timeout", "2m"]);
     assert!(output.status.success(), "{output:?}");
-    assert_eq!(read_metadata().await.metadata.format_version, 6);
+    assert_eq!(read_metadata().await.metadata.format_version, 7);
 
-    let expected_metadata = store_format_version(7).await;
+    let expected_metadata = store_format_version(8).await;
     for command in ["finalize-upgrade", "rebalance", "rebuild-store --restored-from-backup"] {
         let output = cluster.run_command(&["cluster"].into_iter().chain(command.split(' ')).collect::<Vec<_>>());
-        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 7 is not supported"), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("format version 8 is not supported"), "{output:?}");
     }
     assert_eq!(read_metadata().await.metadata, expected_metadata);
 }

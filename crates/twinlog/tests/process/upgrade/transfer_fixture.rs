@@ -70,7 +70,10 @@ fn create_small_transfer(group: u32, idempotency_key: &'static str) -> AppendReq
 }
 
 async fn reserve_fixture(format_version: u32) -> Fixture {
-    Fixture::reserve(&format!("format-{format_version}-transfers"), format_version, 100 + format_version, 4, &[]).await
+    let name = format!("format-{format_version}-transfers");
+    let mut fixture = Fixture::reserve(&name, format_version, 100 + format_version, 4, &[]).await;
+    fixture.lacks_id_grant = true;
+    fixture
 }
 
 fn get_path(fixture: &Fixture, name: &str) -> PathBuf {

@@ -53,7 +53,7 @@ fn unknown_version_is_refused() {
 #[test]
 fn every_flipped_bit_of_a_header_is_rejected() {
     for message in create_sample_messages() {
-        let bytes = message.encode(ClusterVersion::V4, GroupId(300), &[]);
+        let bytes = message.encode(ClusterVersion::NEWEST, GroupId(300), &[]);
         for bit_index in 0..8 * bytes.len() {
             let mut corrupt_bytes = bytes.to_vec();
             corrupt_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
