@@ -24,7 +24,7 @@
 - A node that runs through the restore, paused or cut off, is admitted already.
 - The attesting node may have been down since the backup too, or [have had a full disk](full-node-never-attests-restarted-etcd.md).
 - A node with metadata from [before format version 6](upgraded-node-waits-for-old-nodes-after-etcd-restart.md) does not wait.
-- `etcdutl snapshot restore` starts at the first term again. With the same cluster ID, that hides the restore of an etcd that had never had a second election.
+- `etcdutl snapshot restore` starts at the first term again, and needed [its own rule](etcdutl-restore-repeats-term.md).
 - S3 has no term. On [a CAS service of 0.5.0](finalization-accepts-old-cas-service.md), each start waits. A CAS leader that resumes from a memory image can keep its term.
 
 A running survivor [writes its record for each batch](../protocol/record-per-batch.md), so it acknowledges nothing on a restored store and revokes it at its next write.

@@ -143,7 +143,8 @@ impl StoreError {
     }
 }
 
-/// The result of [`Store::read_term`] for a CAS service of release 0.5, which may have restarted at any time.
+/// The result of [`Store::read_term`] for a store that may have been restored at any time: an etcd that denies its status,
+/// or a CAS service of release 0.5.
 pub const UNKNOWN_TERM: u64 = u64::MAX;
 
 /// An external store with conditional writes. An implementation never resends a write.

@@ -417,3 +417,65 @@ async fn etcd_with_two_members_answers_reads_above_its_quota() {
         assert_eq!(witness.read_write_checks(node_ids).await.unwrap()[0], Outcome::Absent);
     }
 }
+
+async fn read_term(config: &WitnessConfig) -> u64 {
+    connect(config).get_store().read_term().await.unwrap().unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn each_restore_of_a_snapshot_starts_a_new_term() {
+    let (mut cluster, directory) = (EtcdCluster::start(1, None).await, TempDir::new().unwrap());
+    let snapshot_path = directory.path().join("snapshot").display().to_string();
+    let mut terms = vec![read_term(&cluster.config).await];
+    // The second restore repeats the first, and the third has the snapshot of a restored store.
+    for takes_snapshot in [true, false, true] {
+        if takes_snapshot {
+            connect(&cluster.config).check_conditional_writes().await.unwrap();
+            cluster.run_etcdctl(&["snapshot", "save", &snapshot_path], "");
+        }
+        cluster = cluster.restore_snapshot(&snapshot_path).await;
+        let term = read_term(&cluster.config).await;
+        assert!(!terms.contains(&term), "the restored store repeats term {term} of {terms:?}");
+        // Each check logs entries that change no key.
+        for _ in 0..100 {
+            connect(&cluster.config).check_durability().await.unwrap();
+        }
+        assert_eq!(read_term(&cluster.config).await, term);
+        terms.push(term);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn term_is_constant_during_writes_to_other_members() {
+    // Without a timely heartbeat, an election would change the term.
+    let cluster = EtcdCluster::spawn(3, None, &["--election-timeout", "10000"]);
+    wait_until_serving(&cluster.config).await;
+    let witness = connect(&cluster.config);
+    let write_keys = async {
+        for index in 0.. {
+            let write = (Key::Named(format!("{index}")), Operation::Create { value: "value".into() });
+            witness.get_store().execute(vec![write]).await.unwrap();
+        }
+    };
+    let read_terms = async {
+        let expected_term = read_term(&cluster.config).await;
+        for _ in 0..50 {
+            assert_eq!(read_term(&cluster.config).await, expected_term);
+        }
+    };
+    tokio::select! { () = write_keys => unreachable!(), () = read_terms => {} }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn term_is_unknown_to_a_user_who_may_not_read_the_log_index() {
+    let cluster = EtcdCluster::start(1, None).await;
+    let known_term = read_term(&cluster.config).await;
+    let config = cluster.enable_authentication("twinlog", "secret");
+    // Only some versions deny the status.
+    let status_arguments = ["--endpoints", &config.endpoints[0], "--user=twinlog:secret", "endpoint", "status"];
+    let has_status = Command::new("etcdctl").args(status_arguments).output().unwrap().status.success();
+    assert_eq!(read_term(&config).await, if has_status { known_term } else { twinlog_witness::UNKNOWN_TERM });
+}

@@ -67,6 +67,7 @@ pub async fn wait_until_serving(config: &WitnessConfig) {
 pub struct EtcdCluster {
     pub config: WitnessConfig,
     members: Vec<ServerProcess>,
+    peer_urls: Vec<String>,
     directory: TempDir,
 }
 
@@ -97,9 +98,33 @@ impl EtcdCluster {
         cluster
     }
 
+    /// Replaces the only member by one that `etcdutl` has restored from `snapshot_path`, with the same cluster ID.
+    pub async fn restore_snapshot(self, snapshot_path: &str) -> Self {
+        let (peer_url, directory) = (self.peer_urls[0].clone(), TempDir::new().unwrap());
+        let addresses = [self.config.endpoints.clone(), vec![peer_url.replace("http://", "")]].concat();
+        drop(self);
+        let mut command = Command::new("etcdutl");
+        command
+            .args(["snapshot", "restore", snapshot_path, "--name", "0", "--initial-cluster", &format!("0={peer_url}")])
+            .args(["--initial-advertise-peer-urls", &peer_url, "--data-dir"]);
+        assert!(command.arg(directory.path().join("0")).output().unwrap().status.success());
+        let cluster = Self::spawn_in(directory, addresses, &["etcd"], None, &[]);
+        wait_until_serving(&cluster.config).await;
+        cluster
+    }
+
+    fn spawn_at(endpoints: Vec<String>, programs: &[&str], tls: Option<TlsOptions>, arguments: &[&str]) -> Self {
+        Self::spawn_in(TempDir::new().unwrap(), endpoints, programs, tls, arguments)
+    }
+
     /// `endpoints` has the client address of each member, and then the peer address of each.
-    fn spawn_at(mut endpoints: Vec<String>, programs: &[&str], tls: Option<TlsOptions>, arguments: &[&str]) -> Self {
-        let directory = TempDir::new().unwrap();
+    fn spawn_in(
+        directory: TempDir,
+        mut endpoints: Vec<String>,
+        programs: &[&str],
+        tls: Option<TlsOptions>,
+        arguments: &[&str],
+    ) -> Self {
         let member_count = endpoints.len() / 2;
         let peer_scheme = if arguments.contains(&"--peer-cert-file") { "https" } else { "http" };
         let peer_urls: Vec<_> =
@@ -129,7 +154,7 @@ impl EtcdCluster {
             tls: tls.unwrap_or_default(),
             ..WitnessConfig::default()
         };
-        Self { config, members, directory }
+        Self { config, members, peer_urls, directory }
     }
 
     /// Starts `etcd grpc-proxy` in front of the members, and returns it with the settings of its clients.

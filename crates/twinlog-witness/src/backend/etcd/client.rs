@@ -135,7 +135,7 @@ impl EtcdClient {
         let compaction =
             self.exchange_messages(connection, COMPACT_PATH, CompactionRequest::PERMISSION_TEST, may_log_in).await;
         if has_error(&compaction, REVISION_REJECTION) {
-            return Ok(Some(StatusResponse { header: None, version: HIDDEN_REJECTED_VERSIONS.into() }));
+            return Ok(Some(StatusResponse { version: HIDDEN_REJECTED_VERSIONS.into(), ..StatusResponse::default() }));
         }
         if has_error(&compaction, PERMISSION_DENIED) { Ok(None) } else { compaction.map(|()| None) }
     }

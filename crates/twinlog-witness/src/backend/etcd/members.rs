@@ -106,7 +106,7 @@ impl MemberCheck {
         let statuses = join_all(Vec::from_iter(requests)).await;
         let mut first_endpoint = None;
         for (address, status) in connections.keys().zip(statuses) {
-            let Ok(Ok(Some(StatusResponse { header, version }))) = status else { continue };
+            let Ok(Ok(Some(StatusResponse { header, version, .. }))) = status else { continue };
             // An advertised address such as `localhost` can lead to another etcd.
             if header.as_ref().is_none_or(|header| members.iter().any(|member| member.id == header.member_id)) {
                 check_version(address, &version)?;

@@ -188,6 +188,9 @@ pub struct StatusResponse {
     pub header: Option<ResponseHeader>,
     #[prost(string, tag = "2")]
     pub version: String,
+    /// The member's commit index.
+    #[prost(uint64, tag = "5")]
+    pub raft_index: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -8,6 +8,7 @@ mod compaction;
 mod durability;
 mod guards;
 mod http;
+mod incarnation;
 mod members;
 mod messages;
 mod transaction;
@@ -291,11 +292,8 @@ impl Store for EtcdStore {
         result
     }
 
-    /// A restart of a majority ends the Raft term. A restored snapshot starts again at the first term, often with a new cluster ID.
     async fn read_term(&self) -> Result<Option<u64>, StoreError> {
-        let response = self.send_read(&format!("{}/probe", self.prefix)).await?;
-        let header = response.range.and_then(|range| range.header).ok_or_else(StoreError::new_mismatch)?;
-        Ok(Some(header.cluster_id.wrapping_add(header.raft_term).max(1)))
+        self.read_unique_term().await.map(Some)
     }
 
     fn find_capacity_problem(&self) -> Option<String> {
