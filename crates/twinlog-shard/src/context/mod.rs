@@ -21,7 +21,7 @@ use crate::damage::DamageTracker;
 use crate::event_log::EventLog;
 use crate::interface::{Now, Output};
 use crate::lifecycle::Lifecycle;
-use crate::peers::PeerTable;
+use crate::peers::{FailureMonitor, PeerTable};
 use crate::scheduler::GroupScheduler;
 use crate::stages::{StageMonitor, WorkTotals};
 use crate::tail::{HolderCandidates, HolderDriver, LinkChangeMonitor};
@@ -46,6 +46,7 @@ pub(crate) struct ShardContext {
     pub damage: DamageTracker,
 
     pub peers: PeerTable,
+    pub failure_monitor: FailureMonitor,
     pub catch_up: CatchUpScheduler,
     pub calls: NodeCalls,
     pub channels: NodeChannels,

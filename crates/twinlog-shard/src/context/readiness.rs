@@ -39,24 +39,20 @@ impl ShardContext {
         let unanswered_call_count = self.witness.get_rollback_driver().count_unanswered_calls();
         self.update_contact_check(unanswered_call_count);
 
-        let mut healthy_peers = self.peers.nodes.values().filter(|peer| peer.get_healthy_link().is_some());
         let unanswered_since = self.readiness.contact_check.and_then(|check| check.record_unanswered_since);
         let is_record_failing =
             unanswered_since.is_some_and(|time| self.now.monotonic >= time + RECORD_FAILURE_TIMEOUT);
-        let is_store_lost = self.witness.get_rollback_guard().get_store_loss().is_some() && self.has_suspected_peer();
+        let is_store_lost =
+            self.witness.get_rollback_guard().get_store_loss().is_some() && self.peers.has_suspected_peer();
         let store_reason = (self.is_store_silent() || is_record_failing)
             .then_some(UnreadyReason::CutOff)
             .or(is_store_lost.then_some(UnreadyReason::StoreLost))
-            .filter(|_| healthy_peers.all(|peer| !peer.may_hold_second_copy()));
+            .filter(|_| !self.peers.has_healthy_second_node());
         let inactive_reason = self.witness.get_rollback_guard().get_inactive_reason().map(UnreadyReason::Inactive);
         let reason = inactive_reason.or(store_reason).or(is_taken_over.then_some(UnreadyReason::TakenOver));
         if std::mem::replace(&mut self.readiness.unready_reason, reason) != reason {
             self.outputs.push(Output::SetUnreadyReason(reason));
         }
-    }
-
-    fn has_suspected_peer(&self) -> bool {
-        self.peers.nodes.values().any(|peer| peer.detector.is_suspected())
     }
 
     /// Keeps one check in progress while a peer is suspected and calls on registers or on the record are unanswered or held.
@@ -65,8 +61,8 @@ impl ShardContext {
         let previous_check = self.readiness.contact_check.take();
         let is_answering = self.witness.get_registers().is_store_answering(now, delay)
             && unanswered_record_call_count == 0
-            && !self.peers.are_register_calls_held();
-        if is_answering || !self.has_suspected_peer() {
+            && !self.failure_monitor.are_register_calls_held(&self.peers);
+        if is_answering || !self.peers.has_suspected_peer() {
             return;
         }
         let new_check = ContactCheck {

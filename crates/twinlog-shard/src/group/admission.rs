@@ -74,15 +74,13 @@ impl Group {
 
     /// Returns whether the disk of this replica or of its peer is full.
     pub(super) fn has_full_replica(&self, context: &ShardContext) -> bool {
-        let peer = self.replica.get_peer().and_then(|peer| context.peers.nodes.get(&peer.node_id));
-        context.storage.get_pressure().is_disk_full || peer.is_some_and(|peer| peer.detector.get_report().is_disk_full)
+        context.storage.get_pressure().is_disk_full || self.get_peer_report(context).is_disk_full
     }
 
     /// Returns the last report of the peer, or the default if commits do not need that.
     fn get_required_peer_report(&self, context: &ShardContext) -> ReportExtension {
-        let peer = self.replica.get_peer().filter(|_| self.replica.get_commit_mode() != Some(CommitMode::Solo));
-        let peer = peer.and_then(|peer| context.peers.nodes.get(&peer.node_id));
-        peer.map(|peer| peer.detector.get_report().extension).unwrap_or_default()
+        let is_solo = self.replica.get_commit_mode() == Some(CommitMode::Solo);
+        if is_solo { ReportExtension::default() } else { self.get_peer_report(context).extension }
     }
 
     /// One group that rejects seals stops the snapshots and the backup of all groups, so they get the space that others leave.

@@ -66,8 +66,11 @@ impl Group {
 
     /// Returns whether both replicas are intact. A peer that has just connected may not have reported its damage yet.
     pub fn is_pair_known_intact(&self, context: &ShardContext) -> bool {
-        let peer = self.replica.get_peer().and_then(|peer_id| context.peers.nodes.get(&peer_id.node_id));
-        peer.is_some_and(|peer| peer.detector.get_healthy_duration(context.now.monotonic) >= 2 * REPORT_INTERVAL)
+        let peer = self
+            .replica
+            .get_peer()
+            .and_then(|peer_id| context.peers.get_status(context.now.monotonic, peer_id.node_id));
+        peer.is_some_and(|peer| peer.healthy_duration >= 2 * REPORT_INTERVAL)
             && self.get_pair_health(context) == ReplicaHealth::Intact
     }
 

@@ -8,16 +8,20 @@ use twinlog_proto::v1 as api;
 use super::Group;
 use crate::calls::ReplicationState;
 use crate::context::ShardContext;
+use crate::peers::report::LinkReport;
 
 impl Group {
+    /// Returns the latest report of the peer's node, or the default, which reports no fault.
+    pub(super) fn get_peer_report(&self, context: &ShardContext) -> LinkReport {
+        self.replica.get_peer().and_then(|peer| context.peers.get_report(peer.node_id)).unwrap_or_default()
+    }
+
     /// Returns what decides the copies of the committed entries.
     pub fn get_replication_state(&self, context: &ShardContext) -> ReplicationState {
         // A corrupt key index has the offset `u64::MAX`, and affects no entry.
         let first_corrupt_offset = self.find_first_damaged_offset(context).filter(|offset| *offset < u64::MAX);
-        let get_peer = || context.peers.nodes.get(&self.replica.get_peer()?.node_id);
         let is_wal_corrupt = first_corrupt_offset.is_some()
-            && (context.storage.is_wal_corrupt()
-                || get_peer().is_some_and(|peer| peer.detector.get_report().extension.is_wal_corrupt));
+            && (context.storage.is_wal_corrupt() || self.get_peer_report(context).extension.is_wal_corrupt);
         let tail_index = if self.has_usable_holder(context) { self.replica.get_tail_index() } else { LogIndex(0) };
         ReplicationState {
             two_copy_index: self.replica.get_two_copy_index(),
@@ -29,9 +33,8 @@ impl Group {
 
     pub(super) fn has_usable_holder(&self, context: &ShardContext) -> bool {
         // A crash would cut the tail off at a gap in its holder's WAL.
-        let has_intact_wal = |node_id| {
-            context.peers.nodes.get(&node_id).is_some_and(|peer| !peer.detector.get_report().extension.is_wal_corrupt)
-        };
+        let has_intact_wal =
+            |node_id| context.peers.get_report(node_id).is_some_and(|report| !report.extension.is_wal_corrupt);
         self.replica.get_holder().is_some_and(|holder| {
             context.holder_candidates.is_usable(holder) && has_intact_wal(holder.replica_id.node_id)
         })

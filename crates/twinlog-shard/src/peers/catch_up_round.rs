@@ -3,9 +3,9 @@
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, MonotonicTime, ReplicaId};
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ReplicaId};
 
-use super::Peer;
+use super::{Peer, PeerTable};
 
 /// A round that is not flushed after this long no longer holds up the next, so a long round trip leaves 8 MiB/s.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(4);
@@ -33,16 +33,33 @@ impl PeerCatchUp {
 
 impl Peer {
     /// Returns from when the next round may start, or `None` if it waits for an input.
-    pub fn get_next_round_time(&self) -> Option<MonotonicTime> {
+    fn get_next_round_time(&self) -> Option<MonotonicTime> {
         let link = self.get_healthy_link().filter(|_| !self.catch_up.queue.is_empty())?;
         if link.get_acknowledged_bytes() >= self.catch_up.round_end_bytes {
             return Some(self.catch_up.round_sent_at);
         }
         (link.get_bytes_in_flight() < MAX_OVERLAP_BYTES).then(|| self.catch_up.round_sent_at + MAX_ROUND_INTERVAL)
     }
+}
 
-    pub fn end_round(&mut self, now: MonotonicTime) {
-        self.catch_up.round_sent_at = now;
-        self.catch_up.round_end_bytes = self.link.as_ref().map_or(0, |link| link.get_sent_bytes());
+impl PeerTable {
+    pub fn get_catch_up_mut(&mut self, node_id: NodeId) -> Option<&mut PeerCatchUp> {
+        Some(&mut self.nodes.get_mut(&node_id)?.catch_up)
+    }
+
+    /// Returns the state of the node of `replica_id`, if that replica is connected and not suspected.
+    pub fn get_healthy_catch_up_mut(&mut self, replica_id: ReplicaId) -> Option<&mut PeerCatchUp> {
+        Some(&mut self.activate_healthy_peer(replica_id)?.catch_up)
+    }
+
+    /// Returns the peers that have a round to send, each with the time from which it may start.
+    pub fn list_round_times(&self) -> impl Iterator<Item = (NodeId, MonotonicTime)> {
+        self.nodes.iter().filter_map(|(node_id, peer)| Some((*node_id, peer.get_next_round_time()?)))
+    }
+
+    pub fn end_round(&mut self, now: MonotonicTime, node_id: NodeId) {
+        let Some(peer) = self.nodes.get_mut(&node_id) else { return };
+        peer.catch_up.round_sent_at = now;
+        peer.catch_up.round_end_bytes = peer.link.as_ref().map_or(0, |link| link.get_sent_bytes());
     }
 }

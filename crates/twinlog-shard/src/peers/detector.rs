@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::MonotonicTime;
+use twinlog_consensus::{MonotonicTime, NodeId};
 
 use super::flapping::FailureHistory;
 use super::jitter::JitterEstimate;
@@ -306,6 +306,21 @@ impl FailureDetector {
         let Some(previous) = previous else { return Some(FailureChange::Started) };
         (previous.count_expired_timeouts(config) != failure.count_expired_timeouts(config))
             .then_some(FailureChange::TimeoutsChanged)
+    }
+
+    pub fn log_change(&self, now: MonotonicTime, node_id: NodeId, change: FailureChange, own_health: OwnHealth) {
+        match change {
+            FailureChange::Started => tracing::warn!(
+                peer = node_id.0,
+                cause = self.failure.map(|failure| failure.cause.get_description()),
+                silence_ms = self.get_silence(now).as_millis() as u64,
+                jitter_ms = self.get_jitter(now, own_health).as_millis() as u64,
+                report = ?self.report,
+                "peer is suspected of failure"
+            ),
+            FailureChange::Ended => tracing::info!(peer = node_id.0, "peer has recovered"),
+            FailureChange::TimeoutsChanged => {}
+        }
     }
 
     /// Returns whether a ping is unanswered, and one of its timeouts can still expire.

@@ -11,8 +11,7 @@ use twinlog_proto::format::ClusterVersion;
 use twinlog_storage::WriteSequence;
 
 use super::frame::{Item, encode_item, finish_frame};
-use super::rack_cut::RackNotice;
-use super::report::LinkReport;
+use super::report::{LinkReport, RackNotice};
 use crate::interface::{LinkId, Output};
 
 /// A frame ends with the item that reaches this size, so that a slow link still delivers frames often.

@@ -10,7 +10,6 @@ use prost::Message;
 use twinlog_proto::format::ClusterVersion;
 
 use super::frame_error::FrameError;
-use super::rack_cut::RackNotice;
 
 const FIXED_FIELD_BYTES: usize = 25;
 
@@ -96,6 +95,15 @@ pub(crate) struct ReportExtension {
     /// The part of `LinkReport::silence` that the recipient's `next_frame_ms` explains. Version 5.
     #[prost(uint32, tag = "14")]
     pub expected_silence_ms: u32,
+}
+
+/// Says that the other rack is silent. The recipient pings its own peers there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RackNotice {
+    /// The first sender has detected a cut, and its rack has won the claim.
+    pub is_takeover: bool,
+    /// The links that the notice may still cross, including the current one.
+    pub hop_limit: u32,
 }
 
 impl LinkReport {

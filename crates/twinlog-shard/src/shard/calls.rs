@@ -53,7 +53,7 @@ impl Shard {
     fn admit_call(&mut self, mut caller: Caller, request: Option<Request>) -> Result<(), api::Error> {
         let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
-        context.peers.rack_cut.record_client_contact(context.now.monotonic, get_client_contact(&request));
+        context.failure_monitor.record_client_contact(context.now.monotonic, get_client_contact(&request));
         if context.get_format_version() < ClusterVersion::V5
             && let Some(feature) = request.find_version_5_feature()
         {
@@ -87,7 +87,7 @@ impl Shard {
         let context = &mut self.context;
         let is_fenced =
             |group: &Group| matches!(group.replica.get_status().blocked_reason, Some(BlockedReason::Fenced { .. }));
-        context.update_unready_reason(context.peers.rack_cut.is_cut() && self.groups.list_groups().all(is_fenced));
+        context.update_unready_reason(context.failure_monitor.is_cut() && self.groups.list_groups().all(is_fenced));
         for group_id in context.scheduler.take_call_timers() {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
             if !group.calls.is_empty() {

@@ -55,9 +55,9 @@ impl Shard {
                 group.streams.set_phase(follower, Phase::Queued);
                 context.counters.catch_up_bytes += group.send_entries(context, follower, &mut entries) as u64;
                 group.mark_ready(context);
-                if let Some(peer) = context.peers.nodes.get_mut(&follower.node_id) {
-                    peer.catch_up.queue.push((STARTED_PRIORITY, group_id, follower));
-                    peer.end_round(context.now.monotonic);
+                if let Some(catch_up) = context.peers.get_catch_up_mut(follower.node_id) {
+                    catch_up.queue.push((STARTED_PRIORITY, group_id, follower));
+                    context.peers.end_round(context.now.monotonic, follower.node_id);
                 }
             }
             Err(error) => group.restart_after_failure(context, follower, &error),
@@ -66,9 +66,7 @@ impl Shard {
 
     /// Returns the peers that have a round to send, each with the time from which it may start.
     fn list_round_times(&self) -> impl Iterator<Item = (NodeId, MonotonicTime)> {
-        let peers =
-            self.context.peers.nodes.iter().filter(|_| self.context.catch_up.entry_reads.len() < MAX_ENTRY_READS);
-        peers.filter_map(|(node_id, peer)| Some((*node_id, peer.get_next_round_time()?)))
+        self.context.peers.list_round_times().filter(|_| self.context.catch_up.entry_reads.len() < MAX_ENTRY_READS)
     }
 
     fn find_next_round_node(&self) -> Option<NodeId> {
@@ -78,9 +76,9 @@ impl Shard {
 
     fn send_round(&mut self, node_id: NodeId) {
         let context = &mut self.context;
-        let Some(peer) = context.peers.nodes.get_mut(&node_id) else { return };
-        let credit_bytes = std::mem::take(&mut peer.catch_up.credit_bytes);
-        let mut queue = std::mem::take(&mut peer.catch_up.queue);
+        let Some(catch_up) = context.peers.get_catch_up_mut(node_id) else { return };
+        let credit_bytes = std::mem::take(&mut catch_up.credit_bytes);
+        let mut queue = std::mem::take(&mut catch_up.queue);
         let mut used_bytes = 0;
         while used_bytes < ROUND_BYTES + credit_bytes
             && context.catch_up.entry_reads.len() < MAX_ENTRY_READS
@@ -92,10 +90,10 @@ impl Shard {
                 None => drop(queue.pop()),
             }
         }
-        if let Some(peer) = context.peers.nodes.get_mut(&node_id) {
-            peer.catch_up.queue = queue;
+        if let Some(catch_up) = context.peers.get_catch_up_mut(node_id) {
+            catch_up.queue = queue;
             if used_bytes > 0 {
-                peer.end_round(context.now.monotonic);
+                context.peers.end_round(context.now.monotonic, node_id);
             }
         }
         let paced_bytes = used_bytes.saturating_sub(credit_bytes) as f64;

@@ -130,7 +130,9 @@ impl Shard {
                 tail_backlogs.extend(group.find_tail_backlog(context));
                 if context.get_log(group.id).get_state().has_ledger() {
                     context.channels.has_transfers = true;
-                    context.peers.is_outdated |= context.holder_candidates.require_other_rack();
+                    if context.holder_candidates.require_other_rack() {
+                        context.peers.invalidate_needed_nodes();
+                    }
                 }
             });
             context.storage.delay_compaction(&tail_backlogs);

@@ -35,7 +35,7 @@ impl Shard {
             group.reattach_entries(context, &sources);
         }
         let loss_sources = list_loss_sources(context, group_id, &group.replica);
-        context.peers.is_outdated |= loss_sources.iter().any(|id| !context.peers.needed_node_ids.contains(id));
+        loss_sources.iter().for_each(|node_id| context.peers.require_node(*node_id));
         let is_connected = |node_id: &NodeId| context.peers.get_healthy_replica(*node_id).is_some();
         let holder_node_ids = group.list_holder_node_ids(context).filter(is_connected).collect();
         context.storage.set_repair_holders(group_id, holder_node_ids);

@@ -35,13 +35,12 @@ impl Shard {
     /// is an overload, which the peer would have too.
     fn update_slow_reads(&mut self, has_failed_call: bool) {
         let (now, context) = (self.context.now.monotonic, &mut self.context);
-        let had_slow_reads = context.peers.slow_reads_until.is_some();
-        if (has_failed_call || had_slow_reads) && context.peers.disk_stall >= context.config.disk_stall_timeout * 2 {
-            context.peers.slow_reads_until = Some(now + SLOW_READ_RETENTION);
-        }
-        context.peers.slow_reads_until.take_if(|time| now >= *time);
-        if !had_slow_reads && context.peers.slow_reads_until.is_some() {
-            tracing::warn!(stall = ?context.peers.disk_stall, "calls fail on slow reads of the disk, so the peers should lead");
+        let had_slow_reads = context.peers.has_slow_reads();
+        let is_slow = (has_failed_call || had_slow_reads)
+            && context.peers.get_disk_stall() >= context.config.disk_stall_timeout * 2;
+        context.peers.update_slow_reads(now, is_slow.then(|| now + SLOW_READ_RETENTION));
+        if !had_slow_reads && context.peers.has_slow_reads() {
+            tracing::warn!(stall = ?context.peers.get_disk_stall(), "calls fail on slow reads of the disk, so the peers should lead");
             self.groups.for_each_group(|group| group.request_reconcile(context));
             self.report_to_peers();
         }

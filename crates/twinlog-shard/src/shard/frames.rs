@@ -12,23 +12,18 @@ use crate::peers::frame_error::FrameError;
 impl Shard {
     /// Keeps the connection open. Only a whole frame ends a suspicion.
     pub(crate) fn record_received_bytes(&mut self, link_id: LinkId) {
-        let Some(&(node_id, kind)) = self.context.peers.links.get(&link_id) else { return };
-        let Some(peer) = self.context.peers.nodes.get_mut(&node_id) else { return };
-        if kind == ConnectionKind::Bulk {
-            peer.bulk_unanswered_since = None;
-            self.context.storage.record_transfer_progress(node_id);
-        } else if let Some(link) = &mut peer.link {
-            link.partial_frame_at = self.context.now.monotonic;
+        let context = &mut self.context;
+        match context.peers.record_arrival(link_id) {
+            Some((node_id, ConnectionKind::Bulk)) => context.storage.record_transfer_progress(node_id),
+            Some((node_id, ConnectionKind::Replication)) => {
+                context.peers.record_partial_frame(context.now.monotonic, node_id)
+            }
+            None => {}
         }
     }
 
     pub(crate) fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) {
-        let Some(&(node_id, kind)) = self.context.peers.links.get(&link_id) else { return };
-        if kind == ConnectionKind::Bulk
-            && let Some(peer) = self.context.peers.nodes.get_mut(&node_id)
-        {
-            peer.bulk_unanswered_since = None;
-        }
+        let Some((node_id, kind)) = self.context.peers.record_arrival(link_id) else { return };
         let result = match kind {
             ConnectionKind::Replication => {
                 self.handle_replication_frame(node_id, &frame).map_err(|error| error.to_string())
@@ -64,17 +59,15 @@ impl Shard {
             batch.drain(..).for_each(|item| self.handle_item(sender, item));
         }
         let context = &mut self.context;
-        if let Some(peer) = context.peers.nodes.get_mut(&node_id) {
-            if report.metadata_version > context.metadata.version.max(peer.detector.get_report().metadata_version) {
-                context.outputs.push(Output::RefreshMetadata);
-            }
-            peer.detector.record_frame(context.now.monotonic, &context.config, report);
-            if let Some(link) = &mut peer.link {
-                link.record_frame(report, item_length, context.storage.get_last_sequence());
-            }
+        if report.metadata_version > context.metadata.version
+            && context.peers.get_report(node_id).is_some_and(|last| report.metadata_version > last.metadata_version)
+        {
+            context.outputs.push(Output::RefreshMetadata);
         }
+        let last_sequence = context.storage.get_last_sequence();
+        context.peers.record_frame(context.now.monotonic, &context.config, node_id, report, item_length, last_sequence);
         if let Some(notice) = report.get_rack_notice() {
-            context.handle_rack_notice(notice);
+            context.step_failure_monitor(|monitor, io| monitor.handle_rack_notice(io, notice));
         }
         Ok(())
     }

@@ -29,8 +29,7 @@ impl Shard {
     pub(crate) fn run_maintenance(&mut self) {
         let (context, state) = (&mut self.context, &mut self.maintenance);
         context.clock.compare_clocks(context.now);
-        let reported_versions = context.peers.nodes.values().map(|peer| peer.detector.get_report().metadata_version);
-        state.peer_metadata_version = reported_versions.fold(state.peer_metadata_version, u64::max);
+        state.peer_metadata_version = state.peer_metadata_version.max(context.peers.get_max_metadata_version());
         // The operator may have raised a limit.
         let is_metadata_outdated = state.peer_metadata_version > context.metadata.version;
         let mut apply_retention = |group: &mut Group, context: &mut ShardContext| {

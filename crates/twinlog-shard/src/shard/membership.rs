@@ -134,6 +134,6 @@ impl Shard {
             context.storage.remove_replica(group_id)
         };
         context.require_success(group_id, result);
-        context.peers.is_outdated = true;
+        context.peers.invalidate_needed_nodes();
     }
 }

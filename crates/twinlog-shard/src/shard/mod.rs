@@ -15,9 +15,6 @@ mod membership;
 mod orphans;
 mod peer_monitor;
 mod prefetch;
-mod rack_cut;
-
-mod reception;
 mod reconcile;
 mod replication;
 mod retention;
@@ -26,7 +23,6 @@ pub(crate) mod startup;
 mod status;
 mod status_requests;
 mod tails;
-mod takeover;
 mod transfers;
 mod witness_calls;
 
@@ -59,8 +55,6 @@ pub struct Shard {
     groups: GroupTable,
     feeds: FeedTable,
     next_tick_at: MonotonicTime,
-    /// No later than the next tick and the next deadline of a failure detector.
-    detection_deadline: MonotonicTime,
     are_links_open: bool,
     maintenance: MaintenanceState,
     generation_check: GenerationCheck,
@@ -76,8 +70,9 @@ impl Shard {
             return;
         }
         self.advance_clock(now);
-        self.context.peers.is_full_check_due |=
-            !matches!(input, Input::Calls { .. } | Input::Frame { .. } | Input::StorageJobCompleted(_));
+        if !matches!(input, Input::Calls { .. } | Input::Frame { .. } | Input::StorageJobCompleted(_)) {
+            self.context.failure_monitor.request_full_check();
+        }
         match input {
             Input::Calls { client_id, calls } => self.handle_calls(client_id, calls),
             Input::LinkEstablished { link_id, node_id, kind, storage_id, boot_id } => {
@@ -85,7 +80,7 @@ impl Shard {
                 self.handle_link_established(link_id, kind, remote);
             }
             Input::LinkClosed { link_id } => self.handle_link_closed(link_id),
-            Input::ConnectionRefused { node_id } => self.handle_connection_refused(node_id),
+            Input::ConnectionRefused { node_id } => self.context.peers.record_refusal(node_id),
             Input::Frame { link_id, frame } => self.handle_frame(link_id, frame),
             Input::PartialFrame { link_id } => self.record_received_bytes(link_id),
             Input::StorageJobCompleted(result) => {
@@ -99,10 +94,12 @@ impl Shard {
             Input::RecordCallCompleted { call_id, reading } => {
                 self.step_witness(|witness, io| witness.handle_record_reply(io, call_id, reading))
             }
-            Input::TakeoverCallCompleted { sent_at, reading } => self.context.handle_takeover_reply(sent_at, reading),
+            Input::TakeoverCallCompleted { sent_at, reading } => {
+                self.context.step_failure_monitor(|monitor, io| monitor.handle_takeover_reply(io, sent_at, reading))
+            }
             Input::ClientAnswered { has_appended } => {
                 let contact = if has_appended { ClientContact::Writer } else { ClientContact::Reader };
-                self.context.peers.rack_cut.record_client_contact(now.monotonic, contact)
+                self.context.failure_monitor.record_client_contact(now.monotonic, contact)
             }
             Input::ProbeAnswered { probe_id, spacing } => {
                 self.context.witness.handle_probe_reply(now.monotonic, probe_id, spacing)
@@ -141,7 +138,7 @@ impl Shard {
             if std::mem::take(&mut self.are_links_open) {
                 self.context.outputs.push(Output::RefuseLinks);
             }
-            for link_id in Vec::from_iter(self.context.peers.links.keys().copied()) {
+            for link_id in self.context.peers.list_link_ids() {
                 self.close_link(link_id);
             }
         } else if !self.are_links_open && witness.get_rollback_driver().may_open_links() {
@@ -160,7 +157,7 @@ impl Shard {
             context.channels.get_next_deadline(),
             context.calls.credit_waits.get_next_deadline(),
             context.witness.get_next_deadline(self.get_register_hold()),
-            Some(self.detection_deadline),
+            Some(context.failure_monitor.get_next_deadline()),
             context.catch_up.backfills.get_next_deadline(),
             self.get_next_catch_up_deadline(),
         ];
@@ -188,32 +185,50 @@ impl Shard {
     }
 
     fn advance_clock(&mut self, now: Now) {
-        let elapsed = now.monotonic.duration_since(self.context.now.monotonic);
-        self.context.now = now;
-        let delay = now.monotonic.duration_since(self.detection_deadline).min(elapsed);
-        if !delay.is_zero() {
-            self.handle_late_iteration(delay);
-        }
+        let context = &mut self.context;
+        let elapsed = now.monotonic.duration_since(context.now.monotonic);
+        context.now = now;
+        context.failure_monitor.record_wakeup(now.monotonic, &context.config, elapsed);
         // A running process polls at least once per heartbeat interval.
-        if elapsed > self.context.config.heartbeat_interval * 3 / 2 {
-            self.handle_own_pause(elapsed - self.context.config.heartbeat_interval);
-            self.context.witness.handle_pause(now.monotonic, elapsed);
+        if elapsed > context.config.heartbeat_interval * 3 / 2 {
+            let pause = elapsed - context.config.heartbeat_interval;
+            context.clock.handle_own_pause(now, pause);
+            context.failure_monitor.record_own_pause(now.monotonic, &mut context.peers, pause);
+            context.witness.handle_pause(now.monotonic, elapsed);
         }
     }
 
     fn run_iteration(&mut self) {
-        let now = self.context.now.monotonic;
+        self.apply_inputs();
+        let is_tick = self.fire_timers();
+        self.advance_groups();
+        self.run_background_work();
+        self.emit_outputs(is_tick);
+    }
+
+    /// Passes on what the inputs of this iteration have left in the storage, the failure detectors, the tails and the witness driver.
+    fn apply_inputs(&mut self) {
         self.handle_storage_events();
         self.update_suspicions();
         self.advance_tails();
         self.advance_backfill();
         self.handle_register_replies();
+    }
+
+    /// Returns whether this iteration has a tick.
+    fn fire_timers(&mut self) -> bool {
+        let now = self.context.now.monotonic;
         self.handle_replica_deadlines();
         let is_tick = now >= self.next_tick_at;
         if is_tick {
             self.next_tick_at = now + self.context.config.heartbeat_interval;
             self.handle_tick();
         }
+        is_tick
+    }
+
+    /// Lets each group with a change act on it. Channel messages between groups of this node need a second pass.
+    fn advance_groups(&mut self) {
         self.resume_blocked_streams();
         self.handle_channel_timers();
         self.advance_ready_groups();
@@ -221,16 +236,22 @@ impl Shard {
         self.advance_ready_groups();
         self.end_credit_waits();
         self.send_due_commit_notices();
+    }
+
+    fn run_background_work(&mut self) {
         self.run_catch_up();
         self.advance_status_requests();
         self.advance_shutdown();
         // The clone of a holder counts on the original's frequent reads (T9).
         let has_solo_leader = self.generation_check.has_solo_leader || self.get_holder().iterate_tails().len() > 0;
         self.step_witness(|witness, io| witness.start_record_calls(io, has_solo_leader));
-        if self.context.peers.is_outdated {
+        if self.context.peers.are_needed_nodes_outdated() {
             self.update_needed_peers(self.context.config.startup_grace);
         }
+    }
 
+    fn emit_outputs(&mut self, is_tick: bool) {
+        let now = self.context.now.monotonic;
         // The WAL job comes first, because the flush takes longer than any send.
         let mut jobs = Vec::new();
         self.context.storage.poll_jobs(now, &mut jobs);
@@ -238,9 +259,11 @@ impl Shard {
         self.output_frames(is_tick);
         let hold = self.get_register_hold();
         self.step_witness(|witness, io| witness.output_calls(io, hold));
-        self.context.calls.output_replies(&mut self.context.outputs);
-        self.feeds.answer_polls(&mut self.context, &self.groups);
-        self.schedule_detection();
+        let context = &mut self.context;
+        context.calls.output_replies(&mut context.outputs);
+        self.feeds.answer_polls(context, &self.groups);
+        context.failure_monitor.schedule_detection(now, &context.config, &context.peers, self.next_tick_at);
+        context.peers.deactivate_peers();
     }
 
     fn handle_tick(&mut self) {
@@ -303,12 +326,8 @@ impl Shard {
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");
                 }
                 Event::SendTransferMessage { peer, message } => {
-                    if let Some(peer) = self.context.peers.nodes.get_mut(&peer)
-                        && let Some(link_id) = peer.bulk_link_id
-                    {
-                        peer.bulk_unanswered_since.get_or_insert(self.context.now.monotonic);
-                        self.context.outputs.push(Output::SendFrame { link_id, frame: message });
-                    }
+                    let context = &mut self.context;
+                    context.peers.send_bulk_frame(context.now.monotonic, peer, message, &mut context.outputs);
                 }
                 Event::SnapshotStaged { group_id, peer, summary, context: snapshot_context } => {
                     self.handle_snapshot_staged(group_id, peer, summary, &snapshot_context);
@@ -351,7 +370,7 @@ impl Shard {
         context.holder_candidates.set_metadata(&context.metadata, context.get_node_id());
         self.generation_check.request_check();
         context.clock.set_racks(&context.metadata, context.get_node_id());
-        context.peers.is_outdated = true;
+        context.peers.invalidate_needed_nodes();
         let store_id = StoreId(context.metadata.store_id);
         let has_recovery = context.metadata.generations != previous.generations;
         if has_recovery {

@@ -52,7 +52,9 @@ impl Shard {
                 }
             }
         }
-        context.peers.is_outdated |= context.damage.orphans.set_querying(is_querying);
+        if context.damage.orphans.set_querying(is_querying) {
+            context.peers.invalidate_needed_nodes();
+        }
         if context.damage.orphans.finish_check(now, is_obsolete) {
             context.storage.delete_orphaned_files();
         }

@@ -15,14 +15,7 @@ impl Shard {
 
     /// Advances the groups that waited for a replication window which has opened.
     pub(crate) fn resume_blocked_streams(&mut self) {
-        let window_bytes = self.context.config.replication_window_bytes;
-        let mut resumed_groups = Vec::new();
-        self.context.peers.for_each_active_peer(|node_id, peer| {
-            if peer.link.as_ref().is_none_or(|link| link.get_bytes_in_flight() < window_bytes) {
-                resumed_groups.extend(peer.blocked_groups.drain(..).map(|group_id| (node_id, group_id)));
-            }
-        });
-        for (node_id, group_id) in resumed_groups {
+        for (node_id, group_id) in self.context.peers.take_unblocked_groups(&self.context.config) {
             let Some(group) = self.groups.get_mut(group_id) else { continue };
             for stream in group.streams.streams.iter_mut().filter(|stream| stream.follower.node_id == node_id) {
                 stream.is_blocked = false;

@@ -80,8 +80,8 @@ impl Shard {
     /// Returns whether waiting can still give some group another leader, or bring its register up to date.
     fn is_handover_in_progress(&self) -> bool {
         self.groups.list_groups().any(|group| {
-            let peer_node = group.replica.get_peer().and_then(|peer| self.context.peers.nodes.get(&peer.node_id));
-            let is_peer_stopping = peer_node.is_some_and(|peer| peer.detector.get_report().is_stopping);
+            let is_peer_stopping =
+                group.replica.get_peer().is_some_and(|peer| self.context.peers.is_stopping(peer.node_id));
             // A leader that has stepped down must still vote for its successor.
             let needs_successor = group.replica.is_leader()
                 || (group.reconcile.is_transferring_leadership() && group.replica.get_leader().is_none());

@@ -19,6 +19,7 @@ use crate::group::Group;
 use crate::hard_state::{decode_hard_state, encode_hard_state};
 use crate::interface::Now;
 use crate::lifecycle::Lifecycle;
+use crate::peers::FailureMonitor;
 use crate::tail::{HolderDriver, HolderIo};
 use crate::time::{NodeClock, find_stored_timestamp_ms};
 use crate::witness::{RollbackDriver, WitnessDriver};
@@ -91,6 +92,7 @@ impl Shard {
             damage: Default::default(),
 
             peers,
+            failure_monitor: FailureMonitor::new(now.monotonic),
             catch_up: Default::default(),
             calls: Default::default(),
             channels: Default::default(),
@@ -110,7 +112,6 @@ impl Shard {
             context,
             groups: Default::default(),
             next_tick_at: now.monotonic,
-            detection_deadline: now.monotonic,
             are_links_open: false,
             maintenance: Default::default(),
             generation_check: Default::default(),

@@ -10,10 +10,10 @@ use super::Shard;
 impl Shard {
     pub(crate) fn get_node_status(&self, replicas: Vec<api::ReplicaStatus>, totals: &LayoutTotals) -> api::NodeStatus {
         let context = &self.context;
-        let peers = context.peers.nodes.iter().map(|(node_id, peer)| api::PeerStatus {
+        let peers = context.peers.list_statuses(context.now.monotonic).map(|(node_id, peer)| api::PeerStatus {
             node_id: node_id.0,
-            healthy: peer.get_healthy_link().is_some(),
-            silence_ms: peer.detector.get_silence(context.now.monotonic).as_millis() as u64,
+            healthy: peer.is_connected && !peer.is_suspected,
+            silence_ms: peer.silence.as_millis() as u64,
             ..Default::default()
         });
         let witness = context.witness.get_registers().get_statistics();

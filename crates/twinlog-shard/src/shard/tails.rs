@@ -130,7 +130,9 @@ impl Shard {
         }
         if context.link_changes.start_scan(now) {
             let survivor = self.groups.list_groups().find_map(|group| group.find_suspected_survivor(context));
-            context.peers.is_outdated |= context.link_changes.set_survivor(&context.metadata, survivor);
+            if context.link_changes.set_survivor(&context.metadata, survivor) {
+                context.peers.invalidate_needed_nodes();
+            }
             if context.link_changes.poll_read(now, &context.peers) {
                 self.groups.for_each_group(|group| {
                     if group.replica.get_peer().is_some_and(|peer| context.peers.is_suspected(peer)) {

@@ -45,11 +45,10 @@ impl Shard {
                         group.step_replica(&mut self.context, |replica, step_context| {
                             replica.handle_register_reply(step_context, tag, reply)
                         });
-                        if let Some(cut) = &mut self.context.peers.rack_cut.cut
-                            && !was_solo
+                        if !was_solo
                             && matches!(group.replica.get_status().blocked_reason, None | Some(BlockedReason::NoQuorum))
                         {
-                            cut.claim.record_useful_reply(self.context.now.monotonic);
+                            self.context.failure_monitor.record_useful_reply(self.context.now.monotonic);
                         }
                     }
                 }
@@ -84,7 +83,7 @@ impl Shard {
                 });
                 self.step_holder(|holder, context| holder.invalidate_disk(context, verdict));
             }
-            WitnessEvent::ActivityChanged => context.peers.is_outdated = true,
+            WitnessEvent::ActivityChanged => context.peers.invalidate_needed_nodes(),
             WitnessEvent::EntriesRecorded { positions, wait_duration } => {
                 self.confirm_positions(positions, wait_duration, Replica::handle_entries_recorded)
             }

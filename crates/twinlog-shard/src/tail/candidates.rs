@@ -91,7 +91,7 @@ impl Candidate {
         durable_sequence: WriteSequence,
         timeout: Duration,
     ) -> Option<HolderLink> {
-        let link = peers.nodes.get(&self.node_id)?.get_healthy_link()?;
+        let link = peers.get_healthy_link(self.node_id)?;
         self.timed_append.take_if(|append| append.link_id != link.id);
         let flushed_append = self.timed_append.as_mut().filter(|append| append.sequence <= durable_sequence);
         let is_slow = flushed_append.is_some_and(|append| now >= *append.deadline.get_or_insert(now + timeout));
@@ -222,7 +222,7 @@ impl HolderCandidates {
                 candidate.excluded_until = candidate.excluded_until.min(now);
             }
             // An overdue ping can be the start of a rack cut, in which a second fence would prolong the failover.
-            let is_answering = || !peers.nodes[&candidate.node_id].detector.get_ping_timer().is_overdue(now, config);
+            let is_answering = || !peers.is_ping_overdue(now, config, candidate.node_id);
             let process = candidate.find_eligible_process(now).filter(|_| candidate.is_remote && is_witness_available);
             remote_holders.extend(process.filter(|_| is_answering()));
         }

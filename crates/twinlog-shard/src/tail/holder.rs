@@ -59,7 +59,7 @@ impl OutputExecutor {
             has_space: !storage.get_pressure().is_disk_full,
             get_tail_space: &|| storage.get_tail_space(),
             is_leader_healthy: &|leader| {
-                peers.find_healthy_peer(leader.replica_id).is_some_and(|peer| peer.last_process == Some(leader))
+                peers.get_healthy_link(leader.replica_id.node_id).is_some_and(|link| link.remote == leader)
             },
             outputs: &mut self.outputs,
         });
@@ -198,7 +198,9 @@ impl HolderDriver {
         let mut failed_leaders = self.list_leaders();
         failed_leaders
             .retain(|leader| io.peers.get_failure(*leader).is_some_and(|failure| failure.duration >= ORPHAN_TIMEOUT));
-        io.peers.is_outdated |= !failed_leaders.is_empty();
+        if !failed_leaders.is_empty() {
+            io.peers.invalidate_needed_nodes();
+        }
         self.step_holder(io, |holder, context| {
             holder.seal_open_tails(context, |leader| failed_leaders.contains(&leader.replica_id))
         });
@@ -224,7 +226,9 @@ impl HolderDriver {
     }
 
     pub fn send_deletion_queries(&mut self, peers: &mut PeerTable, now: MonotonicTime, format_version: ClusterVersion) {
-        peers.is_outdated |= self.cleanup.end_finished_queries(now, &self.holder);
+        if self.cleanup.end_finished_queries(now, &self.holder) {
+            peers.invalidate_needed_nodes();
+        }
         for (&group_id, query) in self.cleanup.get_queries() {
             for tail in self.holder.iterate_tails_before(TailKey { group_id, tail_id: query.end }) {
                 // Release 0.5 cannot decode the query, and ignores the rejection of an earlier tail.

@@ -37,7 +37,7 @@ impl LinkChangeMonitor {
 
     /// Returns true once those processes have stayed the same for one scan, and then periodically, unless there is none.
     pub fn poll_read(&mut self, now: MonotonicTime, peers: &PeerTable) -> bool {
-        let processes = peers.list_remote_peers().filter_map(|peer| Some(peer.get_healthy_link()?.remote));
+        let processes = peers.list_healthy_remote_processes();
         if mem::replace(&mut self.last_processes, processes.collect()) != self.last_processes {
             self.next_read_at = self.next_scan_at;
         }

@@ -64,8 +64,7 @@ impl Group {
 
     /// Returns whether the other rack takes this group over in a cut.
     pub(super) fn is_yielding(&self, context: &ShardContext) -> bool {
-        context.peers.rack_cut.get_stage() == TakeoverStage::Yielding
-            && context.peers.get_takeover_stage(self.replica.get_peer()) == TakeoverStage::Yielding
+        context.failure_monitor.get_takeover_stage(&context.peers, self.replica.get_peer()) == TakeoverStage::Yielding
             && !self.is_solo()
     }
 }

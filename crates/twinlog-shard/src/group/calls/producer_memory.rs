@@ -46,8 +46,7 @@ impl Group {
     /// Returns the limits on the group's producers.
     pub(crate) fn get_producer_limits(&self, context: &ShardContext) -> ProducerLimits {
         let own_limits = context.get_node_producer_limits();
-        let peer = self.replica.get_peer().and_then(|peer| context.peers.nodes.get(&peer.node_id));
-        let report = peer.map(|peer| peer.detector.get_report().extension).unwrap_or_default();
+        let report = self.get_peer_report(context).extension;
         let select_lower = |own: Option<u32>, peer: Option<u32>| {
             own.unwrap_or(MAX_GROUP_BYTES).min(peer.unwrap_or(MAX_GROUP_BYTES)) as usize
         };

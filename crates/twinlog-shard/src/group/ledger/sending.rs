@@ -80,9 +80,8 @@ impl Group {
     ) -> Result<(), api::Error> {
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return Ok(()) };
         let state = leader.state.get_ledger();
-        let peer =
-            self.replica.get_peer().filter(|_| !self.is_solo()).and_then(|peer| context.peers.nodes.get(&peer.node_id));
-        let peer_percent = peer.map_or(0, |peer| peer.detector.get_report().extension.follower_outbox_percent as usize);
+        let peer_percent =
+            if self.is_solo() { 0 } else { self.get_peer_report(context).extension.follower_outbox_percent as usize };
         let lacks_disk_space = context.storage.lacks_space_for_outboxes();
         let exceeds_share = |divisor| {
             ledger.exceeds_memory_share(context, divisor) || peer_percent >= 100 / divisor || lacks_disk_space

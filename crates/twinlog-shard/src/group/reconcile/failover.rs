@@ -29,7 +29,7 @@ impl Group {
         let input = FenceInput {
             lifecycle: context.lifecycle,
             calls: self.summarize_waiting_calls(),
-            takeover_stage: context.peers.get_takeover_stage(self.replica.get_peer()),
+            takeover_stage: context.failure_monitor.get_takeover_stage(&context.peers, self.replica.get_peer()),
             peer,
         };
         if let Some(cause) = find_fence_cause(&context.config, input) {
@@ -71,7 +71,7 @@ impl Group {
             }
             return matches!(status.blocked_reason, Some(BlockedReason::Fenced { .. }));
         }
-        if let Some(peer) = peer.filter(|peer| context.peers.find_healthy_peer(*peer).is_some()) {
+        if let Some(peer) = peer.filter(|peer| context.peers.is_healthy(*peer)) {
             // The preferred leader goes first, so that two healthy replicas do not split the vote.
             let is_preferred = match self.choose_leader(context, placement, peer, false) {
                 LeaderChoice::Local => true,
@@ -92,7 +92,7 @@ impl Group {
         let (now, registers) = (context.now.monotonic, context.witness.get_registers());
         // The register would only show the fence that the log already has, again at each flap.
         let is_fenced = self.replica.get_log().get_last_epoch_start().is_some_and(|start| start.is_solo);
-        let takeover_stage = match context.peers.get_takeover_stage(Some(peer)) {
+        let takeover_stage = match context.failure_monitor.get_takeover_stage(&context.peers, Some(peer)) {
             TakeoverStage::TakingOver | TakeoverStage::Completing if is_fenced && failure.is_flapping => {
                 TakeoverStage::PerGroup
             }

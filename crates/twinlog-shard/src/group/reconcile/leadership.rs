@@ -13,7 +13,6 @@ use crate::context::ShardContext;
 use crate::damage::Evidence;
 use crate::group::Group;
 use crate::lifecycle::Lifecycle;
-use crate::peers::Peer;
 use crate::policy::leadership::{
     LeaderChoice, LeaderRank, PlacementRole, Successor, TransferReason, choose_leader, is_transfer_due,
 };
@@ -92,7 +91,7 @@ impl Group {
         let (now, config, timers) = (context.now.monotonic, &context.config, &mut self.reconcile.transfer_timers);
         let Some(peer) = self.replica.get_peer() else { return true };
         if status.is_transferring_leadership {
-            let has_slow_flush = context.peers.has_slow_flush(now, config, peer);
+            let has_slow_flush = context.failure_monitor.has_slow_flush(now, config, &context.peers, peer);
             if timers.poll_timeout(now, config, self.replica.has_requested_transfer(), has_slow_flush) {
                 self.step_replica(context, |replica, step_context| replica.cancel_leadership_transfer(step_context));
             }
@@ -136,14 +135,19 @@ impl Group {
         peer: ReplicaId,
         expects_append: bool,
     ) -> LeaderChoice {
-        let has_fast_lookups = |node: &Peer| !node.detector.get_report().extension.has_fragmented_key_index;
-        let has_slower_reads = context.peers.slow_reads_until.is_some()
-            && context.peers.find_healthy_peer(peer).is_some_and(has_fast_lookups);
+        let has_fast_lookups =
+            || !context.peers.get_report(peer.node_id).unwrap_or_default().extension.has_fragmented_key_index;
+        let has_slower_reads = context.peers.has_slow_reads() && context.peers.is_healthy(peer) && has_fast_lookups();
         let local_rank = LeaderRank {
             is_running: context.lifecycle == Lifecycle::Running,
             has_free_space: !context.storage.get_pressure().is_disk_full,
             is_intact: !has_slower_reads && !context.damage.has_lasting_corruption(context.now.monotonic, self.id),
-            may_win_cut: !context.peers.has_lost_flapping_cut(context.now.monotonic, &context.config, peer),
+            may_win_cut: !context.failure_monitor.has_lost_flapping_cut(
+                context.now.monotonic,
+                &context.config,
+                &context.peers,
+                peer,
+            ),
             role: PlacementRole::new(placement, context.get_node_id()),
         };
         choose_leader(local_rank, self.get_peer_rank(context, placement, peer), expects_append)
@@ -156,12 +160,14 @@ impl Group {
         peer: ReplicaId,
         reason: TransferReason,
     ) -> bool {
-        let Some(detector) = context.peers.find_healthy_peer(peer).map(|node| &node.detector) else { return false };
+        let status = context.peers.get_status(context.now.monotonic, peer.node_id);
+        let Some(status) = status.filter(|_| context.peers.is_healthy(peer)) else { return false };
+        let report = context.peers.get_report(peer.node_id).unwrap_or_default();
         let successor = Successor {
             rank: self.get_peer_rank(context, placement, peer),
             is_second_node: peer.node_id == find_second_node(context, placement),
-            healthy_duration: detector.get_healthy_duration(context.now.monotonic),
-            has_fragmented_key_index: detector.get_report().extension.has_fragmented_key_index,
+            healthy_duration: status.healthy_duration,
+            has_fragmented_key_index: report.extension.has_fragmented_key_index,
         };
         is_transfer_due(&context.config, reason, successor)
     }

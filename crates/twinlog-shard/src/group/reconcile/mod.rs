@@ -162,8 +162,7 @@ impl Group {
             peer.node_id != target_node_id
                 || context.metadata.find_node(peer.node_id.0).is_none_or(|node| node.state() != NodeState::Active)
         };
-        let reaches_other_rack =
-            || context.peers.nodes.values().any(|node| node.is_in_other_rack && node.get_healthy_link().is_some());
+        let reaches_other_rack = || context.peers.list_healthy_remote_processes().next().is_some();
         self.replica.get_commit_mode() == Some(CommitMode::Solo)
             && self.replica.get_replicated_index() > LogIndex(0)
             && context.peers.is_suspected(peer)

@@ -119,7 +119,8 @@ impl Group {
             return;
         }
         // Without a link the offer would be dropped, and only a timeout would show that.
-        let has_link = context.peers.nodes.get(&follower.node_id).is_some_and(|peer| peer.bulk_link_id.is_some());
+        let has_link =
+            context.peers.get_status(context.now.monotonic, follower.node_id).is_some_and(|peer| peer.has_bulk_link);
         if !has_link || self.is_compacting_for_other_follower(context, follower) {
             self.streams.set_phase(follower, Phase::Behind);
             self.streams.retry_at = context.now.monotonic + context.config.heartbeat_interval;

@@ -14,8 +14,8 @@ impl Group {
     /// Lets the followers that are behind receive `appended_bytes` beyond the catch-up rate.
     pub fn credit_catch_up(&self, context: &mut ShardContext, appended_bytes: usize) {
         for stream in self.streams.streams.iter().filter(|s| matches!(s.phase, Phase::Queued | Phase::Reading(_))) {
-            if let Some(peer) = context.peers.nodes.get_mut(&stream.follower.node_id) {
-                peer.catch_up.credit_bytes = (peer.catch_up.credit_bytes + appended_bytes).min(MAX_CREDIT_BYTES);
+            if let Some(catch_up) = context.peers.get_catch_up_mut(stream.follower.node_id) {
+                catch_up.credit_bytes = (catch_up.credit_bytes + appended_bytes).min(MAX_CREDIT_BYTES);
             }
         }
     }
@@ -23,8 +23,8 @@ impl Group {
     pub(super) fn queue_catch_up(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         let Some(progress) = self.replica.get_follower_progress(follower) else { return };
         let exposed_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
-        if let Some(peer) = context.peers.get_healthy_peer(follower) {
-            peer.catch_up.queue.push((exposed_bytes, self.id, follower));
+        if let Some(catch_up) = context.peers.get_healthy_catch_up_mut(follower) {
+            catch_up.queue.push((exposed_bytes, self.id, follower));
             self.streams.set_phase(follower, Phase::Queued);
         }
     }

@@ -67,8 +67,7 @@ impl Group {
             return Some(format!("a flush of the leader's disk has not finished for {MAX_STALL_DURATION:?}"));
         }
         if let Some(node_id) = paired_node_id
-            && let Some(peer) = context.peers.nodes.get(&node_id)
-            && peer.detector.get_report().flush_duration >= MAX_STALL_DURATION
+            && context.peers.get_report(node_id).is_some_and(|report| report.flush_duration >= MAX_STALL_DURATION)
         {
             return Some(format!("the disk of node {node_id} has stalled for {MAX_STALL_DURATION:?}"));
         }

@@ -238,19 +238,15 @@ impl Group {
                 self.mark_live(context, follower, progress.sendable_index);
                 return;
             }
-            let (Some(peer), Some(stream)) =
-                (context.peers.get_healthy_peer(follower), self.streams.find_stream(follower))
+            let (Some(has_window), Some(stream)) =
+                (context.peers.has_window(&context.config, follower), self.streams.find_stream(follower))
             else {
                 return;
             };
-            peer.detector.get_ping_timer_mut().expect_urgent_frame(context.now.monotonic);
-            if peer
-                .link
-                .as_ref()
-                .is_some_and(|link| link.get_bytes_in_flight() >= context.config.replication_window_bytes)
-            {
+            context.peers.expect_frame(context.now.monotonic, follower);
+            if !has_window {
                 if !mem::replace(&mut stream.is_blocked, true) {
-                    peer.blocked_groups.push_back(self.id);
+                    context.peers.wait_for_window(follower.node_id, self.id);
                 }
                 // The follower can move entries out of its memory only once it knows that they are committed.
                 if progress.is_commit_index_due {

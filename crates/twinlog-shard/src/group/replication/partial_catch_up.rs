@@ -47,8 +47,7 @@ pub(super) enum StepState {
 }
 
 fn can_borrow_space(context: &ShardContext, follower: ReplicaId) -> bool {
-    let peer = context.peers.nodes.get(&follower.node_id);
-    peer.is_some_and(|peer| !peer.detector.get_report().extension.is_free_space_nearly_used)
+    context.peers.get_report(follower.node_id).is_some_and(|report| !report.extension.is_free_space_nearly_used)
 }
 
 impl Group {

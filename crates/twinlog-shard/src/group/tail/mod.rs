@@ -129,27 +129,18 @@ impl Group {
 
     /// Returns whether the window is closed, so that the group must wait. That bounds the memory of the holder.
     fn await_holder_window(&self, context: &mut ShardContext, holder: ProcessId) -> bool {
-        let Some(peer) = context.peers.get_healthy_peer(holder.replica_id) else { return true };
-        let is_closed = peer
-            .link
-            .as_ref()
-            .is_some_and(|link| link.get_bytes_in_flight() >= context.config.replication_window_bytes);
-        if is_closed && peer.blocked_groups.back() != Some(&self.id) {
-            peer.blocked_groups.push_back(self.id);
+        let has_window = context.peers.has_window(&context.config, holder.replica_id);
+        if has_window == Some(false) {
+            context.peers.wait_for_window(holder.replica_id.node_id, self.id);
         }
-        is_closed
+        has_window != Some(true)
     }
 
     /// Returns the holder if it is connected. On a new connection, the appends start again after the acknowledged ones.
     fn prepare_holder_link(&mut self, context: &mut ShardContext) -> Option<ProcessId> {
         let holder = self.replica.get_holder()?;
-        let link_id = context
-            .peers
-            .nodes
-            .get(&holder.replica_id.node_id)?
-            .get_healthy_link()
-            .filter(|link| link.remote == holder)?
-            .id;
+        let link_id =
+            context.peers.get_healthy_link(holder.replica_id.node_id).filter(|link| link.remote == holder)?.id;
         if self.tail.link_id.replace(link_id) != Some(link_id) {
             self.step_replica(context, |replica, context| replica.resend_to_holder(context, holder.replica_id.node_id));
             context.catch_up.backfills.reset_failures();
@@ -251,7 +242,7 @@ impl Group {
                 || context.witness.get_waits().is_confirmation_overdue(now, HOLDER_RECORD_TIMEOUT / 2)
         } else {
             now < start_time + RECONNECT_TIMEOUT
-                && context.peers.nodes.get(&holder.replica_id.node_id).is_some_and(|peer| peer.link.is_none())
+                && context.peers.get_status(now, holder.replica_id.node_id).is_some_and(|peer| !peer.is_connected)
                 && context.peers.get_failure(holder.replica_id).is_none_or(|failure| failure.duration < Duration::MAX)
         };
         if must_wait {

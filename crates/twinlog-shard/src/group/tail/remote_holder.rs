@@ -8,7 +8,6 @@ use twinlog_proto::v1::NodeState;
 
 use crate::context::ShardContext;
 use crate::group::Group;
-use crate::peers::Peer;
 
 /// A tail moves only to a node that has been healthy for this long. After a rack cut, the peer returns meanwhile.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(1);
@@ -20,13 +19,12 @@ impl ShardContext {
         let peers = &self.peers;
         // A node that was not needed so far has no entry.
         let is_unusable = |node_id: NodeId| {
-            peers.full_node_ids.contains(&node_id)
-                || peers.nodes.get(&node_id).is_some_and(|node| node.detector.is_suspected())
+            peers.is_node_full(node_id)
+                || peers.get_status(self.now.monotonic, node_id).is_some_and(|node| node.is_suspected)
                 || !self.is_node_active(node_id)
         };
-        let peer_ids = peers.nodes.iter().filter(|(_, peer)| peer.is_in_other_rack).map(|(node_id, _)| *node_id);
-        peers.rack_cut.is_other_rack_lost
-            || peer_ids.chain(self.holder_candidates.list_remote_node_ids()).all(is_unusable)
+        self.failure_monitor.is_other_rack_lost()
+            || peers.list_remote_node_ids().chain(self.holder_candidates.list_remote_node_ids()).all(is_unusable)
     }
 
     /// Returns false for a node that drains, which gets no new replica and no new tail.
@@ -69,8 +67,7 @@ impl Group {
             let started = self.tail.started_tails.iter().find(|started| started.holder == holder);
             stored_index = started.map_or(commit_index, |started| started.protected_index.max(stored_index));
         }
-        let node = context.peers.nodes.get(&holder.node_id);
-        let spare_kib = node.and_then(|node| node.detector.get_report().extension.spare_tail_kib);
+        let spare_kib = context.peers.get_report(holder.node_id).and_then(|report| report.extension.spare_tail_kib);
         let backlog_bytes = context.storage.get_log(self.id).map_or(0, |log| log.get_bytes_after(stored_index));
         spare_kib.is_none_or(|spare_kib| u64::from(spare_kib) << 10 > backlog_bytes)
     }
@@ -94,8 +91,8 @@ impl Group {
     /// Returns whether the tail should move to the other rack now.
     pub(super) fn is_remote_move_due(&self, context: &ShardContext) -> bool {
         let holder = self.find_failed_peer_of_local_tail(context).and_then(|_| self.find_remote_holder(context));
-        let node = holder.and_then(|holder| context.peers.nodes.get(&holder.replica_id.node_id));
-        node.is_some_and(|node| node.detector.get_healthy_duration(context.now.monotonic) >= MIN_HEALTHY_DURATION)
+        let node = holder.and_then(|holder| context.peers.get_status(context.now.monotonic, holder.replica_id.node_id));
+        node.is_some_and(|node| node.healthy_duration >= MIN_HEALTHY_DURATION)
     }
 
     /// Returns whether the tail is in this node's rack, although the peer is in the other. Before format version 6, every
@@ -111,9 +108,7 @@ impl Group {
     pub(in crate::group) fn can_replicate_to_other_rack(&self, context: &ShardContext) -> bool {
         let holder = self.replica.get_holder().map(|holder| holder.replica_id);
         let followers = [self.replica.get_peer(), self.replica.get_learner(), holder];
-        let mut links = context.peers.list_remote_peers().filter_map(Peer::get_healthy_link);
-        links.any(|link| {
-            let replica_id = link.remote.replica_id;
+        context.peers.list_healthy_remote_processes().any(|ProcessId { replica_id, .. }| {
             !context.peers.is_disk_full(replica_id)
                 && (context.is_node_active(replica_id.node_id) || followers.contains(&Some(replica_id)))
         })

@@ -8,20 +8,12 @@ use twinlog_witness_scheduler::ProbeSequence;
 
 use super::rack_claim::{ClaimState, RackClaim};
 use crate::config::ShardConfig;
+use crate::peers::report::RackNotice;
 use crate::policy::rack::{ClientContact, CutProperties, TakeoverStage, get_claim_delay};
 use crate::policy::timeouts::get_rack_timeout;
 
-/// Says that the other rack is silent. The recipient pings its own peers there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RackNotice {
-    /// The first sender has detected a cut, and its rack has won the claim.
-    pub is_takeover: bool,
-    /// The links that the notice may still cross, including the current one.
-    pub hop_limit: u32,
-}
-
 /// One cut, from its detection until its links have returned.
-pub(crate) struct Cut {
+pub(super) struct Cut {
     pub properties: CutProperties,
     pub detected_at: MonotonicTime,
     /// Calls from this time on have arrived during the cut.
@@ -55,7 +47,7 @@ impl Cut {
 }
 
 #[derive(Default)]
-pub(crate) struct RackCutMonitor {
+pub(super) struct RackCutMonitor {
     /// Taken when the pings of all peers in the other rack became overdue.
     pub probe_sequence: Option<ProbeSequence>,
     /// Set from the failure of a peer in the other rack until another one there answers, or the cut is detected.

@@ -4,39 +4,35 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{MonotonicTime, NodeId};
+use twinlog_consensus::MonotonicTime;
 use twinlog_core::ClusterVersion;
 
-use crate::context::ShardContext;
+use super::rack_cut::Cut;
+use super::{FailureMonitor, MonitorIo};
 use crate::interface::Output;
-use crate::peers::{Cut, Peer, RackNotice};
+use crate::peers::report::RackNotice;
+use crate::peers::{MIN_SILENT_PEER_COUNT, Peer, PeerTable};
 use crate::policy::failure::FailureCause;
 use crate::policy::rack::{CutProperties, is_rack_preferred};
 use crate::policy::timeouts::get_rack_timeout;
 
-/// With fewer connected peers in the other rack, a cut looks like the pause of one process.
-pub(super) const MIN_SILENT_PEER_COUNT: usize = 2;
-
-impl ShardContext {
-    /// Returns an empty name for a node that the metadata does not list.
-    pub(super) fn get_rack(&self, node_id: NodeId) -> &str {
-        self.metadata.find_node(node_id.0).map_or("", |node| &node.rack)
+impl FailureMonitor {
+    /// Returns whether the racks are cut apart, or the other one is lost.
+    pub fn is_cut(&self) -> bool {
+        self.rack_cut.is_cut()
     }
 
-    /// Returns the peer, which is created if necessary. The silence of a new one counts after `grace`.
-    pub(super) fn add_peer(&mut self, node_id: NodeId, grace: Duration) -> &mut Peer {
-        let is_in_other_rack = self.get_rack(node_id) != self.get_rack(self.get_node_id());
-        let peer = self.peers.get_or_insert(node_id, self.now.monotonic + grace);
-        peer.is_in_other_rack = is_in_other_rack;
-        peer
+    /// Returns whether several peers in the other rack are suspected, and none is healthy.
+    pub fn is_other_rack_lost(&self) -> bool {
+        self.rack_cut.is_other_rack_lost
     }
 
     /// Collects the evidence for a cut, and marks the peers in the other rack as cut off once it is complete.
-    pub(super) fn detect_rack_cut(&mut self) {
-        let (now, config) = (self.now.monotonic, &self.config);
-        let probe_sequence = self.peers.rack_cut.probe_sequence.take();
+    pub(super) fn detect_rack_cut(&mut self, io: &mut MonitorIo) {
+        let (now, config) = (io.now.monotonic, io.config);
+        let probe_sequence = self.rack_cut.probe_sequence.take();
         let is_overdue = |peer: &Peer| peer.detector.get_ping_timer().is_overdue(now, config);
-        let has_late_peer = self.peers.nodes.values().any(|peer| {
+        let has_late_peer = io.peers.nodes.values().any(|peer| {
             is_overdue(peer) && peer.detector.get_ping_timer().is_urgent() && !peer.detector.is_suspected()
         });
         if !has_late_peer {
@@ -44,98 +40,95 @@ impl ShardContext {
         }
 
         let mut remote_peers: Vec<_> =
-            self.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks()).collect();
+            io.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks()).collect();
         remote_peers.iter_mut().for_each(|peer| peer.detector.request_ping());
         if remote_peers.len() < MIN_SILENT_PEER_COUNT || !remote_peers.iter().all(|peer| is_overdue(peer)) {
             return;
         }
 
         // Without the witness's answer, the pause may be in this node's own network interface.
-        let probe_sequence = probe_sequence.unwrap_or(self.witness.get_probes().take_sequence());
-        self.peers.rack_cut.probe_sequence = Some(probe_sequence);
-        if self.witness.get_probes().get_proven_sequence() < probe_sequence {
-            return self.witness.request_contact(probe_sequence);
+        let probe_sequence = probe_sequence.unwrap_or(io.witness.get_probes().take_sequence());
+        self.rack_cut.probe_sequence = Some(probe_sequence);
+        if io.witness.get_probes().get_proven_sequence() < probe_sequence {
+            return io.witness.request_contact(probe_sequence);
         }
         // A node that waited for its own jitter would lose its groups to the other rack.
-        let own_health = Some(self.peers.own_health).filter(|_| !self.peers.rack_cut.has_takeover_notice(now, config));
+        let own_health = Some(self.own_health).filter(|_| !self.rack_cut.has_takeover_notice(now, config));
         if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
-            remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, self.peers.own_health));
+            remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, self.own_health));
         } else if remote_peers.iter().all(|peer| peer.detector.is_answer_late(now, config)) {
-            self.notify_own_rack(false);
+            self.notify_own_rack(io, false);
         }
     }
 
-    pub(super) fn notify_own_rack(&mut self, is_takeover: bool) {
+    pub(super) fn notify_own_rack(&mut self, io: &mut MonitorIo, is_takeover: bool) {
         // The links of a rack form a ring, on which no node is further away than this.
-        let hop_limit = self.metadata.nodes.len() as u32 / 2;
-        self.peers.rack_cut.accept_notice(self.now.monotonic, &self.config, RackNotice { is_takeover, hop_limit });
+        let hop_limit = io.metadata.nodes.len() as u32 / 2;
+        self.rack_cut.accept_notice(io.now.monotonic, io.config, RackNotice { is_takeover, hop_limit });
     }
 
-    pub(super) fn handle_rack_notice(&mut self, notice: RackNotice) {
+    pub fn handle_rack_notice(&mut self, io: &mut MonitorIo, notice: RackNotice) {
         let notice = RackNotice { hop_limit: notice.hop_limit - 1, ..notice };
-        if self.peers.rack_cut.accept_notice(self.now.monotonic, &self.config, notice) {
-            let remote_peers = self.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks());
+        if self.rack_cut.accept_notice(io.now.monotonic, io.config, notice) {
+            let remote_peers = io.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks());
             remote_peers.for_each(|peer| peer.detector.request_urgent_ping());
-            self.peers.is_full_check_due = true;
+            self.is_full_check_due = true;
         }
     }
 
     /// Starts or ends the cut. `has_new_failure` says that a peer in the other rack has just been cut off.
-    pub(super) fn update_cut(&mut self, has_new_failure: bool, has_solo_leader: bool) {
-        let now = self.now.monotonic;
-        let cut_off_count = self.peers.list_remote_peers().filter(|peer| peer.is_cut_off()).count();
+    pub(super) fn update_cut(&mut self, io: &mut MonitorIo, has_new_failure: bool, has_solo_leader: bool) {
+        let now = io.now.monotonic;
+        let cut_off_count = io.peers.list_remote_peers().filter(|peer| peer.is_cut_off()).count();
         // Nodes of an older format have no links within their rack, and a single group cannot be split.
-        let min_count = if self.metadata.groups.len() > 1 { 1 } else { MIN_SILENT_PEER_COUNT };
-        let has_takeover = self.get_format_version() >= ClusterVersion::V5;
-        let has_healthy_peer = self.peers.list_remote_peers().any(|peer| peer.get_healthy_link().is_some());
-        let suspected_count = self.peers.list_remote_peers().filter(|peer| peer.detector.is_suspected()).count();
-        self.peers.rack_cut.is_other_rack_lost =
+        let min_count = if io.metadata.groups.len() > 1 { 1 } else { MIN_SILENT_PEER_COUNT };
+        let has_takeover = io.format_version >= ClusterVersion::V5;
+        let has_healthy_peer = io.peers.list_remote_peers().any(|peer| peer.get_healthy_link().is_some());
+        let suspected_count = io.peers.list_remote_peers().filter(|peer| peer.detector.is_suspected()).count();
+        self.rack_cut.is_other_rack_lost =
             has_takeover && !has_healthy_peer && suspected_count >= MIN_SILENT_PEER_COUNT;
-        let cut = &mut self.peers.rack_cut.cut;
+        let cut = &mut self.rack_cut.cut;
         if has_healthy_peer {
-            cut.take_if(|cut| {
-                cut_off_count == 0 || now >= *cut.healed_at.get_or_insert(now) + self.config.link_timeout
-            });
+            cut.take_if(|cut| cut_off_count == 0 || now >= *cut.healed_at.get_or_insert(now) + io.config.link_timeout);
         } else if !has_takeover || cut_off_count < min_count {
             *cut = None;
         } else if cut.as_ref().is_none_or(|cut| cut.healed_at.is_some()) {
-            self.peers.rack_cut.cut = Some(self.create_cut(has_solo_leader));
-            self.peers.request_answers(false);
-            self.outputs.push(Output::PingClients);
+            self.rack_cut.cut = Some(self.create_cut(io, has_solo_leader));
+            io.peers.request_answers(false);
+            io.outputs.push(Output::PingClients);
         }
         // The links of a cut fail one after another. A failover for the first would ignore the claim.
         if !has_healthy_peer || !has_takeover || cut_off_count == 0 {
-            self.peers.rack_cut.unconfirmed_since = None;
+            self.rack_cut.unconfirmed_since = None;
         } else if has_new_failure {
-            self.peers.rack_cut.unconfirmed_since = Some(now);
-            self.peers.request_answers(true);
+            self.rack_cut.unconfirmed_since = Some(now);
+            io.peers.request_answers(true);
         }
     }
 
     /// Applies the answers to the pings of [`Self::update_cut`].
-    pub(super) fn check_answers(&mut self) {
-        let peers = &mut self.peers;
+    pub(super) fn check_answers(&mut self, peers: &PeerTable) {
         let list_peers = |is_remote| peers.nodes.values().filter(move |peer| peer.is_in_other_rack == is_remote);
-        peers.rack_cut.unconfirmed_since.take_if(|time| {
+        self.rack_cut.unconfirmed_since.take_if(|time| {
             list_peers(true).any(|peer| !peer.detector.is_suspected() && peer.detector.has_heard_since(*time))
         });
-        if let Some(cut) = peers.rack_cut.cut.as_mut().filter(|cut| !cut.reaches_own_rack) {
+        if let Some(cut) = self.rack_cut.cut.as_mut().filter(|cut| !cut.reaches_own_rack) {
             cut.reaches_own_rack = list_peers(false).all(|peer| peer.detector.get_report().is_stopped)
                 || list_peers(false).any(|peer| peer.detector.has_heard_since(cut.detected_at));
         }
     }
 
-    fn create_cut(&self, has_solo_leader: bool) -> Cut {
-        let (now, config) = (self.now.monotonic, &self.config);
-        let remote_peers = self.peers.list_remote_peers();
-        let silence = self.peers.get_rack_silence(now);
+    fn create_cut(&self, io: &MonitorIo, has_solo_leader: bool) -> Cut {
+        let (now, config) = (io.now.monotonic, io.config);
+        let remote_peers = io.peers.list_remote_peers();
+        let silence = io.peers.get_rack_silence(now);
         // A peer that failed before the cut tells nothing about it.
         let recent_peers =
             remote_peers.clone().filter(|peer| peer.detector.get_silence(now) <= silence + config.link_timeout);
         let has_remote_solo_leader =
             recent_peers.clone().any(|peer| peer.detector.get_report().extension.has_solo_leader);
-        let remote_node_id = self.peers.nodes.iter().find(|(_, peer)| peer.is_in_other_rack).map(|(id, _)| *id);
-        let racks = [Some(self.get_node_id()), remote_node_id].map(|id| id.map_or("", |id| self.get_rack(id)));
+        let remote_node_id = io.peers.nodes.iter().find(|(_, peer)| peer.is_in_other_rack).map(|(id, _)| *id);
+        let racks = [Some(io.node_id), remote_node_id].map(|id| id.map_or("", |id| io.get_rack(id)));
         let has_refusal = recent_peers
             .clone()
             .any(|peer| peer.detector.get_failure().is_some_and(|failure| failure.cause == FailureCause::ProcessExit));
@@ -147,13 +140,13 @@ impl ShardContext {
             recent_peers.clone().filter(|_| !is_flapping).map(|peer| peer.detector.get_report().extension.claim_lag_ms);
         let properties = CutProperties {
             remote_claim_lag: Duration::from_millis(claim_lags_ms.max().unwrap_or(0).into()),
-            min_claim_timeout: self.witness.get_registers().get_config().min_claim_timeout,
+            min_claim_timeout: io.witness.get_registers().get_config().min_claim_timeout,
             idle_group_delay: single_failure.map_or(Duration::ZERO, |failure| {
                 failure.get_timeouts(config).idle_fence.saturating_sub(failure.duration)
             }),
             is_preferred: is_rack_preferred(config, racks, [has_solo_leader, has_remote_solo_leader]),
             has_solo_leader,
-            is_known_full: self.peers.full_disk_reported_at.is_some_and(|time| {
+            is_known_full: io.peers.disks.full_disk_reported_at.is_some_and(|time| {
                 recent_peers.clone().all(|peer| peer.detector.has_heard_since(time + config.heartbeat_interval))
             }),
             is_flapping,

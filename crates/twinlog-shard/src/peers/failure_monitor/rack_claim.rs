@@ -21,7 +21,7 @@ const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_FAILURE_COUNT: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ClaimState {
+pub(super) enum ClaimState {
     Undecided,
     Won,
     Lost,
@@ -33,7 +33,7 @@ pub(crate) enum ClaimState {
 
 /// What a reading of the key names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Claimant {
+pub(super) enum Claimant {
     None,
     OwnRack,
     /// `is_recent` says that the claim's time is within this cut.
@@ -42,7 +42,7 @@ pub(crate) enum Claimant {
     },
 }
 
-pub(crate) struct RackClaim {
+pub(super) struct RackClaim {
     state: ClaimState,
     /// When `state` was entered, or the latest sign that the winner's takeover goes on.
     active_at: MonotonicTime,
