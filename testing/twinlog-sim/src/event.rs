@@ -73,6 +73,7 @@ pub(crate) enum Event {
     Relay(u32, RelayEvent),
     CheckCut(FaultId),
     CreateOperation,
+    CreateBenchmarkCall,
     /// Sends another attempt, unless the operation has ended or has made more than `attempt_count`.
     RetryOperation {
         operation_id: OperationId,

@@ -1,9 +1,9 @@
 //! Clients that run the dispatcher of `twinlog-client`, on simulated `Batch` streams.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::{Arc, mpsc},
-    task::{Poll, Waker},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, Mutex, mpsc},
+    task::{Poll, Wake, Waker},
     time::Duration,
 };
 
@@ -17,6 +17,7 @@ use twinlog_proto::v1::{BatchRequest, Call, CallReply, call::Request, call_reply
 
 use crate::{
     Simulation, Target, Violation,
+    benchmark::{CALL_TIMEOUT, CallSample},
     checker::OperationId,
     config::choose,
     event::{Event, LibraryEvent, ProcessKey, StreamId},
@@ -40,6 +41,8 @@ pub(crate) struct LibraryClients {
     transmissions: BTreeMap<OperationId, (StreamId, u64)>,
     /// The submission time of each call without a result.
     pending_calls: BTreeMap<OperationId, Duration>,
+    /// Every completed call of a benchmark.
+    pub call_samples: Vec<CallSample>,
     /// The callbacks of all calls send their results through this channel.
     result_sender: mpsc::Sender<(OperationId, CallResult)>,
     result_receiver: mpsc::Receiver<(OperationId, CallResult)>,
@@ -48,8 +51,26 @@ pub(crate) struct LibraryClients {
 impl Default for LibraryClients {
     fn default() -> Self {
         let (result_sender, result_receiver) = mpsc::channel();
-        let (clients, streams, transmissions, pending_calls) = Default::default();
-        Self { clients, streams, transmissions, pending_calls, result_sender, result_receiver }
+        let (clients, streams, transmissions, pending_calls, call_samples) = Default::default();
+        Self { clients, streams, transmissions, pending_calls, call_samples, result_sender, result_receiver }
+    }
+}
+
+impl LibraryClients {
+    pub fn has_pending_calls(&self) -> bool {
+        !self.pending_calls.is_empty()
+    }
+}
+
+/// Marks a stream of a client for the next poll, as the real driver wakes its task.
+struct StreamWaker {
+    node_id: u32,
+    woken_node_ids: Arc<Mutex<BTreeSet<u32>>>,
+}
+
+impl Wake for StreamWaker {
+    fn wake(self: Arc<Self>) {
+        self.woken_node_ids.lock().expect("no holder panics").insert(self.node_id);
     }
 }
 
@@ -58,6 +79,8 @@ struct LibraryClient {
     assigns_producer: bool,
     /// The established streams, by node ID.
     stream_ids: BTreeMap<u32, StreamId>,
+    /// The nodes whose stream may have a batch to send.
+    woken_node_ids: Arc<Mutex<BTreeSet<u32>>>,
     /// The time of the earliest [`LibraryEvent::FireTimers`].
     timer_time: Option<Duration>,
     is_fetching_metadata: bool,
@@ -80,7 +103,7 @@ impl Simulation {
     /// Creates the clients, once the cluster has metadata. Every third one has no producer, like a forwarding node.
     pub(crate) fn create_library_clients(&mut self) {
         for client in 0..self.config.client_count {
-            let assigns_producer = client % 3 != 2;
+            let assigns_producer = client % 3 != 2 || self.machines.is_some();
             let config =
                 ClientConfig { assign_producer: assigns_producer, allow_forwarding: false, ..ClientConfig::default() };
             let seed = SmallRng::seed_from_u64(client as u64).random();
@@ -93,6 +116,7 @@ impl Simulation {
                 dispatcher,
                 assigns_producer,
                 stream_ids: BTreeMap::new(),
+                woken_node_ids: Arc::default(),
                 timer_time: None,
                 is_fetching_metadata: false,
             });
@@ -119,7 +143,10 @@ impl Simulation {
         if assigns_producer {
             self.checker.require_submission_order(operation_id, client);
         }
-        let timeout = Duration::from_millis(choose(&mut self.random, &[20, 700, 5000, 5000]));
+        let timeout = match self.machines {
+            Some(_) => CALL_TIMEOUT,
+            None => Duration::from_millis(choose(&mut self.random, &[20, 700, 5000, 5000])),
+        };
         let sender = self.library.result_sender.clone();
         let submission = Submission {
             node_id: None,
@@ -245,10 +272,16 @@ impl Simulation {
             {
                 let latency = &mut self.statistics.max_append_latency;
                 *latency = (self.now - start_time).max(*latency);
+                if self.machines.is_some() {
+                    let (latency, has_failed) = (self.now - start_time, matches!(result, CallResult::Error(_)));
+                    self.library.call_samples.push(CallSample { start_time, latency, has_failed });
+                }
             }
             tracing::trace!(time = ?self.now, client, operation = operation_id, ?result, "a dispatcher completes a call");
             self.statistics.add_count(get_claim_name(&result), 1);
-            self.checker.check_claim(operation_id, &result)?;
+            if self.has_checks() {
+                self.checker.check_claim(operation_id, &result)?;
+            }
         }
         Ok(effects.has_earlier_timer)
     }
@@ -256,12 +289,19 @@ impl Simulation {
     /// Returns whether any stream had a batch to send.
     fn send_batches(&mut self, client: usize) -> Result<bool, Violation> {
         let mut has_sent = false;
-        for (node_id, stream_id) in self.library.clients[client].stream_ids.clone() {
+        let woken_node_ids = Arc::clone(&self.library.clients[client].woken_node_ids);
+        let mut next_node_id = 0;
+        // A poll can wake other streams. Those with a lower node ID wait for the next call.
+        while let Some(node_id) = take_next_node_id(&woken_node_ids, next_node_id) {
+            next_node_id = node_id + 1;
+            let Some(&stream_id) = self.library.clients[client].stream_ids.get(&node_id) else { continue };
+            let waker = Waker::from(Arc::new(StreamWaker { node_id, woken_node_ids: Arc::clone(&woken_node_ids) }));
             let connection_id = self.library.streams[stream_id].connection_id;
             let dispatcher = &mut self.library.clients[client].dispatcher;
-            let Poll::Ready(Some(bytes)) = dispatcher.poll_batch(node_id, connection_id, Waker::noop()) else {
+            let Poll::Ready(Some(bytes)) = dispatcher.poll_batch(node_id, connection_id, &waker) else {
                 continue;
             };
+            waker.wake();
             let calls = BatchRequest::decode(bytes)
                 .map_err(|error| violation!(Stability, "client {client} sends a malformed batch: {error}"))?
                 .calls;
@@ -301,7 +341,9 @@ impl Simulation {
         };
         let stream = &mut self.library.streams[stream_id];
         (stream.process, stream.last_contact_time) = (Some(key), self.now);
-        self.library.clients[client].stream_ids.insert(node_id, stream_id);
+        let state = &mut self.library.clients[client];
+        state.stream_ids.insert(node_id, stream_id);
+        state.woken_node_ids.lock().expect("no holder panics").insert(node_id);
         self.schedule(KEEPALIVE_INTERVAL, Event::Library(LibraryEvent::CheckKeepalive(stream_id)));
         self.update_dispatcher(client, |dispatcher| dispatcher.handle_connection_established(node_id))
     }
@@ -310,7 +352,9 @@ impl Simulation {
         let Stream { node_id, process, .. } = self.library.streams[stream_id];
         if self.is_answering_clients(node_id) {
             // A stream also breaks now and then while its process runs, with calls and replies in flight.
-            if self.get_process(node_id).map(|process| process.key) != process || self.random.random_ratio(1, 100) {
+            if self.get_process(node_id).map(|process| process.key) != process
+                || (self.machines.is_none() && self.random.random_ratio(1, 100))
+            {
                 return self.fail_stream(stream_id, "the connection was reset");
             }
             self.library.streams[stream_id].last_contact_time = self.now;
@@ -350,6 +394,10 @@ impl Simulation {
             && !self.is_paused(node_id)
             && self.is_connected(Target::Clients, Target::Node(node_id))
     }
+}
+
+fn take_next_node_id(node_ids: &Mutex<BTreeSet<u32>>, min_node_id: u32) -> Option<u32> {
+    node_ids.lock().expect("no holder panics").extract_if(min_node_id.., |_| true).next()
 }
 
 fn get_claim_name(result: &CallResult) -> &'static str {

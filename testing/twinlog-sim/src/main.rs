@@ -1,4 +1,4 @@
-//! Runs the random fault schedules of a range of seeds.
+//! Runs the random fault schedules of a range of seeds, or a benchmark.
 
 use std::{
     num::NonZeroUsize,
@@ -11,10 +11,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use tracing::Level;
 use twinlog_sim::{
-    Statistics, run_backup_seed, run_consumer_seed, run_history_seed, run_rejoin_seed, run_seed, run_transfer_seed,
+    BenchmarkOptions, Statistics, run_backup_seed, run_benchmark, run_consumer_seed, run_history_seed, run_rejoin_seed,
+    run_seed, run_transfer_seed,
 };
 
 #[global_allocator]
@@ -25,6 +26,8 @@ const PROGRESS_SEED_COUNT: u64 = 5000;
 /// Simulate twinlog clusters under random faults, and check every promise
 #[derive(Parser)]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -57,6 +60,11 @@ struct Arguments {
     log: Option<Level>,
 }
 
+#[derive(Subcommand)]
+enum Command {
+    Benchmark(BenchmarkOptions),
+}
+
 #[derive(Default)]
 struct Totals {
     seed_count: u64,
@@ -69,6 +77,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(level) = arguments.log {
         tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_ansi(false).init();
+    }
+    if let Some(Command::Benchmark(options)) = &arguments.command {
+        return print_benchmark(options);
     }
     let thread_count = arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (start_time, started_count, totals) = (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
@@ -86,6 +97,19 @@ fn main() -> ExitCode {
         start_time.elapsed().as_secs_f64()
     );
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn print_benchmark(options: &BenchmarkOptions) -> ExitCode {
+    match run_benchmark(options) {
+        Ok(report) => {
+            print!("{report}");
+            ExitCode::SUCCESS
+        }
+        Err(violation) => {
+            println!("{violation}");
+            ExitCode::FAILURE
+        }
+    }
 }
 
 fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<Totals>) {

@@ -62,7 +62,10 @@ impl Simulation {
             _ => Duration::ZERO,
         };
         let delay: Duration = self.faults.values().map(get_delay).sum();
-        delay + self.draw_duration(delay / 2) + self.draw_latency(self.config.network_latency)
+        let leaves_witness_site = Target::Witness.contains(sender) != Target::Witness.contains(receiver);
+        let machines = self.machines.as_ref().filter(|_| leaves_witness_site);
+        let distance = machines.map_or(Duration::ZERO, |machines| machines.witness_distance);
+        distance + delay + self.draw_duration(delay / 2) + self.draw_latency(self.config.network_latency)
     }
 
     /// Sends a request or a reply. Across a cut it is lost, or arrives after the cut has ended.

@@ -13,7 +13,7 @@ use twinlog_shard::{ConnectionKind, Input, MAX_FRAME_BYTES, Output, Shard, Shard
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
-use twinlog_witness::{ProbeConfig, RecordSchedule, SchedulerConfig};
+use twinlog_witness::{ProbeConfig, SchedulerConfig};
 
 use crate::{
     Fault, Simulation, Target, Violation,
@@ -222,14 +222,15 @@ impl Simulation {
             lag_ms,
             tracked_ms: convert_to_unix_ms(self.now) - start_ms,
         });
+        let witness = self.machines.as_ref().map(|machines| machines.witness.clone()).unwrap_or_default();
         let setup = ShardSetup {
             config: self.config.shard.clone(),
             scheduler_config: SchedulerConfig {
                 min_claim_timeout: self.config.min_claim_timeout,
-                ..SchedulerConfig::default()
+                ..witness.get_scheduler_config()
             },
-            probe_config: ProbeConfig { has_relays: self.config.relay_count > 0, ..ProbeConfig::default() },
-            record_schedule: RecordSchedule::default(),
+            probe_config: ProbeConfig { has_relays: self.config.relay_count > 0, ..witness.get_probe_config() },
+            record_schedule: witness.get_record_schedule(),
             process_id,
             random_seed: self.random.random(),
             metadata: Arc::clone(&self.metadata_versions[&metadata_version]),
@@ -307,8 +308,16 @@ impl Simulation {
         if is_due.is_none() || self.is_paused(key.node_id) {
             return Ok(());
         }
+        if let Some(wait) = self.draw_cpu_wait(key.node_id) {
+            self.request_step(key, wait);
+            return Ok(());
+        }
         // A real loop can fire its timers before it has read every socket.
-        let input_limit = if self.random.random_ratio(1, 10) { self.random.random_range(0..3) } else { usize::MAX };
+        let input_limit = if self.machines.is_none() && self.random.random_ratio(1, 10) {
+            self.random.random_range(0..3)
+        } else {
+            usize::MAX
+        };
         self.step_process(key, input_limit)
     }
 
@@ -358,6 +367,9 @@ impl Simulation {
     }
 
     fn observe_process(&mut self, key: ProcessKey) -> Result<(), Violation> {
+        if !self.has_checks() {
+            return Ok(());
+        }
         let node = &mut self.nodes[key.node_id as usize];
         let Some(Process { shard, view, logged_statuses, .. }) = node.process.as_deref_mut() else { return Ok(()) };
         self.checker.observe_storage(
@@ -480,7 +492,9 @@ impl Simulation {
         let replica = result.get_header().and_then(|header| self.get_replica(node_id, header.group));
         let is_leader_paired = replica.is_some_and(|replica| replica.get_commit_mode() == Some(CommitMode::Paired));
         let has_version_6 = self.get_metadata().allows_format_version(twinlog_proto::format::ClusterVersion::V6);
-        self.checker.check_reply(&attempt, &result, Contact { is_leader_paired, has_version_6, ..contact })?;
+        if self.has_checks() {
+            self.checker.check_reply(&attempt, &result, Contact { is_leader_paired, has_version_6, ..contact })?;
+        }
         self.send_result(attempt.operation_id, node_id, result);
         Ok(())
     }

@@ -18,6 +18,7 @@ use crate::{
     event::{Event, EventQueue},
     library_client::LibraryClients,
     link::Links,
+    machines::Machines,
     node::Node,
     operator::Operator,
     relay::Relay,
@@ -33,6 +34,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Every method that advances the time returns the first [`Violation`], which ends the simulation.
 pub struct Simulation {
     pub(crate) config: SimulationConfig,
+    /// Set in a benchmark, which also leaves out the random misbehavior of streams, clients and loops.
+    pub(crate) machines: Option<Machines>,
+    /// The calls per second of a benchmark's load, while that runs.
+    pub(crate) benchmark_rate: Option<f64>,
     pub(crate) now: Duration,
     pub(crate) random: SmallRng,
     pub(crate) events: EventQueue,
@@ -90,7 +95,17 @@ impl Simulation {
     }
 
     pub(crate) fn start_at(config: SimulationConfig, now: Duration) -> Result<Self, Violation> {
+        Self::start_on_machines(config, now, None)
+    }
+
+    pub(crate) fn start_on_machines(
+        config: SimulationConfig,
+        now: Duration,
+        machines: Option<Machines>,
+    ) -> Result<Self, Violation> {
         let mut simulation = Self {
+            machines,
+            benchmark_rate: None,
             now,
             random: SmallRng::seed_from_u64(config.seed),
             events: EventQueue::default(),
@@ -229,6 +244,7 @@ impl Simulation {
             }
             Event::Relay(index, event) => self.handle_relay_event(index, event),
             Event::CreateOperation => self.create_operations()?,
+            Event::CreateBenchmarkCall => self.create_benchmark_call()?,
             Event::RetryOperation { operation_id, attempt_count } => self.retry_operation(operation_id, attempt_count),
             Event::DeliverCall { operation_id, node_id } => self.deliver_call(operation_id, node_id),
             Event::DeliverReply { operation_id, node_id, result } => {
@@ -255,9 +271,10 @@ impl Simulation {
         Duration::from_nanos(self.random.random_range(0..=limit.as_nanos() as u64))
     }
 
-    /// Returns a duration near `typical`, or in 2% of the calls one of up to 20 times that.
+    /// Returns a duration near `typical`, or in 2% of the calls one of up to 20 times that, or a benchmark's factor.
     pub(crate) fn draw_latency(&mut self, typical: Duration) -> Duration {
-        let limit = if self.random.random_ratio(1, 50) { typical * 20 } else { typical };
+        let tail_factor = self.machines.as_ref().map_or(20, |machines| machines.latency_tail_factor);
+        let limit = if self.random.random_ratio(1, 50) { typical * tail_factor } else { typical };
         typical / 2 + self.draw_duration(limit)
     }
 }

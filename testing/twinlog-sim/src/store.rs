@@ -17,6 +17,7 @@ use crate::{
     event::{Event, ProcessKey},
     records::RecordTable,
     relay::Relay,
+    store_capacity::StoreWork,
 };
 
 /// The record and the identity.
@@ -88,6 +89,31 @@ impl StoreCall {
             Self::Takeover(_, request) => *request != TakeoverRequest::Read,
             Self::Probe(_) => false,
         }
+    }
+
+    /// Returns the counts that a benchmark reports for the call, and its keys.
+    fn describe_work(&self) -> (Vec<(&'static str, u32)>, StoreWork) {
+        let (record_key_count, write_count) = (RECORD_OPERATION_COUNT as u32, u32::from(self.has_write()));
+        let (counts, key_read_count, key_write_count) = match self {
+            Self::Batch(batch, _) => {
+                let read_count =
+                    batch.calls.iter().filter(|(_, request)| *request == RegisterRequest::Read).count() as u32;
+                let write_count = batch.calls.len() as u32 - read_count;
+                let counts =
+                    vec![("register batches", 1), ("register reads", read_count), ("register writes", write_count)];
+                (counts, read_count + record_key_count, write_count)
+            }
+            Self::Record(..) => (
+                vec![("record reads", 1 - write_count), ("record writes", write_count)],
+                record_key_count - write_count,
+                write_count,
+            ),
+            Self::Takeover(..) => {
+                (vec![("claim reads", 1 - write_count), ("claim writes", write_count)], 1 - write_count, write_count)
+            }
+            Self::Probe(_) => (vec![("empty probes", 1)], 0, 0),
+        };
+        (counts, StoreWork { key_read_count, key_write_count })
     }
 
     /// Returns how many operations of the call a rate limit counts.
@@ -174,6 +200,11 @@ impl Simulation {
         if request.call.has_write() && self.faults.values().any(|fault| *fault == Fault::WitnessStall) {
             self.statistics.add_count("stalled_record_writes", matches!(request.call, StoreCall::Record(..)).into());
             return self.store.stalled_requests.push(request);
+        }
+        let (node_id, (counts, work)) = (Some(request.process.node_id), request.call.describe_work());
+        counts.into_iter().for_each(|(kind, count)| self.add_store_count(node_id, kind, count.into()));
+        if let Some(time) = self.reserve_store_capacity(node_id, work) {
+            return self.events.push(time, Event::ExecuteStoreRequest(request));
         }
         let rate_limit = self.faults.values().find_map(|fault| match fault {
             Fault::WitnessLimit { operations_per_second } => Some(*operations_per_second),

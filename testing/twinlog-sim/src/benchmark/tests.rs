@@ -1,0 +1,94 @@
+//! Bounds on the figures of the benchmark. They are in simulated time, so the speed of the test machine has no effect.
+//!
+//! Each bound is about a fifth above today's figure. Lower it after a gain.
+
+use clap::Parser;
+
+use super::{BenchmarkOptions, run_benchmark};
+
+/// A tenth of the user's cluster, with a tenth of the store's capacity.
+const SCALED_CLUSTER: &str = "--nodes 60 --groups 400 --rate 15000 --clients 7 --store-slowdown 10";
+/// All of the user's nodes and groups. Under a light load, a client is the slowest to learn of a takeover.
+const FULL_CLUSTER: &str = "--rate 2000 --clients 8 --skip-checks";
+
+struct Bounds {
+    stall_ms: u128,
+    one_copy_p50_ms: u128,
+    pairing_ms: u128,
+    takeover_request_count: u64,
+    one_copy_request_count: u64,
+}
+
+fn assert_within_bounds(cluster_arguments: &str, other_arguments: &str, bounds: &Bounds) {
+    let command_line = format!("benchmark {cluster_arguments} {other_arguments}");
+    let report = run_benchmark(&BenchmarkOptions::parse_from(command_line.split_whitespace())).unwrap();
+    println!("{command_line}\n{report}");
+    assert!(report.list_phases().iter().all(|(_, phase)| phase.latencies.call_count > 0));
+    assert_eq!(report.count_failed_calls(), 0);
+    assert!(report.solo_group_counts.contains(&0), "both racks commit alone");
+    assert!(report.stall.as_millis() <= bounds.stall_ms);
+    assert!(report.one_copy.latencies.p50.as_millis() <= bounds.one_copy_p50_ms);
+    assert!(report.catch_up.duration.as_millis() <= bounds.pairing_ms);
+    assert!((1..=bounds.takeover_request_count).contains(&report.takeover.sum_store_count("requests")));
+    assert!((1..=bounds.one_copy_request_count).contains(&report.one_copy.sum_store_count("requests")));
+}
+
+#[test]
+fn rack_cut_with_the_cas_service_stays_within_its_bounds() {
+    let bounds = Bounds {
+        stall_ms: 560,
+        one_copy_p50_ms: 57,
+        pairing_ms: 560,
+        takeover_request_count: 3500,
+        one_copy_request_count: 1900,
+    };
+    assert_within_bounds(SCALED_CLUSTER, "", &bounds);
+}
+
+#[test]
+fn rack_cut_with_etcd_stays_within_its_bounds() {
+    let bounds = Bounds {
+        stall_ms: 2600,
+        one_copy_p50_ms: 110,
+        pairing_ms: 900,
+        takeover_request_count: 4000,
+        one_copy_request_count: 1000,
+    };
+    assert_within_bounds(SCALED_CLUSTER, "--store etcd --skip-checks", &bounds);
+}
+
+#[test]
+fn rack_cut_of_600_nodes_stays_within_its_bounds() {
+    let bounds = Bounds {
+        stall_ms: 1100,
+        one_copy_p50_ms: 13,
+        pairing_ms: 3000,
+        takeover_request_count: 24_000,
+        one_copy_request_count: 9000,
+    };
+    assert_within_bounds(FULL_CLUSTER, "", &bounds);
+}
+
+#[test]
+fn hang_of_a_leading_node_stays_within_its_bounds() {
+    let bounds = Bounds {
+        stall_ms: 200,
+        one_copy_p50_ms: 7,
+        pairing_ms: 250,
+        takeover_request_count: 700,
+        one_copy_request_count: 400,
+    };
+    assert_within_bounds(SCALED_CLUSTER, "--fault node-hang --skip-checks", &bounds);
+}
+
+#[test]
+fn hang_of_the_preferred_rack_stays_within_its_bounds() {
+    let bounds = Bounds {
+        stall_ms: 530,
+        one_copy_p50_ms: 52,
+        pairing_ms: 450,
+        takeover_request_count: 3200,
+        one_copy_request_count: 1900,
+    };
+    assert_within_bounds(SCALED_CLUSTER, "--fault rack-hang --skip-checks", &bounds);
+}

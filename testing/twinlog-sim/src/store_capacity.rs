@@ -1,0 +1,81 @@
+//! A store of limited capacity: one queue, with a cost for each request and for each of its keys.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::Simulation;
+
+/// How long the store's queue is busy with the parts of a request. journal/checks/simulated-benchmark.md derives the values.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StoreCosts {
+    pub request: Duration,
+    pub key_read: Duration,
+    pub key_write: Duration,
+}
+
+impl StoreCosts {
+    pub const CAS_SERVICE: Self = Self::from_micros(31, 1, 5);
+    pub const ETCD: Self = Self::from_micros(54, 4, 70);
+
+    const fn from_micros(request: u64, key_read: u64, key_write: u64) -> Self {
+        Self {
+            request: Duration::from_micros(request),
+            key_read: Duration::from_micros(key_read),
+            key_write: Duration::from_micros(key_write),
+        }
+    }
+}
+
+/// The keys of one request to the store.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct StoreWork {
+    pub key_read_count: u32,
+    pub key_write_count: u32,
+}
+
+/// By kind, what the store has received from rack-a, from rack-b and from the witness's own site.
+pub type StoreCounts = BTreeMap<&'static str, [u64; 3]>;
+
+pub(crate) struct StoreQueue {
+    costs: StoreCosts,
+    /// Multiplies every cost, so that a small cluster can load the store as a large one does.
+    slowdown: u32,
+    busy_until: Duration,
+    busy_time: Duration,
+    counts: StoreCounts,
+}
+
+impl StoreQueue {
+    pub fn new(costs: StoreCosts, slowdown: u32) -> Self {
+        Self { costs, slowdown, busy_until: Duration::ZERO, busy_time: Duration::ZERO, counts: StoreCounts::new() }
+    }
+
+    /// Returns the counts and the sum of the costs since the last call.
+    pub fn take_usage(&mut self) -> (StoreCounts, Duration) {
+        (std::mem::take(&mut self.counts), std::mem::take(&mut self.busy_time))
+    }
+}
+
+impl Simulation {
+    /// Adds `amount` to the benchmark's count of `kind`. `node_id` is `None` for a sender at the witness's site.
+    pub(crate) fn add_store_count(&mut self, node_id: Option<u32>, kind: &'static str, amount: u64) {
+        if let Some(machines) = self.machines.as_mut().filter(|_| amount > 0) {
+            let origin_index = node_id.map_or(2, |node_id| node_id as usize % 2);
+            machines.store_queue.counts.entry(kind).or_default()[origin_index] += amount;
+        }
+    }
+
+    /// Queues one request, and returns the time at which it takes effect. Returns `None` if the store has no limit.
+    ///
+    /// After the queue, the request waits for a round trip between the store's processes, and a write also for a flush.
+    pub(crate) fn reserve_store_capacity(&mut self, node_id: Option<u32>, work: StoreWork) -> Option<Duration> {
+        let queue = &mut self.machines.as_mut()?.store_queue;
+        let StoreCosts { request, key_read, key_write } = queue.costs;
+        let cost = (request + key_read * work.key_read_count + key_write * work.key_write_count) * queue.slowdown;
+        queue.busy_until = queue.busy_until.max(self.now) + cost;
+        queue.busy_time += cost;
+        let service_end_time = queue.busy_until;
+        self.add_store_count(node_id, "requests", 1);
+        let flush_latency = if work.key_write_count > 0 { self.config.disk_latency } else { Duration::ZERO };
+        Some(service_end_time + self.config.network_latency * 2 + flush_latency)
+    }
+}
