@@ -25,12 +25,21 @@ pub(super) struct Requests {
     pub min_counter: u64,
     /// The same for the requests for which a commit waits.
     pub min_commit_counter: u64,
+    /// The same for the requests that skip the call spacing.
+    pub min_urgent_counter: u64,
     pub requested_round: RecordRound,
     /// The highest requested round that needs no write.
     pub probe_round: RecordRound,
     /// The highest round that any call carries.
     pub started_round: RecordRound,
     pub confirmed_round: RecordRound,
+}
+
+impl Requests {
+    /// Drops the requested counters, which refer to the record of a previous store identity.
+    pub fn reset_counters(&mut self) {
+        (self.min_counter, self.min_commit_counter, self.min_urgent_counter) = (0, 0, 0);
+    }
 }
 
 impl RollbackGuard {
@@ -55,6 +64,17 @@ impl RollbackGuard {
         let request_id = self.request_write(now);
         self.requests.min_commit_counter = self.requests.min_counter;
         request_id
+    }
+
+    /// Lets the write of `request_id` wait only for a write in flight, and for the spacing of probes.
+    ///
+    /// The call spacing bounds the writes of leaders that need one for each batch (R9). Use this only for a write that
+    /// a group needs once per epoch (T2, T9), so that the store gets at most two of them for each fence.
+    pub fn expedite_write(&mut self, request_id: WriteRequestId) {
+        self.requests.min_urgent_counter = self.requests.min_urgent_counter.max(request_id.min_counter);
+        // The write carries the round of that read, and a late reply still counts.
+        let can_replace_read = self.is_write_urgent() && self.is_observation_current;
+        self.call.take_if(|call| call.is_read && can_replace_read);
     }
 
     /// Shortens the current period, because entries commit in a tail epoch. That narrows the window in which only the
@@ -131,7 +151,11 @@ impl RollbackGuard {
     }
 
     fn get_spaced_time(&self) -> MonotonicTime {
-        self.last_call_at + self.config.call_spacing
+        self.last_call_at + if self.is_write_urgent() { self.config.probe_spacing } else { self.config.call_spacing }
+    }
+
+    fn is_write_urgent(&self) -> bool {
+        self.requests.min_urgent_counter > self.get_confirmed_counter()
     }
 
     fn is_write_requested(&self) -> bool {

@@ -160,7 +160,8 @@ impl RollbackGuard {
         };
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
         (self.rollback_test, self.last_read_at, self.unconfirmed_proposal_count) = (None, None, 0);
-        (self.requests.min_counter, self.requests.min_commit_counter, self.last_confirmed_at) = (0, 0, None);
+        self.requests.reset_counters();
+        self.last_confirmed_at = None;
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
