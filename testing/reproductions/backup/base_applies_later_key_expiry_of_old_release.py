@@ -34,6 +34,7 @@ with BackupCluster(2, GROUP_COUNT, SETTINGS, binary=find_binary("TWINLOG_0_5")) 
     assert source.send_request("Append", payment).deduplicated, "the key has expired before the snapshot"
     time.sleep(WINDOW_S + 10)
     flags = [] if IS_CONTROL else ["--base-interval", "1s"]
+    source.migrate_cluster()
     run_twinlog("backup", "run", "--once", "--to", url, *flags, cluster=source, check=True)
 
     with create_restore_target(GROUP_COUNT) as target:

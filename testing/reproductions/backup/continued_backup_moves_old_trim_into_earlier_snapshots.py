@@ -27,6 +27,7 @@ with BackupCluster(binary=TWINLOG if IS_CONTROL else find_binary("TWINLOG_0_5"))
     time.sleep(1)
     source.trim_group(0, end_offset)
     source.append_records(0, [{"value": b"last"}])
+    source.migrate_cluster()
     run_twinlog("backup", "run", "--once", "--to", url, cluster=source, check=True)
 
     with create_restore_target(1) as target:

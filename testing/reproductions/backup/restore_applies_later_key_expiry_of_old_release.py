@@ -32,6 +32,7 @@ with BackupCluster(settings=SETTINGS, binary=TWINLOG if IS_CONTROL else find_bin
     assert source.send_request("Append", payment).deduplicated, "the key has expired before the snapshot"
     time.sleep(WINDOW_S + 10)
     source.append_records(0, [{"value": b"last"}])
+    source.migrate_cluster()
     run_twinlog("backup", "run", "--once", "--to", url, cluster=source, check=True)
 
     with create_restore_target(1) as target:

@@ -25,6 +25,7 @@ with BackupCluster(binary=TWINLOG if IS_CONTROL else os.environ["TWINLOG_0_5"]) 
     time.sleep(2)
     old.send_request("CommitCursor", log_pb2.CommitCursorRequest(group=0, name="billing", offset=1))
     old.append_records(0, [log_pb2.NewRecord(value=b"after")])
+    old.migrate_cluster()
     run_twinlog("backup", "run", "--to", old.directory / "backup", "--once", cluster=old, check=True)
     result = new.restore_backup(old.directory / "backup", "--until", until_ms, check=False)
     if result.returncode:

@@ -40,6 +40,7 @@ with BackupCluster(group_count=2, binary=find_binary("TWINLOG_0_5")) as source:
     else:
         source.trim_group(0, end_offset)
     source.append_records(0, [{"value": b"last"}])
+    source.migrate_cluster()
     run_twinlog("backup", "run", "--once", "--to", url, cluster=source, check=True)
 
     with create_restore_target(2) as target:

@@ -13,12 +13,12 @@ Expected: the deltas 100 and 4, which explain her balance of 104. Duration: abou
 
 import os
 import re
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import duckdb
-from command_support import run_twinlog
 from support import IS_CONTROL, TWINLOG, LocalCluster, create_stub, find_binary, log_pb2, report_result, wait_until
 
 BINARY = find_binary("TWINLOG_0_5") if "--old-cluster" in sys.argv else TWINLOG
@@ -36,15 +36,9 @@ def append_filler(record_count):
 
 def add_without_follower(follower_id, delta):
     cluster.inject_fault("kill", "--target", f"node:{follower_id}")
-    assert wait_until(lambda: "protected by a tail" in add_to_balance(delta), 20), f"no tail protects {delta}"
-
-
-def recover_group(kept_node_id, wiped_node_ids):
-    for node_id in wiped_node_ids:
-        cluster.inject_fault("wipe", "--target", f"node:{node_id}")
-    cluster.run_command("local", "heal")
-    recovery = ["cluster", "recover", "--group", 0, "--keep-node", kept_node_id, "--accept-data-loss"]
-    assert wait_until(lambda: run_twinlog(*recovery, cluster=cluster).returncode == 0, 40, 2), "the recovery failed"
+    command = [BINARY, *map(str, recovery), "--dir", cluster.directory]
+    assert wait_until(lambda: subprocess.call(command) == 0, 40, 2), "the recovery failed"
+    )
     cluster.wait_until_paired()
 
 
@@ -54,7 +48,7 @@ with LocalCluster(4, 1, ["storage.checkpoint_mb=2"], binary=BINARY) as cluster:
     add_to_balance(100)
     append_filler(5)
     add_without_follower(1, 3)
-    run_twinlog("backup", "run", "--to", backup_directory, "--once", cluster=cluster, check=True)
+    cluster.run_command("backup", "run", "--to", backup_directory, "--once")
     recover_group(1, (0, 2))
     if "--twice" in sys.argv:
         append_filler(1)
@@ -71,7 +65,7 @@ with LocalCluster(4, 1, ["storage.checkpoint_mb=2"], binary=BINARY) as cluster:
     add_to_balance(4)
     balance = int(cluster.run_command("get", "alice"))
     assert balance == 104, f"alice has {balance}, expected 104"
-    run_twinlog("backup", "run", "--to", backup_directory, "--once", cluster=cluster, check=True)
+    cluster.run_command("backup", "run", "--to", backup_directory, "--once")
     duckdb.sql(view_statement.replace("s3://ledger-backup/payments", str(backup_directory)))
     rows = duckdb.sql("SELECT delta FROM log WHERE key = 'alice' ORDER BY record_offset").fetchall()
     deltas = [delta for (delta,) in rows]

@@ -4,19 +4,18 @@
 `promtool check metrics`, and other parsers that check the format, then reject the whole response.
 
 Steps:
-1. Start a cluster, and fetch /metrics of node 0. --control starts release 0.4.0.
+1. Start a cluster, and fetch /metrics of node 0. The script ignores --control.
 2. Count the TYPE lines of each name.
 
 Expected: each name has one.
 Duration: about 3 s.
 """
 
-import sys
 from collections import Counter
 
-from support import HTTP, TWINLOG, LocalCluster, find_binary, report_result
+from support import HTTP, LocalCluster, report_result
 
-with LocalCluster(binary=find_binary("TWINLOG_0_4") if "--control" in sys.argv else TWINLOG) as cluster:
+with LocalCluster() as cluster:
     text = HTTP.open(f"http://{cluster.get_process(0)['metrics_address']}/metrics", timeout=10).read().decode()
 
 type_counts = Counter(line.split()[2] for line in text.splitlines() if line.startswith("# TYPE "))

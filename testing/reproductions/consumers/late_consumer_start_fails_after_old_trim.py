@@ -2,7 +2,7 @@
 """After an upgrade, a consumer with `last_records` ends with OFFSET_OUT_OF_RANGE, although no trim has passed it.
 
 Steps, on 2 nodes with 1 group and default settings:
-1. With $TWINLOG_0_5, append 20 records and trim them all, as retention does in a quiet group. Upgrade and finalize.
+1. With $TWINLOG_0_5, append 20 records and trim them all, as retention does in a quiet group. Migrate and finalize.
 2. Delay the traffic from clients by 300 ms, so that the group's status takes over 250 ms. --control omits this.
 3. Start a consumer with last_records=0, as `tail --all` does with 10. Append a payment 0.5 s later.
 
@@ -22,14 +22,12 @@ with MixedCluster(binary=find_binary("TWINLOG_0_5")) as cluster:
         append_with_retries(stubs, log_pb2.AppendRequest(group=0, records=[log_pb2.NewRecord(value=b"event")]))
     stubs[0].Trim(log_pb2.TrimRequest(group=0, before_offset=20), timeout=10)
     time.sleep(5)
+    node_ids = cluster.migrate_nodes()
     for index in range(3):
-        cluster.terminate_process(f"witness-{index}")
         cluster.start_witness(index, binary=TWINLOG)
-        time.sleep(1)
-    for node_id in range(2):
-        cluster.terminate_process(f"node-{node_id}")
+    for node_id in node_ids:
         cluster.start_node(node_id, binary=TWINLOG)
-        assert cluster.wait_until_paired(30), f"the group is not paired after the upgrade of node {node_id}"
+    assert cluster.wait_until_paired(30), "the group is not paired 30 s after the migration"
     result = cluster.run_store_command("finalize-upgrade", binary=TWINLOG)
     assert result.returncode == 0, result.stderr
     time.sleep(2)

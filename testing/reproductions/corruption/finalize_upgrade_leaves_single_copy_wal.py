@@ -1,9 +1,9 @@
-# Covered by: checkpoint_replaces_the_writes_from_before_format_version_6
+# Covered by: checkpoint_replaces_the_wal_files_from_before_a_migration
 """After `finalize-upgrade`, one corrupt bit in an earlier WAL page takes all writes of format version 6 out of the group.
 
 Steps, on 2 nodes with one group and default settings:
 1. Create the cluster with 0.5.0, or with --control with this release. Send one payment with a memo.
-2. Upgrade every process, run `finalize-upgrade`, and wait 15 s.
+2. Migrate the cluster, run `finalize-upgrade`, and wait 15 s.
 3. Kill node 1. Node 0 acknowledges 10 payments, and is killed too.
 4. Flip one bit of the memo, if the WAL of node 0 still has it. Node 1 gets an empty disk. Start both.
 
@@ -27,16 +27,8 @@ with DiskCluster(2) as cluster:
     payment.records.add(value=MEMO)
     cluster.call_with_retries("Append", payment)
 
-    cluster.binary = TWINLOG
-    for node_id in cluster.node_ids:
-        cluster.stop_process(f"node-{node_id}")
-        cluster.start_node(node_id)
-        time.sleep(1)
-        assert cluster.wait_until_paired(30), f"the group is not paired 30 s after the upgrade of node {node_id}"
-    for index in range(3):
-        cluster.stop_process(f"witness-{index}")
-        cluster.start_witness(index)
-        time.sleep(2)
+    cluster.migrate_cluster()
+    assert cluster.wait_until_paired(30), "the group is not paired 30 s after the migration"
     cluster.run_cluster_command("finalize-upgrade")
     time.sleep(15)
 

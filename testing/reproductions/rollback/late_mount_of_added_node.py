@@ -17,7 +17,7 @@ import subprocess
 import time
 
 from rollback_support import IS_CONTROL, FaultCluster, enter_mount_namespace
-from support import TWINLOG, find_binary, report_result, wait_until
+from support import find_binary, report_result, wait_until
 
 enter_mount_namespace()
 with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
@@ -33,12 +33,13 @@ with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
         time.sleep(2)
         cluster.run_cluster_command("add-node", cluster.endpoints[2], "--no-rebalance")
         cluster.run_cluster_command("drain-node", 0)
-        cluster.binary = TWINLOG
-        if IS_CONTROL:
-            cluster.stop_process("node-2")
-            cluster.start_node(2)
         time.sleep(3)
         assert cluster.wait_until_paired(30), "the group is not paired after 30 s"
+        cluster.migrate_cluster(stopped_node_id=2)
+        if IS_CONTROL:
+            cluster.start_node(2)
+            time.sleep(3)
+            assert cluster.wait_until_paired(30), "the migrated group is not paired after 30 s"
         cluster.cut_power("node-2")
         reply = cluster.append_payment(1, 1)
         subprocess.check_call(["umount", data_directory])

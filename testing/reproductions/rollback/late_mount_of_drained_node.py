@@ -16,7 +16,7 @@ Duration: about 40 s.
 import subprocess
 
 from rollback_support import IS_CONTROL, FaultCluster, enter_mount_namespace
-from support import TWINLOG, find_binary, report_result, wait_until
+from support import find_binary, report_result, wait_until
 
 enter_mount_namespace()
 with FaultCluster(4, binary=find_binary("TWINLOG_0_4")) as cluster:
@@ -30,7 +30,7 @@ with FaultCluster(4, binary=find_binary("TWINLOG_0_4")) as cluster:
         reply = cluster.append_payment(0, 1)
         if not IS_CONTROL:
             cluster.run_cluster_command("drain-node", 0)
-        cluster.binary = TWINLOG
+        cluster.migrate_cluster(stopped_node_id=0)
         cluster.cut_power("node-0")
         subprocess.check_call(["umount", data_directory])
         cluster.start_node(0)

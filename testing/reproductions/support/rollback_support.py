@@ -43,6 +43,16 @@ class FaultCluster(ProcessCluster):
     def run_command(self, *arguments, binary=None, input_text=None):
         return super().run_command(*arguments, binary=binary or self.binary, input_text=input_text)
 
+    def migrate_cluster(self, stopped_node_id=None):
+        """Migrates the cluster, and starts every process except node stopped_node_id with $TWINLOG."""
+        node_ids = self.migrate_nodes()
+        self.binary = TWINLOG
+        for index in range(3):
+            self.start_witness(index)
+        for node_id in node_ids:
+            if node_id != stopped_node_id:
+                self.start_node(node_id)
+
     def run_cluster_command(self, *arguments, binary=None, check=True):
         """Runs and prints `twinlog cluster` with arguments, and returns the CompletedProcess."""
         store_flags = [] if arguments[0] in ("recover", "status") else self.store_flags

@@ -55,15 +55,6 @@ def run_variant(file_name, *flags):
     runpy.run_path(str(Path(sys.argv[0]).with_name(file_name)))
 
 
-def is_upgrade_unfinalized(init_flags):
-    """With --unfinalized, $TWINLOG_0_5 creates each cluster except a restore's target, and $TWINLOG then restarts it."""
-    return "--unfinalized" in sys.argv and "--for-restore" not in init_flags
-
-
-def assert_unfinalized(status):
-    assert status["format_version"] == 5, f"format_version={status['format_version']} after the upgrade, expected 5"
-
-
 def report_exception(exception_type, exception, stack_trace):
     traceback.print_exception(exception_type, exception, stack_trace)
     print(f"ERROR {SCRIPT_NAME}: {exception_type.__name__}: {' '.join(str(exception).split())[:300]}")
@@ -227,10 +218,7 @@ class LocalCluster:
     def __enter__(self):
         self.directory = create_cluster_directory()
         try:
-            if is_upgrade_unfinalized(self.up_arguments):
-                self.start_upgraded_cluster()
-            else:
-                self.run_command("local", "up", "--detach", *self.up_arguments)
+            self.run_command("local", "up", "--detach", *self.up_arguments)
             self.endpoints = self.read_cluster_file()["endpoints"]
         except BaseException:
             self.__exit__()
@@ -245,13 +233,16 @@ class LocalCluster:
                 shutil.rmtree(marker_directory, ignore_errors=True)
         delete_cluster_directory(self.directory)
 
-    def start_upgraded_cluster(self):
-        new_binary, self.binary = self.binary, find_binary("TWINLOG_0_5")
-        self.run_command("local", "up", "--detach", *self.up_arguments)
+    def migrate_cluster(self):
+        """Stops every process, migrates each node, and starts them with $TWINLOG."""
+        processes = self.read_cluster_file()["processes"]
         self.run_command("local", "down")
-        self.binary = new_binary
+        self.binary = TWINLOG
+        for process in processes:
+            if process["name"].startswith("node"):
+                subprocess.check_call([TWINLOG, "migrate", "--data-dir", process["data_dir"]])
         self.run_command("local", "up", "--detach")
-        assert_unfinalized(json.loads(self.run_command("cluster", "status", "--wait-paired", "30s", "--json")))
+        self.run_command("cluster", "status", "--wait-paired", "30s")
 
     def read_cluster_file(self):
         return json.loads((self.directory / "cluster.json").read_text())
@@ -348,7 +339,7 @@ class ProcessCluster:
 
     def __init__(self, node_count=4, node_flags=()):
         self.host = reserve_loopback_host()
-        self.node_flags, self.processes, self.old_binary = list(node_flags), {}, None
+        self.node_flags, self.processes = list(node_flags), {}
         self.endpoints = [f"{self.host}:{self.CLIENT_PORT + node_id}" for node_id in range(node_count)]
         self.witness_addresses = [f"{self.host}:{self.WITNESS_PORT + index}" for index in range(3)]
         self.store_flags = ["--witness-endpoints", ",".join(self.witness_addresses)]
@@ -373,8 +364,6 @@ class ProcessCluster:
         delete_cluster_directory(self.directory)
 
     def start_process(self, name, command, environment=None):
-        if self.old_binary and command[0] == TWINLOG:
-            command = [self.old_binary, *command[1:]]
         offset_path = self.directory / f"{name}.clock"
         if not offset_path.exists():
             offset_path.write_bytes(bytes(8))
@@ -467,7 +456,6 @@ class ProcessCluster:
             process.send_signal(signal.SIGUSR1)
 
     def start_cluster(self, group_count=8, init_flags=(), has_cas_service=True):
-        self.old_binary = find_binary("TWINLOG_0_5") if is_upgrade_unfinalized(init_flags) else None
         for index in range(3 if has_cas_service else 0):
             self.start_witness(index)
         for node_id in range(len(self.endpoints)):
@@ -476,25 +464,23 @@ class ProcessCluster:
         if result.returncode:
             raise InitError(result.stderr)
         assert self.wait_until_paired(30), "the new cluster is not paired after 30 s"
-        if self.old_binary:
-            self.upgrade_processes()
 
-    def upgrade_processes(self):
-        """Restarts each process of old_binary with $TWINLOG, one at a time."""
-        old_binary, self.old_binary = self.old_binary, None
-        for name, process in list(self.processes.items()):
-            if process.args[0] == old_binary:
-                process.terminate()
-                process.wait(30)
-                self.start_process(name, [TWINLOG, *process.args[1:]])
-                assert self.wait_until_paired(30), f"the cluster is not paired 30 s after the upgrade of {name}"
-        assert_unfinalized(self.get_status())
+    def migrate_nodes(self):
+        """Stops every process, and migrates each node. Returns the IDs of those nodes."""
+        node_ids = [int(name.removeprefix("node-")) for name in self.processes if name.startswith("node-")]
+        for name in sorted(self.processes):
+            self.processes[name].terminate()
+            self.processes[name].wait(60)
+            self.stop_process(name)
+        for node_id in node_ids:
+            subprocess.check_call([TWINLOG, "migrate", "--data-dir", self.directory / f"node-{node_id}"])
+        return node_ids
 
     def run_command(self, *arguments, binary=TWINLOG, input_text=None):
         """Runs binary with arguments against this cluster, and returns the CompletedProcess."""
         environment = {"TWINLOG_ENDPOINTS": ",".join(self.endpoints), "XDG_STATE_HOME": str(self.directory / "state")}
         return subprocess.run(
-            [self.old_binary or binary, *map(str, arguments)],
+            [binary, *map(str, arguments)],
             capture_output=True,
             text=True,
             env=environment,

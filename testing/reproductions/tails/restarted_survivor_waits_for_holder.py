@@ -5,19 +5,18 @@ Steps, on 4 nodes with 1 group and default settings:
 1. Kill node 1. Node 0 acknowledges a payment alone, with a tail on node 2.
 2. Kill nodes 0 and 2 at one moment. Start nodes 0 and 1. --control also starts node 2.
 
---previous-release runs the same steps with $TWINLOG_0_4, which passes. No rule can pass this and keep the writes of a
+No rule can pass this and keep the writes of a
 survivor that is restored from a memory image: see journal/bugs/restarted-survivor-waits-for-holder.md.
 
 Expected: the group resumes with the payment, since both of its replicas and the witness run. Duration: about 35 s.
 """
 
-import sys
 import time
 
 from rollback_support import IS_CONTROL, FaultCluster
-from support import TWINLOG, find_binary, report_result
+from support import report_result
 
-with FaultCluster(4, binary=find_binary("TWINLOG_0_4") if "--previous-release" in sys.argv else TWINLOG) as cluster:
+with FaultCluster(4) as cluster:
     cluster.start_led_by_node_0()
     cluster.stop_process("node-1")
     cluster.append_payment(0, 1)

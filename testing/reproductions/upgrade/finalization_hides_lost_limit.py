@@ -1,14 +1,14 @@
 """A repeated `finalize-upgrade` hides that the store has lost the removal of a retention limit.
 
 Steps:
-1. Initialize 2 nodes on etcd with release 0.4.0's command and a retention age of 8 s. Back etcd up, as before any upgrade.
+1. Initialize 2 nodes on etcd with release 0.6.0's command and a retention age of 8 s. Back etcd up, as before any upgrade.
 2. Run `finalize-upgrade`. Remove the limit, which exits with 0. Append 4 records.
 3. Stop the nodes, and restore etcd. Raise the idempotency window twice, so that the store's version equals the nodes'.
 4. Start the nodes, and repeat `finalize-upgrade`, which the store has lost. --control omits that command.
 5. Run `rebuild-store --restored-from-backup`.
 
 Expected: no record is deleted.
-Duration: about 45 s. Needs $TWINLOG_0_4.
+Duration: about 45 s. Needs $TWINLOG_0_6.
 """
 
 import time
@@ -34,7 +34,7 @@ with OperatorCluster(node_count=2, node_flags=["--set", "storage.checkpoint_mb=1
     time.sleep(2)
     start_nodes()
     flags = ["--groups", 1, "--retention-age", "8s", *cluster.store_flags]
-    result = cluster.run_command("cluster", "init", *flags, binary=find_binary("TWINLOG_0_4"))
+    result = cluster.run_command("cluster", "init", *flags, binary=find_binary("TWINLOG_0_6"))
     assert result.returncode == 0 and cluster.wait_until_paired(30), result.stderr
     copy_store("etcd", "backup")
     for arguments in (["finalize-upgrade"], ["retention", "--retention-age", "0s"]):

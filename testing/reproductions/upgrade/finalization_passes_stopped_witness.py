@@ -1,13 +1,13 @@
 # Smoke test: the merge check of this area.
 """`finalize-upgrade` succeeds while a CAS process is down, and so has an unknown release.
 
-With --control, that process keeps running release 0.4.0, which is accepted.
+With --control, that process keeps running release 0.6.0, which is accepted.
 """
 
 from rollback_support import IS_CONTROL, FaultCluster
 from support import TWINLOG, find_binary, report_result
 
-with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
+with FaultCluster(binary=find_binary("TWINLOG_0_6")) as cluster:
     cluster.binaries = dict.fromkeys(["node-0", "node-1", "witness-0", "witness-1"], TWINLOG)
     cluster.start_cluster(1)
     if not IS_CONTROL:

@@ -42,7 +42,7 @@ with FaultCluster(binary=find_binary("TWINLOG_0_1")) as cluster:
 
         def finalize_upgrade():
             cluster.run_cluster_command("finalize-upgrade", check=False)
-            return cluster.get_status().get("format_version", 0) > 4
+            return cluster.get_status().get("format_version", 0) > 6
 
         assert wait_until(finalize_upgrade, 30), "the upgrade is not finalized after 30 s"
         wait_until(lambda: cluster.processes["node-0"].poll() is not None or cluster.wait_until_paired(1), 30)

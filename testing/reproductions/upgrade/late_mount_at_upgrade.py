@@ -18,7 +18,7 @@ import subprocess
 import time
 
 from rollback_support import IS_CONTROL, FaultCluster, enter_mount_namespace
-from support import TWINLOG, find_binary, report_result, wait_until
+from support import find_binary, report_result, wait_until
 
 enter_mount_namespace()
 with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
@@ -30,9 +30,8 @@ with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
     try:
         cluster.start_led_by_node_0()
         reply = cluster.append_payment(0, 1)
-        cluster.binary = TWINLOG
+        cluster.migrate_cluster(stopped_node_id=0)
         if IS_CONTROL:
-            cluster.stop_process("node-0")
             cluster.start_node(0)
             time.sleep(3)
             assert cluster.wait_until_paired(30), "the group is not paired after 30 s"

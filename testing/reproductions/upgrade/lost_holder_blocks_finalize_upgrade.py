@@ -2,7 +2,7 @@
 """Before `finalize-upgrade`, a lost holder of a lost range cannot be removed: three commands each require another.
 
 Steps, on 4 nodes with one group. storage.checkpoint_mb=4 only shortens step 2:
-1. Create the cluster with 0.5.0, and upgrade every process. Do not finalize.
+1. Create the cluster with 0.6.0, and upgrade every process. Do not finalize.
 2. Cut the racks. Send a payment with its tail on node 2, and 9 MB. Flip one bit in the survivor's block with the payment,
    which --control leaves out.
 3. Node 2 fails for good. Heal the cut, and wait for the pairing.
@@ -22,7 +22,7 @@ from support import TWINLOG, create_payment, find_binary, log_pb2, report_result
 MEMO = b"memo of the protected payment"
 
 with DiskCluster(4, ["shard.preferred_rack=rack-a", "storage.checkpoint_mb=4"]) as cluster:
-    cluster.binary = find_binary("TWINLOG_0_5")
+    cluster.binary = find_binary("TWINLOG_0_6")
     cluster.start_led_by_node_0()
     cluster.binary = TWINLOG
     for node_id in cluster.node_ids:

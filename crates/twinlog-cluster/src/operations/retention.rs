@@ -112,7 +112,7 @@ mod tests {
     #[tokio::test]
     async fn change_of_the_age_does_not_undo_a_concurrent_change_of_the_window() {
         let editor = create_editor();
-        editor.witness.create_metadata(ClusterMetadata { format_version: 5, ..Default::default() }).await.unwrap();
+        editor.witness.create_metadata(ClusterMetadata { format_version: 6, ..Default::default() }).await.unwrap();
         let initial_policy = RetentionPolicy::default();
         let expected_policy = RetentionPolicy { idempotency_window_ms: 1 << 40, ..initial_policy };
         editor.replace_retention(initial_policy, expected_policy).await.unwrap();

@@ -325,7 +325,7 @@ mod tests {
     #[tokio::test]
     async fn rebuild_revokes_the_restored_identity() {
         let editor = create_editor();
-        let metadata = ClusterMetadata { store_id: 7, format_version: 5, ..ClusterMetadata::default() };
+        let metadata = ClusterMetadata { store_id: 7, format_version: 6, ..ClusterMetadata::default() };
         editor.witness.create_metadata(metadata.clone()).await.unwrap();
         let condition = editor.check_store(&metadata, true).await.unwrap();
         let rebuilt = editor.rebuild_store(&metadata, condition).await.unwrap();

@@ -337,10 +337,10 @@ async fn invalid_hello_is_refused_with_its_cause() {
 }
 
 #[tokio::test]
-async fn hello_of_version_4_has_the_bytes_of_release_0_4_0() {
+async fn hello_of_version_6_has_the_bytes_of_release_0_6_0() {
     let expected_bytes = [
         b"TWINPEER".as_slice(),
-        &[0, 0, 0, 1, 0, 0, 0, 4],
+        &[0, 0, 0, 1, 0, 0, 0, 6],
         &7_u64.to_be_bytes(),
         &2_u32.to_be_bytes(),
         &8_u64.to_be_bytes(),

@@ -20,16 +20,15 @@ fn answer_attempt(client: &mut TestClient, expected_version: Option<u64>, result
     }
 }
 
-fn submit_deletion(format_version: u32) -> TestClient {
+fn submit_deletion() -> TestClient {
     let mut client = TestClient::new();
-    client.dispatcher.update_metadata(ClusterMetadata { format_version, ..(*create_metadata(2, 2)).clone() }.into());
     client.submit(DeleteCursorRequest { name: "billing".into(), ..Default::default() });
     client
 }
 
 /// Returns a client whose deletion was sent with version 7 of term 1, and has lost its reply.
 fn lose_deletion_reply() -> TestClient {
-    let mut client = submit_deletion(6);
+    let mut client = submit_deletion();
     answer_attempt(&mut client, Some(0), Some(create_version_refusal(1, 7)));
     answer_attempt(&mut client, Some(7), None);
     client
@@ -66,19 +65,3 @@ fn deletion_with_an_unknown_outcome_applies_once_across_a_failover() {
     assert!(client.get_result(0).is_some(), "expected failure: the deletion is sent again");
 }
 
-#[test]
-fn client_with_metadata_from_before_the_finalization_uses_cursor_versions() {
-    let mut client = submit_deletion(5);
-    answer_attempt(&mut client, Some(0), Some(create_version_refusal(1, 7)));
-    answer_attempt(&mut client, Some(7), None);
-}
-
-#[test]
-fn cursor_version_is_omitted_once_after_a_refusal_and_only_before_format_version_6() {
-    let refusal = || Some(CallResult::Error(Error::invalid_argument("unknown field")));
-    for (format_version, expected_versions) in [(5, &[Some(0), None][..]), (6, &[Some(0)])] {
-        let mut client = submit_deletion(format_version);
-        expected_versions.iter().for_each(|version| answer_attempt(&mut client, *version, refusal()));
-        client.assert_error(0, ErrorCode::InvalidArgument, Outcome::NotApplied);
-    }
-}

@@ -74,7 +74,7 @@ fn large_append_on_a_slow_link_is_not_sent_again() {
     client.receive_one_call(NODE_A);
     client.silent_nodes.insert(NODE_A);
     client.advance_time(1000);
-    assert!(matches!(client.receive_one_call(NODE_B).request, Some(Request::Read(_))));
+    assert!(matches!(client.receive_one_call(NODE_B).request, Some(Request::GetLeader(_))));
     client.advance_time(100);
     assert_eq!(get_append(&client.receive_one_call(NODE_B)).sequence, 1);
 }

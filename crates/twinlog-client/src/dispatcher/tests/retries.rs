@@ -305,12 +305,3 @@ fn refused_append_is_not_applied_after_its_successor_under_a_new_producer() {
     client.assert_error(refused_index, ErrorCode::InsufficientCopies, Outcome::NotApplied);
 }
 
-#[test]
-fn payment_is_not_sent_to_a_cluster_at_format_version_1() {
-    let mut client = TestClient::new();
-    let metadata = ClusterMetadata { format_version: 1, ..(*create_metadata(2, 2)).clone() };
-    client.dispatcher.update_metadata(Arc::new(metadata));
-    let index = client.submit(create_append(0).with_idempotency_key("payment"));
-    client.assert_error(index, ErrorCode::UpgradeNotFinalized, Outcome::NotApplied);
-    assert!(client.needs_metadata && client.receive_calls(NODE_A).is_empty());
-}

@@ -3,8 +3,7 @@
 use super::*;
 
 fn create_probe_success(leader_node_id: u32, term: u64) -> CallResult {
-    let error = Error::not_applied(ErrorCode::OffsetOutOfRange, "beyond the end");
-    CallResult::Error(error.with_header(create_header(leader_node_id, term)))
+    CallResult::GetLeader(GetLeaderReply { header: Some(create_header(leader_node_id, term)) })
 }
 
 #[test]
@@ -71,12 +70,8 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
 
 #[test]
 fn probe_says_whether_only_reads_wait() {
-    for (format_version, has_append, expected) in
-        [(6, false, true), (6, true, false), (5, false, false), (5, true, false)]
-    {
+    for (has_append, expected) in [(false, true), (true, false)] {
         let mut client = TestClient::new();
-        let metadata = ClusterMetadata { format_version, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
-        client.dispatcher.update_metadata(metadata.into());
         client.submit(crate::GetRequest { group: Some(0), ..crate::GetRequest::new(["key"]) });
         client.submit_appends(has_append.into());
         client.receive_calls(NODE_A);
@@ -87,10 +82,8 @@ fn probe_says_whether_only_reads_wait() {
 }
 
 #[test]
-fn probe_is_a_get_leader_call_from_format_version_5() {
+fn probe_is_a_get_leader_call() {
     let mut client = TestClient::new();
-    let metadata = ClusterMetadata { format_version: 5, ..Arc::unwrap_or_clone(create_metadata(2, 2)) };
-    client.dispatcher.update_metadata(metadata.into());
     client.submit_appends(3);
     client.receive_calls(NODE_A);
     client.advance_time(80);
@@ -110,7 +103,7 @@ fn unanswered_probe_does_not_keep_the_group_on_the_probed_node() {
     client.send_reply(NODE_A, &call, create_redirect(NODE_B));
     client.receive_one_call(NODE_B);
     client.advance_time(80);
-    assert!(matches!(client.receive_one_call(NODE_A).request, Some(Request::Read(_))));
+    assert!(matches!(client.receive_one_call(NODE_A).request, Some(Request::GetLeader(_))));
 }
 
 #[test]

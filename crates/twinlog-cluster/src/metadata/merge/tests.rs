@@ -13,11 +13,13 @@ fn create_cluster(format_version: u32, group_count: u32) -> ClusterMetadata {
     ClusterMetadata { format_version, edit_history, version: 1, ..create_metadata(2, group_count) }
 }
 
+/// An edit at format version 4 gives what release 0.4 has stored, which a migrated cluster can still have.
 fn apply_edit(predecessor: &ClusterMetadata, edit: impl FnOnce(&mut ClusterMetadata)) -> ClusterMetadata {
     let mut metadata = predecessor.clone();
     edit(&mut metadata);
+    let format_version = metadata.format_version;
     complete_edit(&mut metadata, predecessor);
-    metadata
+    if format_version == 4 { ClusterMetadata { format_version, edit_history: None, ..metadata } } else { metadata }
 }
 
 fn apply_change(predecessor: &ClusterMetadata, change: MetadataChange) -> ClusterMetadata {
@@ -25,7 +27,7 @@ fn apply_change(predecessor: &ClusterMetadata, change: MetadataChange) -> Cluste
 }
 
 fn add_node(predecessor: &ClusterMetadata, node_id: u32, rack: &str) -> ClusterMetadata {
-    let info = NodeInfo { node_id, rack: rack.into(), newest_format_version: 5, ..NodeInfo::default() };
+    let info = NodeInfo { node_id, rack: rack.into(), newest_format_version: 6, ..NodeInfo::default() };
     apply_change(predecessor, MetadataChange::AddNode(info))
 }
 
@@ -56,7 +58,7 @@ fn find_restored_limits(cached: &ClusterMetadata, stored: &ClusterMetadata) -> O
 
 #[test]
 fn lost_edits_are_merged_with_edits_of_other_items() {
-    let source = create_cluster(5, 2);
+    let source = create_cluster(6, 2);
     let cached = move_group(&add_node(&source, 4, "rack-b"), 4);
     let restored_backup = ClusterMetadata { version: 9, ..source.clone() };
     for stored in [build_rebuilt_metadata(&source, 7), restored_backup] {
@@ -70,7 +72,7 @@ fn lost_edits_are_merged_with_edits_of_other_items() {
 
 #[test]
 fn edit_after_the_rebuild_wins_against_a_lost_edit_of_the_same_item() {
-    let source = add_node(&create_cluster(5, 1), 4, "rack-b");
+    let source = add_node(&create_cluster(6, 1), 4, "rack-b");
     let cached = apply_change(&move_group(&source, 3), MetadataChange::DrainNode { node_id: 1 });
     let stored = move_group(&build_rebuilt_metadata(&source, 7), 4);
     assert_eq!(merge_cache(&cached, &apply_change(&stored, MetadataChange::RemoveNode { node_id: 1 })), None);
@@ -84,7 +86,7 @@ fn lost_edit_that_contradicts_a_stored_one_is_dropped() {
         |metadata| add_node(&apply_change(metadata, MetadataChange::RemoveNode { node_id: 3 }), 3, "rack-a");
     let group_move: Edit = |metadata| move_group(metadata, 3);
     let drain: Edit = |metadata| apply_change(metadata, MetadataChange::DrainNode { node_id: 2 });
-    let source = create_cluster(5, 1);
+    let source = create_cluster(6, 1);
     for (first, second) in [(removal, group_move), (rack_change, group_move), (removal, drain)] {
         for (lost_edit, stored_edit) in [(first, second), (second, first)] {
             assert_eq!(merge_cache(&lost_edit(&source), &stored_edit(&build_rebuilt_metadata(&source, 7))), None);
@@ -94,7 +96,7 @@ fn lost_edit_that_contradicts_a_stored_one_is_dropped() {
 
 #[test]
 fn placement_of_the_later_generation_wins() {
-    let source = create_cluster(5, 1);
+    let source = create_cluster(6, 1);
     let recover_group =
         |metadata: &ClusterMetadata| apply_edit(metadata, |edited| edited.generations = [(0, 2)].into());
     let (cached, rebuilt) = (move_group(&source, 3), build_rebuilt_metadata(&source, 7));
@@ -106,7 +108,7 @@ fn placement_of_the_later_generation_wins() {
 
 #[test]
 fn lost_address_change_is_merged_only_by_a_node_at_its_stored_address() {
-    let mut source = create_cluster(5, 1);
+    let mut source = create_cluster(6, 1);
     source.nodes[1].initial_storage_id = 8;
     let cached =
         apply_edit(&add_node(&source, 4, "rack-a"), |metadata| metadata.nodes[1].peer_address = "new:1".into());
@@ -125,7 +127,7 @@ proptest! {
         source_index in 0..13_usize,
         merge_order in Just(Vec::from_iter(0..13_usize)).prop_shuffle(),
     ) {
-        let mut caches = vec![create_cluster(5, 1)];
+        let mut caches = vec![create_cluster(6, 1)];
         for (kind, node_id) in steps {
             let last = caches.last().unwrap();
             caches.push(match (kind, last.find_node(node_id)) {
@@ -149,11 +151,10 @@ proptest! {
 }
 
 #[test]
-fn history_takes_at_most_three_bytes_per_group_and_nothing_before_format_version_5() {
+fn history_takes_at_most_three_bytes_per_group() {
     let mark_groups = |metadata: &mut ClusterMetadata| metadata.groups.iter_mut().for_each(|group| group.moved = true);
-    let edited = apply_edit(&build_rebuilt_metadata(&create_cluster(5, 4000), 7), mark_groups);
+    let edited = apply_edit(&build_rebuilt_metadata(&create_cluster(6, 4000), 7), mark_groups);
     assert!(edited.edit_history.unwrap().encoded_len() <= 3 * 4000 + 3);
-    assert_eq!(set_limits(&apply_edit(&create_cluster(4, 4), mark_groups), 1, 1).edit_history, None);
 }
 
 #[test]
@@ -180,7 +181,7 @@ fn newer_cache_restores_its_placement_unless_the_rebuilt_one_was_changed_or_has_
 
 #[test]
 fn edit_that_a_newer_cache_has_undone_is_not_restored() {
-    for format_version in [4, 5] {
+    for format_version in [4, 6] {
         let outdated = create_cluster(format_version, 1);
         let edited = move_group(&outdated, 3);
         let undone = move_group(&edited, 2);
@@ -203,7 +204,7 @@ fn edit_that_a_newer_cache_has_undone_is_not_restored() {
 
 #[test]
 fn lost_edit_is_restored_beside_a_later_edit_of_another_limit() {
-    for format_version in [4, 5] {
+    for format_version in [4, 6] {
         let backup = set_limits(&create_cluster(format_version, 1), 5, 50);
         let cached = set_limits(&backup, 0, 50);
         assert_eq!(find_restored_limits(&cached, &set_limits(&set_limits(&backup, 5, 40), 5, 30)), Some((0, 30)));
@@ -217,7 +218,7 @@ fn edit_before_an_upgrade_is_restored_after_it() {
     let backup = set_limits(&create_cluster(4, 1), 5, 50);
     let backup = ClusterMetadata { format_version: 3, retention_versions: None, ..backup };
     let retention = Some(RetentionPolicy { max_bytes: 50, ..RetentionPolicy::default() });
-    for format_version in [4, 5] {
+    for format_version in [4, 6] {
         let finalize_upgrade = |metadata| apply_edit(&metadata, |edited| edited.format_version = format_version);
         let cached = finalize_upgrade(ClusterMetadata { retention, version: 3, ..backup.clone() });
         let rebuilt = build_rebuilt_metadata(&finalize_upgrade(backup.clone()), 7);
@@ -240,10 +241,10 @@ fn lowered_limit_of_format_4_stays_against_a_removed_node_and_if_it_follows_the_
 
 #[test]
 fn lowered_limit_stays_after_a_rebuild_unless_a_restored_store_has_repeated_the_raise() {
-    let backup = set_limits(&create_cluster(5, 1), 5, 50);
+    let backup = set_limits(&create_cluster(6, 1), 5, 50);
     let raised = set_limits(&backup, 9, 50);
     let rebuilt = build_rebuilt_metadata(&set_limits(&raised, 3, 50), 7);
-    for cached in [&create_cluster(5, 1), &backup, &raised] {
+    for cached in [&create_cluster(6, 1), &backup, &raised] {
         assert_eq!(find_restored_limits(cached, &rebuilt), None);
     }
     // It has the version and the value of `raised`, but follows the lowered limit in time.
@@ -252,7 +253,7 @@ fn lowered_limit_stays_after_a_rebuild_unless_a_restored_store_has_repeated_the_
 
 #[test]
 fn limit_that_was_lowered_after_its_restoration_stays_after_the_next_rebuild() {
-    let source = set_limits(&create_cluster(5, 1), 5, 50);
+    let source = set_limits(&create_cluster(6, 1), 5, 50);
     let cached = set_limits(&source, 9, 50);
     let merged = merge_cache(&cached, &build_rebuilt_metadata(&source, 6)).unwrap();
     assert_eq!(merge_cache(&cached, &build_rebuilt_metadata(&set_limits(&merged, 3, 50), 7)), None);
@@ -260,7 +261,7 @@ fn limit_that_was_lowered_after_its_restoration_stays_after_the_next_rebuild() {
 
 #[test]
 fn merge_lowers_no_limit_and_edit_ids_are_bounded() {
-    let source = set_limits(&create_cluster(5, 1), 900, 50);
+    let source = set_limits(&create_cluster(6, 1), 900, 50);
     let lowered = (1..100).fold(source.clone(), |metadata, max_age_ms| set_limits(&metadata, max_age_ms, 50));
     assert_eq!(merge_cache(&lowered, &build_rebuilt_metadata(&source, 7)), None);
     assert_eq!(lowered.edit_history.unwrap().max_age_edit_ids.len(), 64);
@@ -268,7 +269,7 @@ fn merge_lowers_no_limit_and_edit_ids_are_bounded() {
 
 #[test]
 fn restored_limit_does_not_hide_a_later_lost_edit() {
-    for format_version in [4, 5] {
+    for format_version in [4, 6] {
         let backup = set_limits(&create_cluster(format_version, 1), 5, 50);
         let earlier = set_limits(&backup, 6, 50);
         for stored in [ClusterMetadata { version: 9, ..backup.clone() }, build_rebuilt_metadata(&backup, 7)] {
@@ -303,21 +304,21 @@ fn dropped_window_is_restored_after_an_edit_of_this_release() {
 #[test]
 fn finalization_is_restored_after_a_rebuild_from_an_earlier_cache() {
     let outdated = create_cluster(4, 1);
-    let cached = apply_edit(&outdated, |metadata| metadata.format_version = 5);
+    let cached = apply_edit(&outdated, |metadata| metadata.format_version = 7);
     let merged = merge_cache(&cached, &build_rebuilt_metadata(&outdated, 7)).unwrap();
-    assert_eq!((merged.format_version, merged.edit_history.is_some()), (5, true));
+    assert_eq!((merged.format_version, merged.edit_history.is_some()), (7, true));
     assert_eq!(merge_cache(&cached, &merged), None);
 }
 
 #[test]
 fn lost_colocation_is_restored_and_a_lost_rack_name_only_beside_one_other() {
-    let source = create_cluster(5, 1);
+    let source = create_cluster(6, 1);
     let rebuilt = build_rebuilt_metadata(&source, 7);
     let colocated = move_group(&source, 1);
     assert_eq!(merge_cache(&colocated, &rebuilt).unwrap().groups, colocated.groups);
 
     let new_nodes =
-        vec![NodeInfo { node_id: 4, rack: "rack-c".into(), newest_format_version: 5, ..NodeInfo::default() }];
+        vec![NodeInfo { node_id: 4, rack: "rack-c".into(), newest_format_version: 6, ..NodeInfo::default() }];
     let cached = apply_change(&source, MetadataChange::ReplaceRack { rack: "rack-b".into(), new_nodes });
     assert_eq!(merge_cache(&cached, &rebuilt).unwrap().nodes, cached.nodes);
     assert_eq!(merge_cache(&cached, &add_node(&rebuilt, 5, "rack-b")), None);
@@ -326,7 +327,7 @@ fn lost_colocation_is_restored_and_a_lost_rack_name_only_beside_one_other() {
 proptest! {
     #[test]
     fn delta_applies_to_every_version_since_its_base(steps in prop::collection::vec((0..6_u32, 4..7_u32, 0..3_u32), 10)) {
-        let mut versions = vec![create_cluster(5, 3)];
+        let mut versions = vec![create_cluster(6, 3)];
         for (kind, node_id, group) in steps {
             let last = versions.last().unwrap();
             let secondary_node_id = last.groups[group as usize].secondary_node_id;
@@ -351,7 +352,7 @@ proptest! {
 
 #[test]
 fn delta_of_one_move_is_small_and_that_of_a_merge_does_not_apply() {
-    let source = create_cluster(5, 40_000);
+    let source = create_cluster(6, 40_000);
     let moved = move_group(&source, 3);
     assert!(moved.create_delta(source.version, u64::MAX).encoded_len() < 50);
     let rebuilt = build_rebuilt_metadata(&source, 7);

@@ -50,13 +50,13 @@ fn groups_of_a_lost_rack_are_colocated_evenly_and_return_with_it() {
 }
 
 #[test]
-fn colocation_needs_the_loss_of_most_of_the_rack_and_format_version_5() {
-    for (format_version, failed_node_ids, lost_node_ids, expected_node_id) in
-        [(5, &[2, 3][..], &[2, 3][..], 1), (4, &[2, 3], &[2, 3], 2), (5, &[2, 3], &[], 2), (5, &[2], &[2], 3)]
+fn colocation_needs_the_loss_of_most_of_the_rack() {
+    for (failed_node_ids, lost_node_ids, expected_node_id) in
+        [(&[2, 3][..], &[2, 3][..], 1), (&[2, 3], &[], 2), (&[2], &[2], 3)]
     {
-        let metadata = ClusterMetadata { format_version, ..create_metadata(2, 1) };
+        let metadata = create_metadata(2, 1);
         let plan = plan_with_lost_nodes(&metadata, &create_reports(&metadata, failed_node_ids), lost_node_ids);
-        assert_eq!(plan.groups[0].secondary_node_id, expected_node_id, "{format_version}, {lost_node_ids:?}");
+        assert_eq!(plan.groups[0].secondary_node_id, expected_node_id, "{lost_node_ids:?}");
     }
 }
 

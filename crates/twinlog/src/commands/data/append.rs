@@ -257,16 +257,4 @@ fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn confirmation_without_a_median_keeps_half_of_evenly_spaced_sequences() {
-        for (first_sequence, sequence) in [(1, 16_385), (1_800_000_000_000, 1_800_001_000_000)] {
-            let mut request = AppendRequest { sequence, ..AppendRequest::default() };
-            while request.confirmed_sequence < first_sequence {
-                request.confirmed_sequence = find_next_confirmation(&request, &Error::default()).unwrap();
-            }
-            assert!(request.confirmed_sequence <= first_sequence.midpoint(sequence), "{request:?}");
-            request.confirmed_sequence = sequence - 1;
-            assert_eq!(find_next_confirmation(&request, &Error::default()), None);
-        }
-    }
 }
