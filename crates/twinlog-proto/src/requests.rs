@@ -186,31 +186,6 @@ impl Request {
         GetLeaderRequest { group, no_forward: true, ..Default::default() }.into()
     }
 
-    /// Returns the name of the method, or of a field that is set, if it needs format version 5.
-    pub fn find_version_5_feature(&self) -> Option<&'static str> {
-        match self {
-            Self::Append(append) => append.transfer.is_some().then_some("transfer"),
-            Self::Get(get) if !get.hold_ids.is_empty() => Some("hold_ids"),
-            Self::Get(get) if !get.destination_groups.is_empty() => Some("destination_groups"),
-            Self::Get(get) => (!get.source_groups.is_empty()).then_some("source_groups"),
-            Self::Scan(scan) => (scan.scope != 0).then_some("scope"),
-            Self::GetLeader(_) => Some("GetLeader"),
-            Self::Seal(_) => Some("Seal"),
-            Self::Fetch(_) => Some("fetch"),
-            Self::CommitCursor(_) => Some("CommitCursor"),
-            Self::ListCursors(_) => Some("ListCursors"),
-            Self::DeleteCursor(_) => Some("DeleteCursor"),
-            Self::Restore(_) => Some("restore"),
-            Self::Deliver(_) => Some("deliver"),
-            Self::ListCredits(_) => Some("ListCredits"),
-            Self::ReadEntries(_) => Some("ReadEntries"),
-            Self::Reconcile(_) => Some("Reconcile"),
-            Self::History(_) => Some("History"),
-            Self::Read(read) => (read.from_time != 0).then_some("from_time"),
-            Self::Trim(_) => None,
-        }
-    }
-
     /// Returns whether this is a leader query.
     pub fn is_leader_query(&self) -> bool {
         matches!(self, Self::GetLeader(_))

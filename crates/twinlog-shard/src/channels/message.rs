@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 use twinlog_consensus::{GroupId, NodeId};
-use twinlog_core::{ClusterVersion, DecodeError, Decoder, compute_checksum, put_varint};
+use twinlog_core::{DecodeError, Decoder, StoredVersion, compute_checksum, put_varint};
 use twinlog_state_machine::{Acknowledgement, Delivery};
 
 const KIND_DELIVERY: u8 = 0;
@@ -85,7 +85,7 @@ impl ChannelMessage {
     /// Returns the message with the encoded `items`.
     pub fn encode(cluster_id: u64, sender: NodeId, items: &[u8]) -> Bytes {
         let mut output = Vec::with_capacity(items.len() + 17);
-        output.push(ClusterVersion::V5.get_number() as u8);
+        output.push(StoredVersion::V5.get_number() as u8);
         output.put_u64_le(cluster_id);
         output.put_u32_le(sender.0);
         output.extend_from_slice(items);
@@ -99,7 +99,7 @@ impl ChannelMessage {
             return Err(DecodeError("the checksum of a channel message does not match"));
         }
         let mut decoder = Decoder::new(body);
-        if u32::from(decoder.read_u8()?) != ClusterVersion::V5.get_number() {
+        if u32::from(decoder.read_u8()?) != StoredVersion::V5.get_number() {
             return Err(DecodeError("the format version of a channel message is not supported"));
         }
         let (cluster_id, sender) = (decoder.read_u64()?, NodeId(decoder.read_u32()?));

@@ -255,9 +255,7 @@ impl Group {
                 Output::InputWasStale(StaleInput::RegisterReply) => context.counters.stale_register_replies += 1,
                 Output::ProgressReset { follower } => self.stop_stream(context, follower),
                 Output::SendToHolder { holder, request } if matches!(request.body, TailRequestBody::Release(_)) => {
-                    if context.get_format_version() >= twinlog_core::ClusterVersion::V6 {
-                        self.send_to_holder(context, holder, *request);
-                    }
+                    self.send_to_holder(context, holder, *request);
                 }
                 Output::SendToHolder { holder, request } => self.send_seal_request(context, holder, *request),
                 Output::ReadsConfirmed => self.calls.request_reply_check(),

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{AgeBound, TimePeriod};
 use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
 
@@ -30,17 +29,17 @@ impl Group {
         // Only from its own mark can a leader measure exactly, and so notice every step.
         let has_own_mark = self.clock.is_own_mark(last_mark, self.replica.get_epoch().term);
         let mut time = self.get_group_time(context);
-        if has_lost_confirmation || (logs_clock_readings(context) && (time.needs_mark || !has_own_mark)) {
+        if has_lost_confirmation || time.needs_mark || !has_own_mark {
             let is_first_reading = self.get_newest_state(context).get_time_marks().get_clock_reading().is_none();
             self.log_time_mark(context);
             time = self.get_group_time(context);
             // The first reading continues the last timestamp. A clock that is behind it is a step, which must precede any deadline.
-            if is_first_reading && logs_clock_readings(context) && time.step_ms != 0 {
+            if is_first_reading && time.step_ms != 0 {
                 self.log_time_mark(context);
                 time = self.get_group_time(context);
             }
         }
-        select_timestamp_ms(context, time)
+        time.time_ms
     }
 
     /// Returns the time by which holds expire. Unlike a timestamp, it follows a confirmed time back.
@@ -117,7 +116,7 @@ impl Group {
         let (last_mark, confirmed_unix_ms) =
             (self.get_last_time_mark(context), context.clock.get_confirmed_unix_ms(context.now));
         let mut interval_ms = match (last_mark, confirmed_unix_ms) {
-            _ if logs_clock_readings(context) && self.get_group_time(context).needs_mark => 0,
+            _ if self.get_group_time(context).needs_mark => 0,
             (Some(mark), Some(unix_ms)) if mark.has_accurate_timestamps(unix_ms) => ACCURATE_MARK_INTERVAL_MS,
             (Some(mark), _) if mark.is_confirmed() == confirmed_unix_ms.is_some() => {
                 get_shortest_age_ms(context) / MARKS_PER_AGE
@@ -133,7 +132,7 @@ impl Group {
                 || self.replica.get_peer().is_some_and(|peer| context.peers.is_disk_full(peer))
         };
         // Only a later mark dates an entry whose timestamp is in the future, which a consumer's start depends on.
-        if !is_last_entry && logs_clock_readings(context) && self.has_future_timestamps(context) && !lacks_space() {
+        if !is_last_entry && self.has_future_timestamps(context) && !lacks_space() {
             interval_ms = 0;
         }
         // The first command of a tail epoch would keep the peer from taking over if this node fails (T5).
@@ -175,9 +174,6 @@ impl Group {
 
     /// Logs the mark with which a restored group continues, so that the outage ages no hold and no entry.
     pub(super) fn log_restore_mark(&mut self, context: &mut ShardContext) -> Option<()> {
-        if !logs_clock_readings(context) {
-            return Some(());
-        }
         let time = GroupTime::after_restore(self.get_newest_state(context), &context.clock, context.now);
         let command = self.encode_time_mark(context, time, 0);
         self.append_command_unchecked(context, command).map(|_| self.record_own_mark(context))
@@ -193,8 +189,8 @@ impl Group {
 
     fn encode_time_mark(&self, context: &mut ShardContext, time: GroupTime, elapsed_ms: u64) -> Bytes {
         let previous_timestamp_ms = self.get_newest_state(context).get_last_timestamp_ms();
-        let clock_reading = logs_clock_readings(context).then(|| self.create_clock_reading(context, time));
-        let timestamp_ms = select_timestamp_ms(context, time).max(previous_timestamp_ms + 1);
+        let clock_reading = Some(self.create_clock_reading(context, time));
+        let timestamp_ms = time.time_ms.max(previous_timestamp_ms + 1);
         let confirmed_unix_ms = context.clock.get_confirmed_unix_ms(context.now);
         context.encoder.encode_time_mark(TimeMarkCommand { timestamp_ms, elapsed_ms, confirmed_unix_ms, clock_reading })
     }
@@ -241,15 +237,6 @@ impl Group {
     fn get_newest_state<'a>(&'a self, context: &'a ShardContext) -> &'a AppliedState {
         self.leader_state.as_ref().map_or_else(|| context.get_log(self.id).get_state(), |leader| &leader.state)
     }
-}
-
-fn logs_clock_readings(context: &ShardContext) -> bool {
-    context.get_format_version() >= ClusterVersion::V6
-}
-
-/// Returns the timestamp for `time`, unless the previous entry has a later one.
-fn select_timestamp_ms(context: &ShardContext, time: GroupTime) -> u64 {
-    if logs_clock_readings(context) { time.time_ms } else { context.clock.estimate_unix_ms(context.now) }
 }
 
 /// Returns the shortest age at which something is deleted.

@@ -212,13 +212,8 @@ mod tests {
     }
 
     #[test]
-    fn version_4_has_its_golden_bytes() {
-        assert_golden_frame(ClusterVersion::V4, "0000000000000001000005000000000000000c00000022000000359105a42d");
-    }
-
-    #[test]
-    fn version_5_has_its_golden_bytes() {
-        assert_golden_frame(ClusterVersion::V5, "0000000000000001000005000000000000000c00000022000000459b513c5c");
+    fn version_6_has_its_golden_bytes() {
+        assert_golden_frame(ClusterVersion::V6, "0000000000000001000005000000000000000c0000002200000055f096624c");
     }
 
     #[test]

@@ -5,7 +5,6 @@ use std::time::Duration;
 use twinlog_consensus::{
     Epoch, Generation, GroupId, LogIndex, LogPosition, MonotonicTime, Replica, Role, Subterm, Term,
 };
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::WriteSequence;
 
@@ -75,7 +74,7 @@ impl Shard {
     fn retire_replica(&mut self, request: api::RetireReplicaRequest) -> Result<GroupId, api::Error> {
         let (context, group_id) = (&mut self.context, GroupId(request.group));
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
-        check_holder_support(context, request.has_checked_holders)?;
+        check_holder_support(request.has_checked_holders)?;
         if request.generation != group.replica.get_generation().0 {
             group.check_generation(context, Some(request.generation))?;
         }
@@ -118,7 +117,7 @@ impl Shard {
             )));
         }
         if self.context.is_placed_here(group_id) || self.groups.get(group_id).is_some() {
-            check_holder_support(&self.context, request.has_checked_holders)?;
+            check_holder_support(request.has_checked_holders)?;
         }
         // Without a replica that may serve again, the group restarts empty.
         if self.context.is_placed_here(group_id) && request.expected_log.is_none_or(|log| log.last_index == 0) {
@@ -154,8 +153,8 @@ impl Shard {
 }
 
 /// Refuses a step of a recovery whose plan may omit tails.
-fn check_holder_support(context: &ShardContext, has_checked_holders: bool) -> Result<(), api::Error> {
-    if has_checked_holders || !context.metadata.allows_format_version(ClusterVersion::V5) {
+fn check_holder_support(has_checked_holders: bool) -> Result<(), api::Error> {
+    if has_checked_holders {
         return Ok(());
     }
     Err(api::Error::invalid_argument(

@@ -1,7 +1,6 @@
 //! Validates each call, finds its group, charges it to the node's memory limit, and enforces its deadline.
 
 use twinlog_consensus::{BlockedReason, GroupId};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
@@ -54,11 +53,6 @@ impl Shard {
         let context = &mut self.context;
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
         context.failure_monitor.record_client_contact(context.now.monotonic, get_client_contact(&request));
-        if context.get_format_version() < ClusterVersion::V5
-            && let Some(feature) = request.find_version_5_feature()
-        {
-            return Err(api::Error::upgrade_not_finalized(feature, ClusterVersion::V5));
-        }
         if let Request::Deliver(delivery) = &request {
             self.handle_channel_message(&delivery.message)?;
             self.context.send_reply(caller, api::call_reply::Result::Deliver(api::DeliverReply {}));

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Generation, MonotonicTime};
-use twinlog_core::ClusterVersion;
 use twinlog_state_machine::AppliedState;
 
 use super::Shard;
@@ -59,9 +58,9 @@ impl Shard {
         check.has_opened_group = false;
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
-            // A restore opens group 0 last. One before format version 6 has ended with the flag set.
+            // A restore opens group 0 last.
             check.has_opened_group |= context.metadata.created_for_restore
-                && (group.id.0 == 0 || context.get_format_version() < ClusterVersion::V6)
+                && group.id.0 == 0
                 && is_restored_and_repaired(context.get_log(group.id).get_state());
             has_solo_leader |= commit_mode == CommitMode::Solo;
             let (generation, recorded) =

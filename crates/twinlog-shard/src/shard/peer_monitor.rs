@@ -178,7 +178,6 @@ impl Shard {
     /// Returns the part of the reports that is the same for all peers.
     fn create_node_report(&self) -> LinkReport {
         let (context, flush_duration) = (&self.context, self.get_flush_duration());
-        let format_version = context.get_format_version();
         let mut report = LinkReport {
             metadata_version: context.metadata.version,
             flush_duration,
@@ -190,16 +189,12 @@ impl Shard {
         let producer_limits = context.get_node_producer_limits();
         report.extension.max_group_producer_bytes = producer_limits.max_group_bytes;
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
-        if format_version >= twinlog_core::ClusterVersion::V5 {
-            report.extension.follower_outbox_percent = context.channels.follower_outbox_percent;
-            report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
-            report.extension.has_solo_leader = self.generation_check.has_solo_leader;
-        }
-        if format_version >= twinlog_core::ClusterVersion::V6 {
-            let usage = context.storage.get_tail_usage();
-            let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
-            report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
-        }
+        report.extension.follower_outbox_percent = context.channels.follower_outbox_percent;
+        report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
+        report.extension.has_solo_leader = self.generation_check.has_solo_leader;
+        let usage = context.storage.get_tail_usage();
+        let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
+        report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
         report.extension.is_free_space_used_up = context.storage.is_free_space_used_up();
         report.extension.is_free_space_nearly_used = context.storage.is_free_space_nearly_used();
         report.extension.has_fragmented_key_index =
@@ -219,15 +214,13 @@ impl Shard {
             config: &context.config,
             format_version,
             durable_sequence: (!is_window_withheld).then(|| context.storage.get_durable_sequence()),
-            idle_interval: get_idle_heartbeat_interval(&context.config, format_version, context.metadata.nodes.len()),
+            idle_interval: get_idle_heartbeat_interval(&context.config, context.metadata.nodes.len()),
             tick_delay: if is_tick { Duration::ZERO } else { self.next_tick_at.duration_since(now.monotonic) },
             own_health: context.failure_monitor.get_own_health(),
             outputs: &mut context.outputs,
         };
         context.peers.output_frames(io, report, |node_id, report| {
-            if format_version >= twinlog_core::ClusterVersion::V6 {
-                report.extension.estimate_offset_ms = context.clock.get_estimate_offset_ms(now);
-            }
+            report.extension.estimate_offset_ms = context.clock.get_estimate_offset_ms(now);
             context.clock.fill_report(now, node_id, report);
         });
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use twinlog_consensus::{GroupState, Replica};
-use twinlog_core::ClusterVersion;
 
 use super::Shard;
 use crate::interface::Output;
@@ -63,17 +62,15 @@ impl Shard {
     /// a resignation is not durable yet.
     fn resign_from_tail_epochs(&mut self) -> bool {
         let (context, mut is_pending) = (&mut self.context, false);
-        if context.get_format_version() >= ClusterVersion::V6 {
-            self.groups.for_each_group(|group| {
-                if group.replica.get_holder().is_some() {
-                    group.step_replica(context, Replica::resign);
-                    group.replicate_log(context);
-                }
-                let replica = &group.replica;
-                is_pending |= replica.get_holder().is_some()
-                    || (replica.get_hard_state().resigned_at.is_some() && replica.has_pending_writes());
-            });
-        }
+        self.groups.for_each_group(|group| {
+            if group.replica.get_holder().is_some() {
+                group.step_replica(context, Replica::resign);
+                group.replicate_log(context);
+            }
+            let replica = &group.replica;
+            is_pending |= replica.get_holder().is_some()
+                || (replica.get_hard_state().resigned_at.is_some() && replica.has_pending_writes());
+        });
         is_pending
     }
 

@@ -64,4 +64,3 @@ fn deletion_with_an_unknown_outcome_applies_once_across_a_failover() {
     answer_attempt(&mut client, Some(7), Some(create_version_refusal(2, 21)));
     assert!(client.get_result(0).is_some(), "expected failure: the deletion is sent again");
 }
-

@@ -151,7 +151,8 @@ fn group_that_waits_for_the_window_of_a_silent_node_is_hedged() {
     client.submit(create_append(1));
     client.advance_time(300);
     assert_eq!(client.receive_calls(NODE_A), []);
-    let is_probe_of_group_1 = |call: &Call| matches!(call.request, Some(Request::GetLeader(GetLeaderRequest { group: 1, .. })));
+    let is_probe_of_group_1 =
+        |call: &Call| matches!(call.request, Some(Request::GetLeader(GetLeaderRequest { group: 1, .. })));
     assert!(client.receive_calls(NODE_B).iter().any(is_probe_of_group_1));
 }
 

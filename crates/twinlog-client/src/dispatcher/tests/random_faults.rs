@@ -31,7 +31,9 @@ impl ModelGroup {
         if node_id != self.leader_node_id && request.get_no_forward() {
             return create_redirect(self.leader_node_id);
         }
-        let Request::Append(append) = request else { return CallResult::GetLeader(GetLeaderReply { header: Some(header) }) };
+        let Request::Append(append) = request else {
+            return CallResult::GetLeader(GetLeaderReply { header: Some(header) });
+        };
         let producer = self.producers.entry(append.producer_id.clone()).or_default();
         let confirmed_sequence = producer.confirmed_sequence.max(append.confirmed_sequence);
         if producer.is_expired && producer.offsets.keys().max() == Some(&append.confirmed_sequence) {

@@ -304,4 +304,3 @@ fn refused_append_is_not_applied_after_its_successor_under_a_new_producer() {
     }
     client.assert_error(refused_index, ErrorCode::InsufficientCopies, Outcome::NotApplied);
 }
-

@@ -5,7 +5,6 @@ use std::mem;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinlog_consensus::LogIndex;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{
@@ -97,7 +96,7 @@ impl Group {
         if let Some(error) = reads.lookup_error.take() {
             return Err(self.answer_with_error(context, *error));
         }
-        if transfer.is_some() && context.get_format_version() >= ClusterVersion::V6 {
+        if transfer.is_some() {
             request.check_size_with_transfer().map_err(|error| self.answer_with_error(context, error))?;
         }
         if context.clock.is_time_unknown() {
@@ -170,9 +169,7 @@ impl Group {
         binding: &KeyBinding,
     ) -> Result<LogIndex, api::Error> {
         let max_age = context.metadata.get_group_retention(self.id.0).get_idempotency_window() / 2;
-        if context.get_format_version() < ClusterVersion::V5
-            || binding.timestamp_ms >= self.estimate_age_limit_ms(context, max_age)
-        {
+        if binding.timestamp_ms >= self.estimate_age_limit_ms(context, max_age) {
             return Ok(binding.index);
         }
         self.admit_write(context, WriteClass::Append { min_copies: request.min_copies })?;

@@ -1,7 +1,6 @@
 //! Serves a backup's reads of stored entries and of the state, once the leader has proven that it is current (R8).
 
 use twinlog_consensus::{Entry, LogIndex, LogSummary};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{self as api, ErrorCode, call_reply::Result as Reply};
 use twinlog_state_machine::get_command_bytes;
 use twinlog_storage::{Lookup, StorageError};
@@ -20,7 +19,7 @@ impl Group {
         // The log can have the commands of a former leader that has learned of the version earlier.
         let format_version = context.get_format_version().get_number();
         let format_version = format_version.max(context.get_log(self.id).get_state().get_format_version().get_number());
-        if format_version >= ClusterVersion::V6.get_number() && request.max_format_version < format_version {
+        if request.max_format_version < format_version {
             let message = format!(
                 "the cluster has format version {format_version}, but max_format_version is {}: run `twinlog backup` with \
                  release 0.{format_version} or later",

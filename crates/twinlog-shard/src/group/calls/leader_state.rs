@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use twinlog_consensus::LogIndex;
-use twinlog_core::{ClusterVersion, StoredVersion};
+use twinlog_core::StoredVersion;
 
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -34,14 +34,11 @@ impl Group {
         self.append_command(context, command)
     }
 
-    /// Raises the logical time to the present, from format version 5. Returns `None` if the replica accepts no command.
+    /// Raises the logical time to the present. Returns `None` if the replica accepts no command.
     pub fn append_seal(&mut self, context: &mut ShardContext) -> Option<()> {
         let (state, unix_ms) = (&self.leader_state.as_ref()?.state, context.clock.estimate_unix_ms(context.now));
-        if context.get_format_version() >= ClusterVersion::V5 {
-            let seal = context.encoder.encode_seal(unix_ms.max(state.get_logical_time()));
-            self.append_command(context, seal)?;
-        }
-        Some(())
+        let seal = context.encoder.encode_seal(unix_ms.max(state.get_logical_time()));
+        self.append_command(context, seal).map(drop)
     }
 
     /// Like [`Self::append_command`], also while a restore has locked the group.

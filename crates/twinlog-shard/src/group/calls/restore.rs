@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode, RestorePhase, RestoreStep};
 use twinlog_state_machine::{
@@ -133,7 +132,6 @@ impl Group {
             // The time of all groups stands still until group 0 has released this cursor.
             if let Some(source) = state.source.filter(|source| source.had_recovery)
                 && (self.get_leader_state().has_ledger() || self.id.0 == 0)
-                && context.get_format_version() >= ClusterVersion::V6
             {
                 let offset = self.get_leader_state().get_start_offset();
                 let generation = source.generation.max(self.replica.get_generation().0);

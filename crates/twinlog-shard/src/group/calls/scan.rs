@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::{ScanPosition, ScanQuery};
 
@@ -48,9 +47,6 @@ impl Group {
         context: &mut ShardContext,
         offsets: Range<u64>,
     ) -> Option<Result<api::ReconcileReply, api::Error>> {
-        if context.get_format_version() < ClusterVersion::V6 {
-            return Some(Err(api::Error::upgrade_not_finalized("accepted_loss", ClusterVersion::V6)));
-        }
         if !self.get_leader_state().is_loss_accepted(&offsets) {
             if let Err(message) = self.check_final_loss(context, &offsets) {
                 return Some(Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message)));

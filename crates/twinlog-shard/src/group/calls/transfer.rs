@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1 as api;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_state_machine::{Append, Evaluation, KeyBinding, RowKey, Rows, Transaction, Transfer};
@@ -127,9 +126,9 @@ impl Group {
             let result = self.log_generation_fence(context, request.min_generation_sum);
             return self.finish_reconciliation(context, caller, result);
         }
-        if !request.has_read_debit_copies && context.get_format_version() >= ClusterVersion::V6 {
+        if !request.has_read_debit_copies {
             // Release 0.5 would skip the credits that only a copy names, and end the alert of an incomplete repair.
-            let message = "has_read_debit_copies is unset: from format version 6 on, run `twinlog credits repair` with \
+            let message = "has_read_debit_copies is unset: run `twinlog credits repair` with \
                            release 0.6 or later";
             return context.refuse_call(caller, api::Error::invalid_argument(message));
         }

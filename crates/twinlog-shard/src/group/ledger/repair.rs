@@ -6,7 +6,6 @@ mod trim_hold;
 use std::task::Poll;
 
 use twinlog_consensus::LogIndex;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{self as api, RecoveryMark};
 use twinlog_state_machine::{Correction, Rows, create_recovery_mark};
 use twinlog_storage::StorageError;
@@ -23,7 +22,7 @@ impl Group {
         let applied_epoch = self.replica.get_log().get_epoch(log.get_applied_index());
         let run = self.replica.get_log().get_runs().iter().rfind(|run| Some(run.epoch) == applied_epoch);
         let applied_generation = run.map_or(1, |run| run.start.generation.0);
-        if applied_generation >= generation || !context.allows_transfers() {
+        if applied_generation >= generation {
             return;
         }
         let previous = log.get_state().get_recovery_mark().filter(|mark| mark.generation == applied_generation);
@@ -33,10 +32,8 @@ impl Group {
         let is_bounded = run.is_some() && !has_skipped_generation && (applied_generation == 1 || previous.is_some());
         let loss_logical_time = if is_bounded { log.get_state().get_logical_time() } else { 0 };
         let mut mark = create_recovery_mark(previous, generation, loss_logical_time);
-        if context.get_format_version() >= ClusterVersion::V6 {
-            let first_run = self.replica.get_log().get_runs().iter().find(|run| run.start.generation.0 == generation);
-            mark.first_lost_index = first_run.map_or(0, |run| run.first_index.0);
-        }
+        let first_run = self.replica.get_log().get_runs().iter().find(|run| run.start.generation.0 == generation);
+        mark.first_lost_index = first_run.map_or(0, |run| run.first_index.0);
         if context.channels.unlogged_marks.get(&self.id).is_none_or(|mark| mark.generation != generation) {
             context.channels.unlogged_marks.insert(self.id, mark);
         }
@@ -91,9 +88,6 @@ impl Group {
         context: &mut ShardContext,
         min_generation_sum: u64,
     ) -> Option<Result<api::ReconcileReply, api::Error>> {
-        if context.get_format_version() < ClusterVersion::V6 {
-            return Some(Err(api::Error::upgrade_not_finalized("min_generation_sum", ClusterVersion::V6)));
-        }
         if let Err(error) = context.check_generation_sum(min_generation_sum) {
             return Some(Err(error));
         }
@@ -170,9 +164,5 @@ impl ShardContext {
             return Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message));
         }
         Ok(())
-    }
-
-    pub(super) fn allows_transfers(&self) -> bool {
-        self.get_format_version() >= ClusterVersion::V5
     }
 }

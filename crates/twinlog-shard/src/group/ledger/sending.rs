@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::MAX_CREDITS;
 use twinlog_proto::v1::{self as api, CreditState, ErrorCode};
 use twinlog_state_machine::{Acknowledgement, AcknowledgementEffect, DeliveryKind, RowKey, Rows, Transfer};
@@ -156,9 +155,7 @@ impl Group {
         let (state, group) = (self.leader_state.as_ref()?.state.get_ledger(), task.destination_group.0);
         let max_term = router.find_max_term(task.destination_group, ledger.inherited_at);
         let max_term = max_term.filter(|_| metadata.get_generation(group) == 1);
-        let marks_tails = metadata.allows_format_version(ClusterVersion::V6);
         let two_copy_index = if ledger.is_pair_in_one_rack { LogIndex(0) } else { self.replica.get_two_copy_index() };
-        let two_copy_index = if marks_tails { two_copy_index } else { LogIndex(u64::MAX) };
         ledger.sender.encode_delivery(
             state,
             (group, task.kind),

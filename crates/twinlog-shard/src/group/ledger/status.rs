@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use twinlog_consensus::ReadStatus;
-use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS};
 use twinlog_proto::v1 as api;
 use twinlog_state_machine::OutboxCredit;
@@ -37,7 +36,7 @@ impl Group {
     pub fn add_transfer_status(&self, context: &ShardContext, status: &mut api::TransferStatus) {
         let is_unchecked = self.find_recovery_mark(context).is_some_and(|mark| !mark.checked);
         let has_remainder = self.leader_state.as_ref().is_some_and(|leader| leader.state.get_cursors().has_remainder());
-        status.unchecked_group_count += u64::from((is_unchecked || has_remainder) && context.allows_transfers());
+        status.unchecked_group_count += u64::from(is_unchecked || has_remainder);
         let is_unfinished = self.leader_state.as_ref().is_some_and(|leader| leader.state.has_unfinished_restore());
         status.unrestored_group_count += u64::from(is_unfinished || self.awaits_restore(context));
         status.stopped_time_group_count += u64::from(self.leader_state.is_some() && self.is_time_stopped(context));
@@ -86,8 +85,7 @@ impl Group {
             stopped_channels: self.iterate_stopped_channels().collect(),
             recovery: self.find_recovery_mark(context),
             generation_sum: self.sum_enforced_generations(context),
-            min_generation_sum: (context.get_format_version() >= ClusterVersion::V6)
-                .then(|| state.get_min_generation_sum()),
+            min_generation_sum: Some(state.get_min_generation_sum()),
             has_transfers: state.has_ledger(),
             trim_logical_time: state.get_ledger().get_trim_logical_time(),
             ..Default::default()

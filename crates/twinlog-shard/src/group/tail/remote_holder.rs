@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use twinlog_consensus::{NodeId, ProcessId, ReplicaId};
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::NodeState;
 
 use crate::context::ShardContext;
@@ -100,7 +99,6 @@ impl Group {
     pub(in crate::group) fn has_local_tail(&self, context: &ShardContext) -> bool {
         let is_in_other_rack = |node_id: NodeId| context.metadata.spans_racks(&[context.get_node_id().0, node_id.0]);
         self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
-            && context.get_format_version() >= ClusterVersion::V6
             && self.replica.get_peer().is_some_and(|peer| is_in_other_rack(peer.node_id))
     }
 

@@ -252,9 +252,3 @@ fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
     let note = format_reply_note(reply);
     print_line(format_args!("group {}, offset {first_offset}, copies {copies}{balance}{note}", header.group))
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-}

@@ -3,7 +3,6 @@
 use std::mem;
 
 use twinlog_consensus::MonotonicTime;
-use twinlog_core::ClusterVersion;
 use twinlog_state_machine::{Acknowledgement, Cursor};
 use twinlog_storage::{Lookup, ReadId};
 
@@ -33,9 +32,7 @@ impl Group {
 
     /// Keeps the whole log of a leader with transfers, because a forced recovery may have lost any record of a channel.
     pub fn hold_trims_after_recovery(&mut self, context: &mut ShardContext) {
-        if let Some(leader) = self.leader_state.as_ref().filter(|leader| leader.state.has_ledger())
-            && context.get_format_version() >= ClusterVersion::V6
-        {
+        if let Some(leader) = self.leader_state.as_ref().filter(|leader| leader.state.has_ledger()) {
             // No sweep from before the recovery may advance the cursor.
             context.channels.trim_holds.remove(&self.id);
             self.hold_trims_for_repair(context, leader.state.get_start_offset());
@@ -64,7 +61,6 @@ impl Group {
     pub fn hold_acknowledged_debits(&mut self, context: &mut ShardContext, acknowledgement: &mut Acknowledgement) {
         let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return };
         let (ledger, sequence) = (state.get_ledger(), acknowledgement.first_sequence);
-        acknowledgement.relies_on_tail &= context.get_format_version() >= ClusterVersion::V6;
         if ledger.find_credit(sequence).is_some() && acknowledgement.relies_on_tail {
             let offsets = state.get_start_offset()..state.get_next_offset();
             acknowledgement.has_two_copies &= (offsets.start <= sequence
