@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import twinlog.client.Binding.Command;
 import twinlog.client.Binding.Completion;
@@ -19,7 +18,6 @@ import twinlog.v1.LogOuterClass;
 /** Submits commands to the native library, and completes their futures. */
 final class Connection {
   private static final AtomicLong LAST_ID = new AtomicLong();
-  private static final long RETRY_DELAY_NANOS = 10_000_000;
 
   private final long handle = createId();
   private final Map<Long, PendingCommand<?>> pendingCommands = new ConcurrentHashMap<>();
@@ -27,24 +25,8 @@ final class Connection {
   private final Map<Long, Completion.Builder> partialResults = new HashMap<>();
   private final Executor executor;
 
-  private static final class PendingCommand<T> {
-    final CompletableFuture<T> future = new CompletableFuture<>();
-    final Function<Completion, T> getResult;
-
-    PendingCommand(Function<Completion, T> getResult) {
-      this.getResult = getResult;
-    }
-
-    void completeFuture(Completion completion) {
-      if (completion.getReply().hasError()) {
-        future.completeExceptionally(TwinlogException.fromError(completion.getReply().getError()));
-      } else {
-        future.complete(getResult.apply(completion));
-      }
-    }
-  }
-
   Connection(ConnectOptions options, Executor executor) {
+    HeapExhaustion.initializeClasses();
     this.executor = executor;
     byte[] error = NativeLibrary.openConnection(handle, options.toByteArray());
     if (error != null) {
@@ -122,12 +104,12 @@ final class Connection {
           return;
         }
         parseMessage(CompletionBatch.parser(), batch).getCompletionsList().forEach(this::handleCompletion);
-      } catch (OutOfMemoryError | RuntimeException error) {
+      } catch (Throwable error) {
         // It is unknown which results were in the batch, and their callers must not wait for ever. Failing them needs
         // memory too, so that is repeated until it succeeds.
         partialResults.clear();
         if (lossCause != null) {
-          LockSupport.parkNanos(RETRY_DELAY_NANOS);
+          HeapExhaustion.waitForMemory();
         }
         lossCause = error;
       }
@@ -135,9 +117,12 @@ final class Connection {
   }
 
   void failPendingCommands(Throwable cause) {
-    Completion.Builder completion = Completion.newBuilder();
-    completion.getReplyBuilder().getErrorBuilder().setMessage("the client has lost results to " + cause);
-    pendingCommands.keySet().forEach(id -> handleCompletion(completion.setId(id).build()));
+    for (var commands = pendingCommands.values().iterator(); commands.hasNext(); ) {
+      PendingCommand<?> command = commands.next();
+      commands.remove();
+      command.setLossCause(cause);
+      executeCommand(command);
+    }
   }
 
   private void handleCompletion(Completion part) {
@@ -151,15 +136,19 @@ final class Connection {
     Completion.Builder earlierParts = partialResults.remove(id);
     Completion completion = earlierParts == null ? part : earlierParts.mergeFrom(part).build();
     PendingCommand<?> command = pendingCommands.get(id);
-    if (command == null) {
-      return;
+    if (command != null) {
+      command.setCompletion(completion);
+      executeCommand(command);
+      pendingCommands.remove(id);
     }
+  }
+
+  private void executeCommand(PendingCommand<?> command) {
     try {
-      executor.execute(() -> command.completeFuture(completion));
-    } catch (RuntimeException | Error error) {
+      executor.execute(command);
+    } catch (Throwable error) {
       // The result of a payment must reach its future also after the executor's shutdown, and at the thread limit.
-      command.completeFuture(completion);
+      command.run();
     }
-    pendingCommands.remove(id);
   }
 }

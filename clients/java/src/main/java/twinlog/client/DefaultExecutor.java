@@ -39,8 +39,15 @@ final class DefaultExecutor implements Executor {
 
   /** Runs the queued tasks on the current thread. The idle threads of the former pool end by themselves. */
   private void replacePool() {
-    pool = createPool();
-    queuedTasks.forEach(this::runQueuedTask);
+    while (true) {
+      try {
+        pool = createPool();
+        queuedTasks.forEach(this::runQueuedTask);
+        return;
+      } catch (OutOfMemoryError error) {
+        HeapExhaustion.waitForMemory();
+      }
+    }
   }
 
   private void runQueuedTask(Runnable task) {

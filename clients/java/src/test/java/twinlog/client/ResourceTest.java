@@ -17,6 +17,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import twinlog.client.Binding.Completion;
 import twinlog.v1.LogOuterClass.SubscribeRequest;
 
 /** The client's threads and memory. */
@@ -46,6 +47,33 @@ class ResourceTest extends ClusterFixture {
         assertEquals(List.of(balance), future.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).getBalancesList());
       }
     }
+  }
+
+  @Test
+  void resultArrivesAfterLackOfMemory() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    PendingCommand<Integer> command = new PendingCommand<>(completion -> {
+      if (attemptCount.incrementAndGet() < 3) {
+        throw new OutOfMemoryError("Java heap space");
+      }
+      return attemptCount.get();
+    });
+    command.setCompletion(Completion.getDefaultInstance());
+    command.run();
+    assertEquals(3, command.future.getNow(0));
+  }
+
+  @Test
+  void resultWhoseClassIsUnusableHasUnknownOutcome() {
+    Error cause = new NoClassDefFoundError();
+    PendingCommand<Integer> command = new PendingCommand<>(completion -> {
+      throw cause;
+    });
+    command.setCompletion(Completion.getDefaultInstance());
+    command.run();
+    Throwable error = command.future.handle((result, failure) -> failure).getNow(null);
+    assertTrue(error instanceof TwinlogException.OutcomeUnknown, String.valueOf(error));
+    assertEquals(cause, error.getCause());
   }
 
   @Test
