@@ -190,6 +190,9 @@ impl FaultGenerator {
             FaultKind::Delay => {
                 spec = FaultSpec { delay_ms: Some(delay_ms), jitter_ms: Some(delay_ms), ..self.draw_link() }
             }
+            FaultKind::Bandwidth => {
+                spec = FaultSpec { mbit_per_s: Some(self.draw_scale(10.0, 1000.0).round()), ..self.draw_link() }
+            }
             FaultKind::Kill | FaultKind::Stop | FaultKind::Pause => {
                 spec.target = Some(if self.rng.random_bool(0.2) { self.draw_witness() } else { self.draw_nodes() });
             }

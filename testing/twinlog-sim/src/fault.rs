@@ -39,6 +39,10 @@ pub enum Fault {
         to: Target,
         delay: Duration,
     },
+    /// The frames between the racks share one queue for each direction. The lowest such limit counts.
+    RackBandwidth {
+        bytes_per_second: u64,
+    },
     /// Resets the node's peer connections once.
     ResetConnections {
         node_id: u32,
@@ -159,6 +163,7 @@ impl Fault {
             Self::RejectingCut { .. } => "fault_rejecting_cut",
             Self::OneWayCut { .. } => "fault_one_way_cut",
             Self::Delay { .. } => "fault_delay",
+            Self::RackBandwidth { .. } => "fault_rack_bandwidth",
             Self::ResetConnections { .. } => "fault_reset_connections",
             Self::Kill { .. } => "fault_kill",
             Self::PowerLoss { .. } => "fault_power_loss",

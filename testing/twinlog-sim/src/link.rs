@@ -11,7 +11,7 @@ use twinlog_consensus::NodeId;
 use twinlog_shard::{ConnectionKind, Input, LinkId};
 
 use crate::{
-    Simulation, Target,
+    Fault, Simulation, Target,
     event::{Event, ProcessKey},
 };
 
@@ -28,6 +28,8 @@ pub(crate) type ConnectionId = LinkId;
 pub(crate) struct Links {
     connections: BTreeMap<ConnectionId, Connection>,
     connection_count: u64,
+    /// For the frames of each rack, when the last one leaves the queue of a [`Fault::RackBandwidth`].
+    rack_link_idle_times: [Duration; 2],
 }
 
 struct Connection {
@@ -125,13 +127,34 @@ impl Simulation {
     fn send_packet(&mut self, connection_id: ConnectionId, receiver_side: usize, packet: Option<Bytes>) {
         let Some(connection) = self.links.connections.get(&connection_id) else { return };
         let (sender, receiver) = connection.get_route(receiver_side);
-        let arrival_time = self.now + self.draw_network_latency(sender, receiver);
+        let departure_time = self.queue_on_rack_link(sender, receiver, packet.as_ref().map_or(0, Bytes::len));
+        let arrival_time = departure_time + self.draw_network_latency(sender, receiver);
         let Some(connection) = self.links.connections.get_mut(&connection_id) else { return };
         let packets = &mut connection.sides[receiver_side].incoming_packets;
         packets.push_back((arrival_time, packet));
         if packets.len() == 1 {
             self.events.push(arrival_time, Event::DeliverPacket { connection_id, receiver_side });
         }
+    }
+
+    /// Returns when the last of `byte_count` bytes leaves the queue of the rack link, or the present time without a limit.
+    fn queue_on_rack_link(&mut self, sender: Target, receiver: Target, byte_count: usize) -> Duration {
+        let rack = u32::from(Target::Rack(1).contains(sender));
+        let limits = self.faults.values().filter_map(|fault| match fault {
+            Fault::RackBandwidth { bytes_per_second } => Some(*bytes_per_second),
+            _ => None,
+        });
+        let crosses_link = |_: &u64| !Target::Rack(rack).contains(receiver) && !self.is_cut(sender, receiver);
+        let Some(bytes_per_second) = limits.min().filter(crosses_link) else { return self.now };
+        self.statistics.add_count(["rack_0_link_bytes", "rack_1_link_bytes"][rack as usize], byte_count as u64);
+        let idle_time = &mut self.links.rack_link_idle_times[rack as usize];
+        *idle_time = self.now.max(*idle_time) + Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+        *idle_time
+    }
+
+    /// Returns how long a frame from `rack` would now wait in the queue of a [`Fault::RackBandwidth`].
+    pub fn get_rack_link_delay(&self, rack: u32) -> Duration {
+        self.links.rack_link_idle_times[rack as usize].saturating_sub(self.now)
     }
 
     /// Delivers the packets that are due. Across a cut they stay queued.

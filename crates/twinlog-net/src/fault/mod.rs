@@ -4,6 +4,7 @@
 //! So a cut between two processes needs a rule in the file of each. A listener applies the rules for
 //! [`CLIENTS_REMOTE`] to the connections that do not come from a process with a fault file.
 
+mod bandwidth;
 mod injector;
 mod schema;
 mod stream;
@@ -11,7 +12,7 @@ mod stream;
 use std::net::{IpAddr, Ipv4Addr};
 
 pub use injector::FaultInjector;
-pub use schema::{DirectionFaults, DiskFaults, FAULT_FILE_VERSION, FaultFile, LinkRule, WitnessFaults};
+pub use schema::{BandwidthLimit, DirectionFaults, DiskFaults, FAULT_FILE_VERSION, FaultFile, LinkRule, WitnessFaults};
 
 /// The entry of [`LinkRule::remotes`] that selects the connections accepted from clients.
 pub const CLIENTS_REMOTE: &str = "clients";

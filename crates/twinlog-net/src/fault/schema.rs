@@ -3,7 +3,8 @@
 use std::{
     fs,
     io::{self, Write},
-    path::Path,
+    num::NonZeroU32,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -25,6 +26,9 @@ pub struct FaultFile {
     pub sequence: u64,
     /// The rules for one remote combine: any cut applies, and delays add up.
     pub links: Vec<LinkRule>,
+    /// Of the limits for one direction of a remote, the lowest applies.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub bandwidth_limits: Vec<BandwidthLimit>,
     /// Read by nodes.
     pub disk: DiskFaults,
     /// Read by witness processes.
@@ -52,6 +56,19 @@ pub struct DirectionFaults {
     pub delay_ms: u32,
     /// A uniformly distributed extra delay of up to this time. Bytes stay in order.
     pub jitter_ms: u32,
+}
+
+/// One direction of a link whose bandwidth all processes with the same `queue_file` share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BandwidthLimit {
+    /// The remotes to which this process sends over the link, as in [`LinkRule::remotes`].
+    pub outbound_remotes: Vec<String>,
+    /// The remotes from which it receives over the link.
+    pub inbound_remotes: Vec<String>,
+    pub kbit_per_s: NonZeroU32,
+    /// Holds the state of the link's queue. It is created if it is missing.
+    pub queue_file: PathBuf,
 }
 
 /// Faults of a node's disk.
@@ -90,6 +107,7 @@ impl Default for FaultFile {
             version: FAULT_FILE_VERSION,
             sequence: 0,
             links: Vec::new(),
+            bandwidth_limits: Vec::new(),
             disk: DiskFaults::default(),
             witness: WitnessFaults::default(),
         }
@@ -148,6 +166,15 @@ impl FaultFile {
             return Err("witness.ops_per_s is 0, expected at least 1".into());
         }
         Ok(self)
+    }
+
+    pub(super) fn find_bandwidth_limit(&self, remote: &str, direction: Direction) -> Option<&BandwidthLimit> {
+        let applies = |limit: &&BandwidthLimit| {
+            let remotes =
+                if direction == Direction::Outbound { &limit.outbound_remotes } else { &limit.inbound_remotes };
+            remotes.iter().any(|candidate| candidate == remote)
+        };
+        self.bandwidth_limits.iter().filter(applies).min_by_key(|limit| limit.kbit_per_s)
     }
 
     /// Combines the rules for one direction of the connections to `remote`.

@@ -1,4 +1,4 @@
-//! A TCP stream with injected cuts and delays. While no rule names its remote, calls go straight to the socket.
+//! A TCP stream with injected cuts, delays and bandwidth limits. While no rule names its remote, calls go straight to the socket.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::sync::PollSender;
 
-use super::{DirectionFaults, FaultFile, schema::Direction};
+use super::{DirectionFaults, FaultFile, bandwidth::LinkQueue, schema::Direction};
 use crate::socket::Socket;
 
 const MAX_CHUNK_BYTES: usize = 64 << 10;
@@ -31,9 +31,33 @@ struct Chunk {
     bytes: Bytes,
 }
 
-impl Chunk {
-    fn new(bytes: Bytes, faults: DirectionFaults) -> Self {
-        Self { delivery_time: Instant::now() + faults.draw_delay(), bytes }
+/// The faults that are in effect for one direction of a stream.
+#[derive(Default)]
+struct DirectionState {
+    faults: DirectionFaults,
+    queue: Option<LinkQueue>,
+}
+
+impl DirectionState {
+    fn new(file: &FaultFile, remote: &str, direction: Direction) -> Self {
+        let queue = file.find_bandwidth_limit(remote, direction).and_then(|limit| {
+            let path = limit.queue_file.display();
+            LinkQueue::open(limit).inspect_err(|error| tracing::error!(%error, %path, "cannot map queue_file")).ok()
+        });
+        Self { faults: file.get_faults(remote, direction), queue }
+    }
+
+    fn is_active(&self) -> bool {
+        self.faults.is_active() || self.queue.is_some()
+    }
+
+    fn poll_window(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.queue.as_mut().map_or(Poll::Ready(()), |queue| queue.poll_window(context))
+    }
+
+    fn create_chunk(&mut self, bytes: Bytes) -> Chunk {
+        let queueing_delay = self.queue.as_mut().map(|queue| queue.queue_chunk(bytes.len())).unwrap_or_default();
+        Chunk { delivery_time: Instant::now() + queueing_delay + self.faults.draw_delay(), bytes }
     }
 }
 
@@ -67,8 +91,8 @@ enum Writer {
 pub(super) struct FaultyStream {
     link: Link,
     fault_file: watch::Receiver<FaultFile>,
-    outbound: DirectionFaults,
-    inbound: DirectionFaults,
+    outbound: DirectionState,
+    inbound: DirectionState,
     writer: Writer,
     socket: Socket,
     received_chunks: VecDeque<Chunk>,
@@ -82,8 +106,8 @@ impl FaultyStream {
         Self {
             link: Link { fault_file: fault_file.clone(), remote: remote.into() },
             fault_file,
-            outbound: DirectionFaults::default(),
-            inbound: DirectionFaults::default(),
+            outbound: DirectionState::default(),
+            inbound: DirectionState::default(),
             writer: Writer::Direct,
             socket,
             received_chunks: VecDeque::new(),
@@ -94,8 +118,8 @@ impl FaultyStream {
     fn refresh_faults(&mut self) {
         if self.fault_file.has_changed().unwrap_or(false) {
             let file = self.fault_file.borrow_and_update();
-            self.outbound = file.get_faults(&self.link.remote, Direction::Outbound);
-            self.inbound = file.get_faults(&self.link.remote, Direction::Inbound);
+            self.outbound = DirectionState::new(&file, &self.link.remote, Direction::Outbound);
+            self.inbound = DirectionState::new(&file, &self.link.remote, Direction::Inbound);
         }
     }
 
@@ -116,7 +140,7 @@ impl FaultyStream {
             self.start_write_queue();
             let Writer::Queued(sender, task) = &mut self.writer else { return Poll::Ready(Ok(())) };
             if self.outbound.is_active() && ready!(sender.poll_reserve(context)).is_ok() {
-                return Poll::Ready(Ok(()));
+                return self.outbound.poll_window(context).map(Ok);
             }
             sender.abort_send();
             sender.close();
@@ -132,12 +156,13 @@ impl FaultyStream {
         let mut storage = [0; MAX_CHUNK_BYTES];
         while self.received_chunks.len() < MAX_QUEUED_CHUNKS
             && self.received_chunks.back().is_none_or(|chunk| !chunk.bytes.is_empty())
+            && self.inbound.poll_window(context).is_ready()
         {
             let mut buffer = ReadBuf::new(&mut storage);
             if Pin::new(&mut self.socket).poll_read(context, &mut buffer).is_pending() {
                 return;
             }
-            self.received_chunks.push_back(Chunk::new(Bytes::copy_from_slice(buffer.filled()), self.inbound));
+            self.received_chunks.push_back(self.inbound.create_chunk(Bytes::copy_from_slice(buffer.filled())));
         }
     }
 }
@@ -198,7 +223,7 @@ impl AsyncWrite for FaultyStream {
                 }
                 let byte_count = bytes.len();
                 if byte_count > 0 {
-                    sender.send_item(Chunk::new(bytes.into(), stream.outbound)).map_err(create_broken_pipe_error)?;
+                    sender.send_item(stream.outbound.create_chunk(bytes.into())).map_err(create_broken_pipe_error)?;
                 }
                 Poll::Ready(Ok(byte_count))
             }
@@ -220,7 +245,7 @@ impl AsyncWrite for FaultyStream {
         match &mut stream.writer {
             Writer::Direct => Pin::new(&mut stream.socket).poll_shutdown(context),
             Writer::Queued(sender, _) => Poll::Ready(
-                sender.send_item(Chunk::new(Bytes::new(), stream.outbound)).map_err(create_broken_pipe_error),
+                sender.send_item(stream.outbound.create_chunk(Bytes::new())).map_err(create_broken_pipe_error),
             ),
             Writer::Failed => Poll::Ready(Ok(())),
         }

@@ -6,7 +6,7 @@ use tokio::{
 };
 use twinlog_net::{
     Connection, FaultInjector, Network, ServerIdentity,
-    fault::{CLIENTS_REMOTE, DirectionFaults, FaultFile, LinkRule},
+    fault::{BandwidthLimit, CLIENTS_REMOTE, DirectionFaults, FaultFile, LinkRule},
 };
 
 use crate::{connect_to_listener, create_listener};
@@ -83,6 +83,33 @@ async fn delay_with_jitter_preserves_byte_order() {
     tokio::try_join!(write_and_close, reader.read_to_end(&mut actual)).unwrap();
     assert!(actual == expected);
     assert!(start_time.elapsed() >= Duration::from_millis(60));
+}
+
+#[tokio::test]
+async fn small_message_waits_behind_the_bulk_data_of_another_process() {
+    const BULK_BYTES: usize = 100_000;
+    let directory = tempfile::tempdir().unwrap();
+    let (mut listener, address) = create_listener(&Network::default()).await;
+    let (mut networks, mut connections) = (Vec::new(), Vec::new());
+    // The first process sends over the link, and the second receives over it.
+    for (outbound_remotes, inbound_remotes) in [(vec![address.clone()], Vec::new()), (Vec::new(), vec![address])] {
+        let (kbit_per_s, queue_file) = (4000.try_into().unwrap(), directory.path().join("queue"));
+        let bandwidth_limits = vec![BandwidthLimit { outbound_remotes, inbound_remotes, kbit_per_s, queue_file }];
+        let faults = FaultInjector::from_faults(FaultFile { bandwidth_limits, ..FaultFile::default() });
+        let network = Network::default().with_faults(faults);
+        connections.push(connect_to_listener(&network, &mut listener).await);
+        networks.push(network);
+    }
+    let [(bulk_sender, bulk_receiver), (ping_receiver, ping_sender)] = &mut connections[..] else { unreachable!() };
+
+    let start_time = Instant::now();
+    bulk_sender.write_all(&[7; BULK_BYTES]).await.unwrap();
+    ping_sender.write_u8(1).await.unwrap();
+    assert_eq!(ping_receiver.read_u8().await.unwrap(), 1);
+    assert!(start_time.elapsed() >= Duration::from_millis(200), "100,000 bytes take 200 ms at 4,000 kbit/s");
+    let mut received_bytes = vec![0; BULK_BYTES];
+    bulk_receiver.read_exact(&mut received_bytes).await.unwrap();
+    assert!(received_bytes == [7; BULK_BYTES]);
 }
 
 #[tokio::test]

@@ -1,8 +1,10 @@
 //! Translates the active faults of a cluster into the fault file of one process.
 
-use twinlog_net::fault::{CLIENTS_REMOTE, DirectionFaults, FaultFile, LinkRule};
+use std::{collections::BTreeSet, num::NonZeroU32};
 
-use super::{ClusterFile, ProcessEntry};
+use twinlog_net::fault::{BandwidthLimit, CLIENTS_REMOTE, DirectionFaults, FaultFile, LinkRule};
+
+use super::{ActiveFault, ClusterFile, ProcessEntry};
 use crate::workload::{Endpoint, Fault, FaultKind, WITNESS_PROCESS_COUNT};
 
 fn round_milliseconds(value: Option<f64>) -> u32 {
@@ -27,13 +29,17 @@ pub(super) fn build_fault_file(cluster: &ClusterFile, process: &ProcessEntry) ->
             ..LinkRule::default()
         });
     }
-    for fault in cluster.faults.iter().filter(|active| !active.is_suspended).map(|active| &active.fault) {
+    for active in cluster.faults.iter().filter(|active| !active.is_suspended) {
+        let fault = &active.fault;
         let (delay_ms, jitter_ms) = (round_milliseconds(fault.spec.delay_ms), round_milliseconds(fault.spec.jitter_ms));
         let is_target = fault.targets.contains(&process.endpoint);
         match fault.spec.kind {
             kind @ (FaultKind::Cut | FaultKind::Delay) => {
                 let effect = DirectionFaults { cut: kind == FaultKind::Cut, delay_ms, jitter_ms };
                 file.links.extend(build_link_rules(cluster, fault, process.endpoint, effect));
+            }
+            FaultKind::Bandwidth => {
+                file.bandwidth_limits.extend(build_bandwidth_limits(cluster, active, process.endpoint))
             }
             FaultKind::SlowDisk if is_target && fault.spec.data_files => file.disk.data_file_delay_ms += delay_ms,
             FaultKind::SlowDisk if is_target => file.disk.flush_delay_ms += delay_ms,
@@ -66,6 +72,24 @@ fn build_link_rules(cluster: &ClusterFile, fault: &Fault, local: Endpoint, effec
     ];
     rules.retain(|rule| !rule.remotes.is_empty());
     rules
+}
+
+/// Returns a limit for each direction of the link. Their queues are in the memory-backed directory of the restart markers.
+fn build_bandwidth_limits(cluster: &ClusterFile, active: &ActiveFault, local: Endpoint) -> Vec<BandwidthLimit> {
+    let fault = &active.fault;
+    let kbit_per_s = fault.spec.mbit_per_s.and_then(|rate| NonZeroU32::new((rate * 1000.0) as u32));
+    let list_remotes = |local_side: &BTreeSet<Endpoint>, remote_side: &BTreeSet<Endpoint>| {
+        let remotes = remote_side.iter().filter(|remote| local_side.contains(&local) && **remote != local);
+        remotes.flat_map(|remote| get_addresses(cluster, *remote)).collect()
+    };
+    let directions = [("forward", &fault.from, &fault.to), ("reverse", &fault.to, &fault.from)];
+    let build_limit = |(name, senders, receivers)| BandwidthLimit {
+        outbound_remotes: list_remotes(senders, receivers),
+        inbound_remotes: list_remotes(receivers, senders),
+        kbit_per_s: kbit_per_s.unwrap_or(NonZeroU32::MIN),
+        queue_file: cluster.marker_dir.join(format!("link-{}-{name}", active.id)),
+    };
+    directions.into_iter().take(if fault.spec.one_way { 1 } else { 2 }).map(build_limit).collect()
 }
 
 /// Returns the names by which a fault file refers to `endpoint`.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Endpoint, MAX_RATE, MAX_SECONDS, RACK_NAMES, Target, check_range};
 
 const MAX_DELAY_MS: f64 = 3_600_000.0;
+const MAX_MBIT_PER_S: f64 = 1_000_000.0;
 
 /// The kinds of fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -21,6 +22,8 @@ pub enum FaultKind {
     Cut,
     /// Delays traffic
     Delay,
+    /// Limits the bandwidth of each direction, which all senders share in one queue
+    Bandwidth,
     /// SIGKILL, then a restart on the same data
     Kill,
     /// SIGTERM, then a restart on the same data
@@ -55,10 +58,10 @@ pub struct FaultSpec {
     pub duration_s: Option<f64>,
     /// The kind of fault
     pub kind: FaultKind,
-    /// The senders of a cut or delay: rack-a, rack-b, node:N, random:K, nodes, witness, witness:N or clients
+    /// The senders of a network fault: rack-a, rack-b, node:N, random:K, nodes, witness, witness:N or clients
     #[arg(long)]
     pub from: Option<Target>,
-    /// The receivers of a cut or delay
+    /// The receivers of a network fault
     #[arg(long)]
     pub to: Option<Target>,
     /// The processes of a process or disk fault
@@ -77,6 +80,10 @@ pub struct FaultSpec {
     /// A random extra delay of up to this many milliseconds
     #[arg(long)]
     pub jitter_ms: Option<f64>,
+    /// The bandwidth of each direction, in Mbit/s
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mbit_per_s: Option<f64>,
     /// Delay the reads and writes of data files instead of flushes, so that the WAL works
     #[arg(long)]
     #[serde(default)]
@@ -111,6 +118,7 @@ impl FaultKind {
         match self {
             Self::Cut => (&["from", "to"], &["one_way", "flap_ms"]),
             Self::Delay => (&["from", "to", "delay_ms"], &["jitter_ms", "one_way"]),
+            Self::Bandwidth => (&["from", "to", "mbit_per_s"], &["one_way"]),
             Self::Kill => (&["target"], &["reboot"]),
             Self::Stop | Self::Pause | Self::Wipe | Self::DiskFull | Self::FlushError => (&["target"], &[]),
             Self::Rollback => (&["target", "age_s"], &["reboot"]),
@@ -184,6 +192,7 @@ impl FaultSpec {
             ("flap_ms", self.flap_ms, 1.0..=MAX_DELAY_MS),
             ("delay_ms", self.delay_ms, 0.0..=MAX_DELAY_MS),
             ("jitter_ms", self.jitter_ms, 0.0..=MAX_DELAY_MS),
+            ("mbit_per_s", self.mbit_per_s, 0.001..=MAX_MBIT_PER_S),
             ("age_s", self.age_s, 0.0..=MAX_SECONDS),
             ("reply_loss", self.reply_loss, 0.0..=1.0),
             ("ops_per_s", self.ops_per_s, 1.0..=MAX_RATE),
@@ -232,7 +241,7 @@ impl fmt::Display for FaultSpec {
 }
 
 impl Fault {
-    /// Returns true if this is a cut or delay that affects the traffic from `sender` to `receiver`.
+    /// Returns true if this is a network fault that affects the traffic from `sender` to `receiver`.
     pub fn affects_link(&self, sender: Endpoint, receiver: Endpoint) -> bool {
         let matches = |from, to| self.from.contains(from) && self.to.contains(to);
         sender != receiver && (matches(&sender, &receiver) || (!self.spec.one_way && matches(&receiver, &sender)))
