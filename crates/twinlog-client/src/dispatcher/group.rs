@@ -11,6 +11,7 @@ use super::call::{CallId, PendingCall};
 use super::congestion::{BacklogTimer, SUCCESSES_PER_GROWTH};
 use super::producer::Producer;
 use super::sorted_deque::SortedDeque;
+use super::takeover::TakeoverState;
 use super::{Dispatcher, Timer, draw_backoff_ms};
 use crate::{ReplyHeader, Request};
 
@@ -74,6 +75,7 @@ pub struct Group {
     /// The node in whose congestion window the group waits for a turn.
     pub blocking_node_id: Option<u32>,
     pub hedge: HedgeState,
+    pub takeover: TakeoverState,
     /// The offsets that had one copy at the end of the last scan.
     pub scanned_single_copy_offsets: Range<u64>,
 }
@@ -99,6 +101,7 @@ impl Group {
             retry_time_ms: 0,
             blocking_node_id: None,
             hedge: HedgeState::default(),
+            takeover: TakeoverState::default(),
             scanned_single_copy_offsets: 0..0,
         }
     }
@@ -226,6 +229,7 @@ impl Dispatcher {
         if self.groups[group as usize].producer.is_expired {
             self.replace_expired_producer(group);
         }
+        self.follow_takeover(group);
         if self.groups[group as usize].find_sendable_call(self.now_ms).is_some() && !self.select_target(group) {
             self.effects.needs_metadata = true;
             return self.record_unreachable_group(group);
@@ -354,6 +358,13 @@ impl Dispatcher {
         let rotation = self.random.random();
         let node_id = self.find_other_replica(group, rotation).or_else(|| self.find_next_gateway(group));
         node_id.map(|node_id| self.switch_target(group, node_id)).is_some()
+    }
+
+    /// Like [`Self::switch_target`], and ends the backoff and the window that the earlier target has caused.
+    pub(super) fn redirect_group(&mut self, group: u32, node_id: u32) {
+        self.switch_target(group, node_id);
+        let state = &mut self.groups[group as usize];
+        (state.window, state.retry_time_ms) = (Window::Unlimited, 0);
     }
 
     /// Makes `node_id` the target. Calls that can be sent again do not wait for the earlier target.

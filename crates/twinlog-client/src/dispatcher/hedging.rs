@@ -6,10 +6,9 @@
 //! The client pings the leader at the same time. If that times out, the calls go to the other replica, which forwards
 //! them if only this client is cut off.
 
-use std::collections::BTreeSet;
 
 use super::call::{CallId, CallKind, PendingCall};
-use super::group::{Group, Window};
+use super::group::Group;
 use super::link::Link;
 use super::timers::TIMER_RESOLUTION_MS;
 use super::{Dispatcher, Timer};
@@ -144,8 +143,7 @@ impl Dispatcher {
             return self.start_timer(deadline_ms, Timer::Ping { node_id });
         }
         health.record_ping_timeout();
-        let groups: BTreeSet<u32> = self.calls.values().filter_map(|call| call.get_routed_group()).collect();
-        for group in groups {
+        for group in self.list_busy_groups() {
             if self.groups[group as usize].target_node_id == node_id && self.switch_to_next_replica(group) {
                 self.send_waiting_calls(group);
             }
@@ -207,6 +205,7 @@ impl Dispatcher {
         let was_healthy = health.is_reachable() && !health.is_isolated();
         health.set_isolated(true);
         self.redirect_group(group, leader_node_id);
+        self.send_waiting_calls(group);
         if was_healthy && self.lacks_recent_progress(silent_node_id) {
             // A node that has lost one group and answers none has probably lost all. A wrong guess costs one redirect.
             for group in 0..self.groups.len() as u32 {
@@ -214,16 +213,10 @@ impl Dispatcher {
                     && let Some(node_id) = self.find_other_replica(group, 0)
                 {
                     self.redirect_group(group, node_id);
+                    self.send_waiting_calls(group);
                 }
             }
             self.links.values_mut().for_each(Link::sort_queue_by_age);
         }
-    }
-
-    fn redirect_group(&mut self, group: u32, leader_node_id: u32) {
-        self.switch_target(group, leader_node_id);
-        let state = &mut self.groups[group as usize];
-        (state.window, state.retry_time_ms) = (Window::Unlimited, 0);
-        self.send_waiting_calls(group);
     }
 }

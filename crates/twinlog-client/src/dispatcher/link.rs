@@ -224,6 +224,7 @@ impl Dispatcher {
 
     /// Fails the attempts on the node. Those that were sent keep their unknown outcome.
     pub fn handle_connection_failure(&mut self, node_id: u32, cause: &str) {
+        self.takeovers.remove_notice(node_id);
         let has_working_gateway = self.has_working_gateway();
         let link = self.links.entry(node_id).or_default();
         let mut attempt_ids = Vec::from(std::mem::take(&mut link.queue));

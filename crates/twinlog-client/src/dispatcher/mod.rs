@@ -18,6 +18,7 @@ mod producer_replacement;
 mod receive_gaps;
 mod replies;
 mod sorted_deque;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -37,6 +38,7 @@ use hedge_limits::HedgeLimits;
 pub use link::ConnectionRequest;
 use link::Link;
 use receive_gaps::ReceiveGaps;
+use takeover::Takeovers;
 use timers::Timer;
 
 use crate::{CallResult, ClientConfig, ClusterMetadata, Error, ErrorCode, Request};
@@ -105,6 +107,7 @@ pub struct Dispatcher {
     groups: Vec<Group>,
     /// By node ID or gateway ID.
     links: HashMap<u32, Link>,
+    takeovers: Takeovers,
     timers: BTreeSet<(u64, Timer)>,
     /// The time at which the driver next calls `handle_timers`.
     wake_time_ms: u64,
@@ -136,6 +139,7 @@ impl Dispatcher {
             first_unswept_id: None,
             groups: Vec::new(),
             links: HashMap::default(),
+            takeovers: Takeovers::default(),
             timers: BTreeSet::new(),
             wake_time_ms: u64::MAX,
             effects: Effects::default(),
@@ -288,6 +292,11 @@ impl Dispatcher {
         }
         self.effects.released_bytes += call.reserved_bytes as usize;
         self.effects.completions.extend(call.callback.map(|callback| (callback, result)));
+    }
+
+    /// Returns the groups that have a call without a result.
+    fn list_busy_groups(&self) -> BTreeSet<u32> {
+        self.calls.values().filter_map(|call| call.get_routed_group()).collect()
     }
 
     /// Completes every call with an error.

@@ -1,6 +1,6 @@
 //! Decides whether a reply completes its call, and how the call is retried otherwise.
 
-use twinlog_proto::v1::CallReply;
+use twinlog_proto::v1::{BatchReply, CallReply};
 
 use super::Dispatcher;
 use super::call::{AttemptId, CallId, CallKind, PendingCall, is_expiry_before_request};
@@ -57,7 +57,15 @@ impl Dispatcher {
         self.links.entry(node_id).or_default().has_reply_fragment = true;
     }
 
-    /// Handles one `BatchReply` from `node_id`.
+    /// Handles one message of the stream to `node_id`.
+    pub fn handle_batch_reply(&mut self, node_id: u32, batch: BatchReply) {
+        self.handle_replies(node_id, batch.replies);
+        if let Some(is_taking_over) = batch.is_taking_over {
+            self.handle_takeover_notice(node_id, is_taking_over);
+        }
+    }
+
+    /// Handles the `replies` of one `BatchReply` from `node_id`.
     pub fn handle_replies(&mut self, node_id: u32, replies: Vec<CallReply>) {
         let link = self.links.entry(node_id).or_default();
         link.record_replies();
@@ -96,7 +104,7 @@ impl Dispatcher {
         call.correct_result(&mut result);
         let (kind, sequence) = (call.kind, call.assigned_sequence);
         let logged_sequence = sequence.filter(|_| !matches!(&result, CallResult::Error(error) if !error.logged));
-        let header = result.get_header();
+        let (header, is_append) = (result.get_header(), call.is_append());
         if let (CallKind::Routed(group), CallResult::Scan(page)) = (kind, &result)
             && page.next_cursor.is_none()
             && page.two_copy_offset < page.end_offset
@@ -106,6 +114,9 @@ impl Dispatcher {
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
         self.hedge_limits.record_answered_call();
+        if is_append {
+            self.connect_to_replicas(group);
+        }
         if let Some(header) = header {
             self.record_leader_answer(group, node_id, &header);
         }

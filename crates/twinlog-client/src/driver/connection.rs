@@ -171,7 +171,7 @@ impl Connection {
         loop {
             let batch: BatchReply = reader.receive_message(record_fragment).await?;
             self.has_received_bytes.store(true, Ordering::Relaxed);
-            driver.update_dispatcher(|dispatcher| dispatcher.handle_replies(self.node_id, batch.replies));
+            driver.update_dispatcher(|dispatcher| dispatcher.handle_batch_reply(self.node_id, batch));
         }
     }
 

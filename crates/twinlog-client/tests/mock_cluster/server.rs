@@ -42,6 +42,7 @@ impl MockState {
             _ if node_id != self.leader_node_id => {
                 CallResult::Error(create_error(ErrorCode::NotLeader).with_leader_hint(Some(self.leader_node_id)))
             }
+            Request::GetLeader(_) => CallResult::GetLeader(GetLeaderReply { header: Some(header) }),
             Request::Append(_) if self.discards_records => {
                 CallResult::Append(AppendReply { header: Some(header), ..Default::default() })
             }
@@ -92,7 +93,7 @@ impl Log for MockNode {
                 .collect();
             match std::mem::take(&mut state.resets_next_stream) {
                 true => Err(Status::internal("reset by the test")),
-                false => Ok(BatchReply { replies }),
+                false => Ok(BatchReply { replies, is_taking_over: None }),
             }
         });
         Ok(Response::new(replies.boxed()))
@@ -179,7 +180,8 @@ pub struct MockCluster {
 impl MockCluster {
     pub async fn start() -> Self {
         let groups = vec![GroupPlacement { secondary_node_id: 1, ..Default::default() }];
-        let metadata = ClusterMetadata { groups, ..Default::default() };
+        let format_version = twinlog_proto::format::ClusterVersion::NEWEST.get_number();
+        let metadata = ClusterMetadata { groups, format_version, ..Default::default() };
         let state = Arc::new(Mutex::new(MockState { metadata, generation: 1, ..Default::default() }));
         let mut cluster = Self { state, servers: JoinSet::new() };
         cluster.add_node().await;

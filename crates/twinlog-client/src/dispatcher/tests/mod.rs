@@ -8,6 +8,7 @@ mod overload;
 mod random_faults;
 mod retries;
 mod routing;
+mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
