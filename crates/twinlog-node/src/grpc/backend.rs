@@ -11,11 +11,10 @@ use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request, call_reply::Resul
 use twinlog_witness::Witness;
 
 use super::{
-    consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder, pause_monitor::PauseMonitor,
+    consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder, metadata_replies::MetadataReplies, pause_monitor::PauseMonitor,
 };
 use crate::{
     NodeConfig,
-    access::VisibleMetadata,
     budget::ClientBudgets,
     client_threads::ClientSpawner,
     metadata::MetadataCache,
@@ -64,7 +63,7 @@ impl CallTimes {
 
 pub(crate) struct LogBackend {
     pub(super) metadata: Arc<MetadataCache>,
-    pub(super) visible_metadata: VisibleMetadata,
+    pub(super) metadata_replies: MetadataReplies,
     pub(super) shard: Arc<ShardHandle>,
     pub(super) forwarder: Arc<Forwarder>,
     pub channel_transport: Arc<ChannelTransport>,
@@ -100,7 +99,7 @@ impl LogBackend {
             forwarder,
             budgets: Arc::new(create_budgets()),
             unread_budgets: create_budgets(),
-            visible_metadata: VisibleMetadata::default(),
+            metadata_replies: MetadataReplies::default(),
             page_permits: PagePermits::default(),
             consumer_host,
             metadata,

@@ -214,11 +214,15 @@ pub(super) fn attach_charge(bytes: impl AsRef<[u8]> + Send + 'static, _charge: i
 
 /// Encodes `message` with its prefix. The bytes count toward `budget` until they are written to the socket.
 pub(super) fn encode_message(message: &impl Message, budget: &Arc<Budget>) -> Bytes {
+    charge_bytes(encode_with_prefix(message), budget)
+}
+
+pub(super) fn encode_with_prefix(message: &impl Message) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + message.encoded_len());
     bytes.resize(PREFIX_BYTES, 0);
     message.encode_raw(&mut bytes);
     write_prefix(&mut bytes);
-    charge_bytes(bytes, budget)
+    bytes
 }
 
 /// Fills in the prefix of `bytes`, which hold [`PREFIX_BYTES`] zeros and then a message.

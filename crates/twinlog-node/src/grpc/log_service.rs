@@ -17,13 +17,14 @@ use super::{
     consumer::spawn_consumer,
     decoding::decode_request,
     framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
+    metadata_replies::MetadataRequest,
     origin::Origin,
     schema::HasSchema,
     subscription::serve_subscription,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
 use crate::{
-    budget::{Charge, Priority},
+    budget::Charge,
     metrics::CallKind,
 };
 
@@ -100,8 +101,8 @@ fn serve_unscheduled_method(method: &str, headers: &HeaderMap, mut stream: CallS
             let origin = Origin::from_request(headers, stream.caller.get_connection_info().role);
             spawner.spawn_task(serve_batch(stream, origin, headers.contains_key(twinlog_net::PROGRESS_HEADER)))
         }
-        "GetMetadata" => drop(tokio::spawn(serve_metadata(stream, get_metadata))),
-        "GetMetadataDelta" => drop(tokio::spawn(serve_metadata(stream, get_metadata_delta))),
+        "GetMetadata" => drop(tokio::spawn(serve_metadata::<api::GetMetadataRequest>(stream))),
+        "GetMetadataDelta" => drop(tokio::spawn(serve_metadata::<api::GetMetadataDeltaRequest>(stream))),
         method => {
             let status = Status::unimplemented(format!("not applied: Log has no method {method:?}"));
             refuse_request(&mut stream.response, status);
@@ -147,33 +148,18 @@ where
     stream.send_only_reply(reply).await
 }
 
-fn get_metadata(caller: &Caller, _: api::GetMetadataRequest) -> Result<Arc<api::ClusterMetadata>, Error> {
-    let metadata = caller.get_backend().metadata.get_usable()?;
-    let replacement = caller.get_backend().visible_metadata.find_replacement(caller.get_connection_info(), &metadata);
-    Ok(replacement.map_or(metadata, |(metadata, _)| metadata))
-}
-
-fn get_metadata_delta(
-    caller: &Caller,
-    request: api::GetMetadataDeltaRequest,
-) -> Result<Arc<api::MetadataDelta>, Error> {
-    let (backend, metadata) = (caller.get_backend(), caller.get_backend().metadata.get_usable()?);
-    let replacement = backend.visible_metadata.find_replacement(caller.get_connection_info(), &metadata);
-    let (metadata, checksum) =
-        replacement.unwrap_or_else(|| (metadata.clone(), backend.metadata.get_checksum(&metadata)));
-    Ok(metadata.create_delta(request.base_version, checksum).into())
-}
-
-async fn serve_metadata<T: HasSchema, R: Message>(
-    mut stream: CallStream,
-    create_reply: fn(&Caller, T) -> Result<Arc<R>, Error>,
-) -> Result<(), StreamClosed> {
-    let reply = stream.reader.read_only_message().await.and_then(|message| {
-        let metadata = create_reply(&stream.caller, decode_request(message)?)?;
-        // A client needs the metadata in order to write.
-        stream.caller.check_budget(Priority::Call, metadata.encoded_len())?;
-        Ok(encode_message(&*metadata, stream.caller.get_budget()))
-    });
+async fn serve_metadata<T: HasSchema + MetadataRequest>(mut stream: CallStream) -> Result<(), StreamClosed> {
+    let CallStream { caller, reader, response } = &mut stream;
+    let reply = async {
+        let request = decode_request::<T>(reader.read_only_message().await?)?;
+        caller.get_backend().metadata_replies.create_reply(caller, request.get_base_version()).await
+    };
+    let reply = tokio::select! {
+        biased;
+        // A client that asks several nodes cancels the other calls.
+        _ = poll_fn(|context| response.poll_reset(context)) => return Err(StreamClosed),
+        reply = reply => reply,
+    };
     stream.send_only_reply(reply).await
 }
 

@@ -15,6 +15,7 @@ mod delivery;
 mod forwarding;
 mod framing;
 mod log_service;
+mod metadata_replies;
 mod origin;
 mod other_services;
 mod pause_monitor;
