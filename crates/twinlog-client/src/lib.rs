@@ -71,6 +71,9 @@ pub use client::{
     Client, Consumer, CursorCommitter, GroupSnapshot, RecordFilter, Snapshot, Subscription, TrialBalance,
 };
 pub use config::ClientConfig;
+// Public only for the commands of the operator.
+#[doc(hidden)]
+pub use driver::download_metadata;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{

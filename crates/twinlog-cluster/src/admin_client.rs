@@ -7,12 +7,8 @@ use std::{
     time::Duration,
 };
 
-use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, join_all},
-    stream::FuturesUnordered,
-};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
+use tokio::time::{Instant, timeout};
 use tonic::{Response, Status, transport::Channel};
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
@@ -23,18 +19,19 @@ use twinlog_proto::v1::{
 
 use crate::{
     ClusterError, ClusterStatus, NodeReports,
+    paced_calls::{PacedCalls, join_paced},
     reports::{find_newest_node, get_node_info, lists_replicas},
     summarize_reports,
 };
 
 /// Bounds a call that only reports. It lets a status complete within 2 s although nodes are silent.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Bounds the search for an endpoint that answers. Each is asked within the first half.
+const METADATA_TIMEOUT: Duration = Duration::from_millis(2400);
 /// Bounds how far a busy machine can extend the report timeout.
 const MAX_REPORT_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds a call that includes a flush.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The number of endpoints that are asked for the metadata quadruples at this interval.
-const ENDPOINT_HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the memory that copies of the metadata take while it is distributed.
 const MAX_CONCURRENT_UPDATES: usize = 256;
 /// The status of 100,000 replicas and the metadata of 1,000,000 groups are below this size.
@@ -91,7 +88,7 @@ impl AdminClient {
             reports.iter().filter(|(_, report)| report.iter().flat_map(|status| &status.replicas).any(is_held));
         peer_ids.extend(leaders.map(|(node_id, _)| *node_id).filter(|id| !node_ids.contains(id)));
         let peers: Vec<_> = peer_ids.iter().filter_map(|peer_id| metadata.find_node(*peer_id)).collect();
-        let results = join_all(peers.iter().map(|peer| self.check_store(&peer.client_address))).await;
+        let results = join_paced(peers.iter().map(|peer| self.check_store(&peer.client_address))).await;
         let (metadata, mut reports) = self.inspect_cluster(endpoints).await?;
         for (peer, result) in peers.iter().zip(results) {
             if let Some(Ok(status)) = reports.get_mut(&peer.node_id) {
@@ -139,9 +136,14 @@ impl AdminClient {
             let call = |channel| async move { create_stub(channel).get_cached_metadata(GetMetadataRequest {}).await };
             Some((self.get_node_info(address).await.ok()?, self.call_node(address, CHANGE_TIMEOUT, call).await.ok()?))
         };
-        let (infos, caches): (Vec<NodeInfo>, Vec<ClusterMetadata>) =
-            join_all(endpoints.iter().map(fetch_cache)).await.into_iter().flatten().unzip();
-        let mut metadata = caches.into_iter().max_by_key(|metadata| metadata.version)?;
+        let (mut calls, mut infos) = (PacedCalls::new(endpoints.iter().map(fetch_cache)), Vec::new());
+        let mut newest_cache = None::<ClusterMetadata>;
+        while let Some(result) = calls.receive_result(None).await {
+            let Some((info, cache)) = result else { continue };
+            infos.push(info);
+            newest_cache = newest_cache.into_iter().chain([cache]).max_by_key(|metadata| metadata.version);
+        }
+        let mut metadata = newest_cache?;
         let node_ids: BTreeSet<u32> = infos.iter().map(|info| info.node_id).collect();
         if node_ids.len() < infos.len() || self.collect_reports(&metadata).await.values().flatten().any(lists_replicas)
         {
@@ -161,8 +163,9 @@ impl AdminClient {
     pub async fn inspect_cluster(&self, endpoints: &[String]) -> Result<(ClusterMetadata, NodeReports), ClusterError> {
         let metadata = self.fetch_metadata(endpoints).await?;
         // The first answer can come from another cluster at the address of a removed node.
-        let mut unlisted_endpoints = endpoints.to_vec();
-        unlisted_endpoints.retain(|address| metadata.nodes.iter().all(|node| node.client_address != *address));
+        let listed_addresses = BTreeSet::from_iter(metadata.nodes.iter().map(|node| &node.client_address));
+        let unlisted_endpoints =
+            Vec::from_iter(endpoints.iter().filter(|address| !listed_addresses.contains(address)).cloned());
         let (cluster_id, no_reports) = (metadata.cluster_id, NodeReports::new());
         let check = self.check_endpoints(&unlisted_endpoints, cluster_id, &no_reports);
         Ok(futures::future::try_join(check, self.inspect_nodes(metadata)).await?.1)
@@ -176,7 +179,7 @@ impl AdminClient {
         cluster_id: u64,
         reports: &NodeReports,
     ) -> Result<bool, ClusterError> {
-        let infos = join_all(endpoints.iter().map(|address| self.get_node_info(address))).await;
+        let infos = join_paced(endpoints.iter().map(|address| self.get_node_info(address))).await;
         let has_member = infos.iter().flatten().any(|info| info.cluster_id == cluster_id);
         for (address, info) in endpoints.iter().zip(infos) {
             let Some(info) = info.ok().filter(|info| info.cluster_id != 0) else { continue };
@@ -217,26 +220,15 @@ impl AdminClient {
         }
     }
 
-    /// Returns the cached metadata of the first of `endpoints` that answers.
+    /// Returns the cached metadata of one of `endpoints`.
     pub async fn fetch_metadata(&self, endpoints: &[String]) -> Result<ClusterMetadata, ClusterError> {
-        let mut attempts: FuturesUnordered<_> = (endpoints.iter().zip(1_usize..))
-            .map(|(address, rank)| async move {
-                sleep(ENDPOINT_HEDGE_INTERVAL * (rank.ilog2() / 2)).await;
-                self.call_node(address, REPORT_TIMEOUT, |channel| async move {
-                    let mut stub = LogClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
-                    stub.get_metadata(GetMetadataRequest {}).await
-                })
-                .await
-            })
-            .collect();
-        let mut reason = "no endpoint was given".to_owned();
-        while let Some(result) = attempts.next().await {
-            match result {
-                Ok(metadata) => return Ok(metadata),
-                Err(error) => reason = error.to_string(),
+        match twinlog_client::download_metadata(&self.network, endpoints, METADATA_TIMEOUT).await {
+            Ok((_, metadata)) => Ok(metadata),
+            Err(mut failures) => {
+                let reason = failures.pop().unwrap_or_else(|| "no endpoint was given".into());
+                Err(ClusterError::NoEndpoint { endpoint_count: endpoints.len(), reason })
             }
         }
-        Err(ClusterError::NoEndpoint { endpoint_count: endpoints.len(), reason })
     }
 
     /// Asks every node of `metadata` for its status, in parallel.
@@ -250,29 +242,42 @@ impl AdminClient {
         self.request_reports(cluster_id, nodes, &GetNodeStatusRequest::new_without_replicas()).await
     }
 
-    /// The wait exceeds the report timeout only before the first answer and while answers keep arriving. Both show a
-    /// busy machine rather than dead nodes.
+    /// A node counts as unreachable only after a second call, which starts once the other nodes have answered. The load of
+    /// their calls may have delayed or dropped the first.
     pub(crate) async fn request_reports(
         &self,
         cluster_id: u64,
         nodes: &[&NodeDescriptor],
         request: &GetNodeStatusRequest,
     ) -> NodeReports {
-        let start_time = Instant::now();
-        let mut calls = FuturesUnordered::new();
-        for &node in nodes {
-            calls.push(async move { (node.node_id, self.get_report(cluster_id, node, request.clone()).await) });
-        }
-        let mut reports = NodeReports::new();
-        let mut deadline = start_time + REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR;
-        while let Ok(Some((node_id, report))) = timeout_at(deadline, calls.next()).await {
-            if report.is_ok() {
-                deadline = (start_time + REPORT_TIMEOUT).max(Instant::now() + REPORT_TIMEOUT / 3);
+        let create_call = |index: usize| {
+            let node = nodes[index];
+            self.get_report(cluster_id, node, request.clone()).map(move |report| (node.node_id, report))
+        };
+        let (start_time, mut calls, mut reports) = (Instant::now(), PacedCalls::new([]), NodeReports::new());
+        let mut missing_ids = BTreeSet::from_iter(nodes.iter().map(|node| node.node_id));
+        for (silence_timeout, is_last_round) in [(REPORT_TIMEOUT / 3, false), (REPORT_TIMEOUT * 2 / 3, true)] {
+            calls.add_calls(
+                (0..nodes.len()).filter(|index| missing_ids.contains(&nodes[*index].node_id)).map(create_call),
+            );
+            while !missing_ids.is_empty() {
+                // Silence of all nodes shows a busy machine rather than dead nodes.
+                let min_timeout = match is_last_round && missing_ids.len() == nodes.len() {
+                    true => (REPORT_TIMEOUT * MAX_REPORT_TIMEOUT_FACTOR).saturating_sub(start_time.elapsed()),
+                    false => Duration::ZERO,
+                };
+                let result = calls.receive_result(Some(silence_timeout.max(min_timeout))).await;
+                let Some((node_id, report)) = result else { break };
+                if missing_ids.contains(&node_id) {
+                    if report.is_ok() {
+                        missing_ids.remove(&node_id);
+                    }
+                    reports.insert(node_id, report);
+                }
             }
-            reports.insert(node_id, report);
         }
-        for node in nodes {
-            reports.entry(node.node_id).or_insert_with(|| Err(format!("no answer within {REPORT_TIMEOUT:?}")));
+        for node_id in missing_ids {
+            reports.entry(node_id).or_insert_with(|| Err(format!("no answer within {REPORT_TIMEOUT:?}")));
         }
         reports
     }

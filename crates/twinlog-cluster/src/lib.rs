@@ -9,6 +9,7 @@ mod controller;
 mod error;
 mod metadata;
 mod operations;
+mod paced_calls;
 mod planner;
 mod reports;
 mod status;

@@ -6,7 +6,6 @@
 //! The client pings the leader at the same time. If that times out, the calls go to the other replica, which forwards
 //! them if only this client is cut off.
 
-
 use super::call::{CallId, CallKind, PendingCall};
 use super::group::Group;
 use super::link::Link;

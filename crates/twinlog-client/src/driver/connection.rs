@@ -18,7 +18,7 @@ use super::Driver;
 use super::channel::{
     Channel, HANDSHAKE_TIMEOUT, MessageReader, create_transport_error, frame_message, run_with_timeout,
 };
-use super::metadata::request_metadata;
+use super::metadata::{check_format_version, request_metadata};
 use crate::Error;
 use crate::dispatcher::ConnectionRequest;
 
@@ -123,8 +123,8 @@ async fn check_node_identity(
         // A release without the header reveals only its cluster to a client.
         None => {
             let metadata =
-                run_with_timeout("metadata", HANDSHAKE_TIMEOUT, request_metadata(channel.clone(), None)).await?;
-            NodeIdentity { cluster_id: metadata.cluster_id, node_id }
+                run_with_timeout("metadata", HANDSHAKE_TIMEOUT, request_metadata(channel.clone(), None, || ())).await?;
+            NodeIdentity { cluster_id: check_format_version(metadata)?.cluster_id, node_id }
         }
     };
     let cluster_id = driver.update_dispatcher(|dispatcher| dispatcher.get_metadata().cluster_id);

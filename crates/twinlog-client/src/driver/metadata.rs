@@ -6,21 +6,24 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::stream::{FuturesUnordered, StreamExt};
 use futures::{FutureExt, TryFutureExt};
+use h2::Ping;
 use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 use twinlog_net::Network;
-use twinlog_proto::{format::ClusterVersion, v1::GetMetadataDeltaRequest};
+use twinlog_proto::format::ClusterVersion;
+use twinlog_proto::v1::{GetMetadataDeltaRequest, MetadataDelta};
 
 use super::Driver;
 use super::channel::{Channel, create_transport_error};
+use super::source_race::SourceRace;
 use crate::{ClusterMetadata, Error, ErrorCode};
 
-/// The number of parallel requests doubles whenever they have been silent for this long.
-const STAGGER_DELAY: Duration = Duration::from_millis(100);
 /// How long a new client waits for the metadata of further endpoints, if the first does not match its endpoints.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_COMPARED_ENDPOINTS: usize = 8;
+/// A longer list of endpoints is tried in random order, so that its first node does not serve all clients of a deployment.
+const MAX_ORDERED_ENDPOINTS: usize = 8;
 /// The delay between two refreshes is random, from this to twice as much.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// The same without a request. A client that makes no call must learn of new nodes before all that it knows are replaced.
@@ -43,20 +46,60 @@ pub async fn fetch_metadata(
     if endpoints.is_empty() {
         return Err(Error::invalid_argument("endpoints is empty: pass at least one HOST:PORT"));
     }
+    let (source, metadata) = download_metadata(network, endpoints, timeout).await.map_err(create_race_error)?;
+    check_format_version(check_cluster(network, endpoints, source, metadata, timeout).await?)
+}
+
+/// The nodes of an older cluster would ignore or reject fields of the requests, such as the idempotency key.
+pub fn check_format_version(metadata: ClusterMetadata) -> Result<ClusterMetadata, Error> {
+    if !metadata.allows_format_version(ClusterVersion::OLDEST) {
+        return Err(Error::upgrade_not_finalized("this client", ClusterVersion::OLDEST));
+    }
+    Ok(metadata)
+}
+
+/// Returns one of `endpoints` and its metadata, or else the message of each failure. `timeout` ends no download that
+/// makes progress.
+pub async fn download_metadata<'a>(
+    network: &Network,
+    endpoints: &'a [String],
+    timeout: Duration,
+) -> Result<(&'a str, ClusterMetadata), Vec<String>> {
+    let mut endpoints = Vec::from_iter(endpoints.iter().map(String::as_str));
+    if endpoints.len() > MAX_ORDERED_ENDPOINTS {
+        endpoints.shuffle(&mut rand::rng());
+    }
     // A silent name server would take the whole `timeout`. The requests report a failed lookup.
     let lookups =
         endpoints.iter().take(Network::MAX_CONCURRENT_LOOKUPS).map(|endpoint| network.resolve_address(endpoint));
     lookups.collect::<FuturesUnordered<_>>().next().await;
-    let request_from_endpoint =
-        |endpoint| connect_and_request(network, endpoint, None).map_ok(move |metadata| (endpoint, metadata));
-    let requests = endpoints.iter().map(String::as_str).map(request_from_endpoint).collect();
-    let (source, metadata) = race_requests(requests, timeout).await?;
+    let race = SourceRace::new();
+    let request_from_endpoint = |endpoint| {
+        connect_and_request(network, endpoint, &race, Subject::Metadata(None))
+            .map_ok(move |metadata| (endpoint, metadata))
+    };
+    race.run_requests(endpoints.into_iter().map(request_from_endpoint).collect(), timeout).await
+}
+
+/// Returns the `metadata` of `source`, or that of another cluster which lists most of `endpoints`.
+async fn check_cluster(
+    network: &Network,
+    endpoints: &[String],
+    source: &str,
+    metadata: ClusterMetadata,
+    timeout: Duration,
+) -> Result<ClusterMetadata, Error> {
     if lists_majority(&metadata, endpoints) {
         return Ok(metadata);
     }
     let other_endpoints =
         list_unknown_endpoints(&metadata, endpoints).into_iter().filter(|endpoint| *endpoint != source);
     let other_endpoints = other_endpoints.choose_multiple(&mut rand::rng(), MAX_COMPARED_ENDPOINTS);
+    let request_from_endpoint = |endpoint| {
+        let race = SourceRace::new();
+        let subject = Subject::OtherCluster(metadata.cluster_id);
+        async move { Ok::<_, Error>((endpoint, connect_and_request(network, endpoint, &race, subject).await?)) }
+    };
     let mut requests: FuturesUnordered<_> = other_endpoints.into_iter().map(request_from_endpoint).collect();
     let find_conflict = async {
         let mut agreement_count = 1;
@@ -92,59 +135,62 @@ fn lists_majority(metadata: &ClusterMetadata, endpoints: &[String]) -> bool {
     list_unknown_endpoints(metadata, endpoints).len() * 2 < endpoints.len()
 }
 
-/// Starts `requests` in order, and returns the first success. Fails at once if all refuse.
-async fn race_requests<T>(
-    requests: Vec<impl Future<Output = Result<T, Error>>>,
-    timeout: Duration,
-) -> Result<T, Error> {
-    let mut failures = Vec::new();
-    // Every request starts within half of `timeout`.
-    let stagger_delay = STAGGER_DELAY.min(timeout / 2 / (requests.len().max(1).ilog2() + 1));
-    let race = async {
-        let mut remaining = requests.into_iter();
-        let mut started = FuturesUnordered::from_iter(remaining.next());
-        loop {
-            let start_count = match tokio::time::timeout(stagger_delay, started.next()).await {
-                Ok(Some(Ok(output))) => return Some(output),
-                Ok(Some(Err(error))) => {
-                    failures.push(error.message);
-                    1
-                }
-                Ok(None) => return None,
-                Err(_silent) => started.len(),
-            };
-            started.extend(remaining.by_ref().take(start_count));
-        }
-    };
-    let result = tokio::time::timeout(timeout, race).await;
+fn create_race_error(mut failures: Vec<String>) -> Error {
+    // The last one is the timeout, if any source was silent.
+    let last_failure = failures.pop();
     failures.truncate(MAX_SOURCE_COUNT);
-    match result {
-        Ok(Some(output)) => return Ok(output),
-        Ok(None) => {}
-        Err(_) => failures.push(format!("no answer within {timeout:?}")),
-    }
+    failures.extend(last_failure);
     let message = format!("no endpoint returned the cluster metadata: {}", failures.join("; "));
-    Err(Error::not_applied(ErrorCode::Unavailable, message))
+    Error::not_applied(ErrorCode::Unavailable, message)
+}
+
+/// What a new connection requests.
+#[derive(Clone, Copy)]
+enum Subject<'a> {
+    /// The argument of [`request_metadata`].
+    Metadata(Option<&'a ClusterMetadata>),
+    /// The metadata, which lacks its nodes and groups if it has this cluster ID.
+    OtherCluster(u64),
 }
 
 async fn connect_and_request(
     network: &Network,
     address: &str,
-    known: Option<&ClusterMetadata>,
+    race: &SourceRace,
+    subject: Subject<'_>,
 ) -> Result<ClusterMetadata, Error> {
-    let add_address = |error: Error| Error { message: format!("{address}: {}", error.message), ..error };
-    let (channel, transport) = Channel::connect(network, address, || (), || ()).await.map_err(add_address)?;
-    let mut transport_task = JoinSet::new();
-    transport_task.spawn(transport);
-    request_metadata(channel, known).await.map_err(add_address)
+    let request = async {
+        let (channel, mut transport) =
+            Channel::connect(network, address, || (), race.create_progress_callback()).await?;
+        let mut pings = transport.ping_pong().expect("a new connection has its ping handle");
+        let mut transport_task = JoinSet::new();
+        transport_task.spawn(transport);
+        let _turn = race.acquire_turn(pings.ping(Ping::opaque())).await;
+        match subject {
+            Subject::Metadata(known) => request_metadata(channel, known, || ()).await,
+            Subject::OtherCluster(cluster_id) => match request_delta(&channel, u64::MAX, || ()).await?.changes {
+                Some(settings) if settings.cluster_id == cluster_id => Ok(settings),
+                _ => request_metadata(channel, None, || ()).await,
+            },
+        }
+    };
+    request.await.map_err(|error| Error { message: format!("{address}: {}", error.message), ..error })
 }
 
-/// Requests only the changes since the `known` metadata, if those suffice.
-pub async fn request_metadata(channel: Channel, known: Option<&ClusterMetadata>) -> Result<ClusterMetadata, Error> {
+async fn request_delta(channel: &Channel, base_version: u64, on_fragment: impl Fn()) -> Result<MetadataDelta, Error> {
+    let request = GetMetadataDeltaRequest { base_version }.encode_to_vec();
+    let (_request, mut response) = channel.start_call("GetMetadataDelta", Some(&request)).await?;
+    response.receive_message(on_fragment).await
+}
+
+/// Requests only the changes since the `known` metadata, if those suffice. Calls `on_fragment` while a reply arrives.
+pub async fn request_metadata(
+    channel: Channel,
+    known: Option<&ClusterMetadata>,
+    on_fragment: impl Fn(),
+) -> Result<ClusterMetadata, Error> {
     if let Some(known) = known {
-        let request = GetMetadataDeltaRequest { base_version: known.version }.encode_to_vec();
-        let (_request, mut response) = channel.start_call("GetMetadataDelta", Some(&request)).await?;
-        let delta = response.receive_message(|| ()).await?;
+        let delta = request_delta(&channel, known.version, &on_fragment).await?;
         if known.supersedes_delta(&delta) {
             return Ok(known.clone());
         }
@@ -153,12 +199,7 @@ pub async fn request_metadata(channel: Channel, known: Option<&ClusterMetadata>)
         }
     }
     let (_request, mut response) = channel.start_call("GetMetadata", Some(&[])).await?;
-    let metadata: ClusterMetadata = response.receive_message(|| ()).await?;
-    // The nodes of such a cluster would ignore or reject fields of the requests, such as the idempotency key.
-    if !metadata.allows_format_version(ClusterVersion::OLDEST) {
-        return Err(Error::upgrade_not_finalized("this client", ClusterVersion::OLDEST));
-    }
-    Ok(metadata)
+    response.receive_message(on_fragment).await
 }
 
 /// Resolves each node's name once, so that no failover waits for DNS.
@@ -206,10 +247,11 @@ pub async fn refresh_metadata(driver: Arc<Driver>) {
                     .collect()
             };
             addresses.sort_by_key(|address| connected_addresses.contains(address));
+            let race = SourceRace::new();
             let create_request =
-                |address: &&String| request_from_member(&driver.config.network, (*address).clone(), &current);
+                |address: &&String| request_from_member(&driver.config.network, (*address).clone(), &race, &current);
             let requests = addresses.iter().take(MAX_SOURCE_COUNT).map(create_request).collect();
-            result = race_requests(requests, REFRESH_TIMEOUT).await;
+            result = race.run_requests(requests, REFRESH_TIMEOUT).await.map_err(create_race_error);
         }
         match result {
             Ok(metadata) => driver.update_dispatcher(|dispatcher| dispatcher.update_metadata(Arc::new(metadata))),
@@ -223,9 +265,11 @@ pub async fn refresh_metadata(driver: Arc<Driver>) {
 async fn request_from_member(
     network: &Network,
     address: String,
+    race: &SourceRace,
     known: &ClusterMetadata,
 ) -> Result<ClusterMetadata, Error> {
-    let (metadata, cluster_id) = (connect_and_request(network, &address, Some(known)).await?, known.cluster_id);
+    let metadata = connect_and_request(network, &address, race, Subject::Metadata(Some(known))).await?;
+    let cluster_id = known.cluster_id;
     if metadata.cluster_id != cluster_id {
         let actual_id = metadata.cluster_id;
         return Err(create_transport_error(format!(
@@ -242,6 +286,7 @@ pub async fn request_from_connected_nodes(
 ) -> Result<ClusterMetadata, Error> {
     let source_node_id = driver.update_dispatcher(|dispatcher| dispatcher.take_metadata_source());
     let silent_node_ids = driver.update_dispatcher(|dispatcher| dispatcher.list_silent_nodes());
+    let race = SourceRace::new();
     let requests = {
         let connections = driver.lock_connections();
         let others = connections.iter().filter(|(node_id, _)| !silent_node_ids.contains(node_id));
@@ -249,7 +294,11 @@ pub async fn request_from_connected_nodes(
             others.map(|(_, connection)| connection).choose_multiple(&mut rand::rng(), MAX_SOURCE_COUNT - 1);
         others.shuffle(&mut rand::rng());
         let sources = source_node_id.and_then(|node_id| connections.get(&node_id)).into_iter().chain(others);
-        sources.map(|connection| request_metadata(connection.channel.clone(), Some(known))).collect()
+        sources
+            .map(|connection| {
+                request_metadata(connection.channel.clone(), Some(known), race.create_progress_callback())
+            })
+            .collect()
     };
-    race_requests(requests, REFRESH_TIMEOUT).await
+    race.run_requests(requests, REFRESH_TIMEOUT).await.map_err(create_race_error)
 }

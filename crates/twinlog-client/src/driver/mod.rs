@@ -4,6 +4,7 @@ mod channel;
 mod connection;
 mod metadata;
 mod progress;
+mod source_race;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio_util::sync::CancellationToken;
 
 use connection::Connection;
-pub use metadata::{fetch_metadata, request_from_connected_nodes};
+pub use metadata::{download_metadata, fetch_metadata, request_from_connected_nodes};
 
 use crate::dispatcher::{Dispatcher, Submission};
 use crate::{ClientConfig, ClusterMetadata};

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::{join_all, try_join_all};
 use tokio::sync::watch;
 use twinlog_proto::v1::{ClusterMetadata, NodeDescriptor, NodeInfo, NodeStatus};
 use twinlog_witness::{Outcome, StoredMetadata, Witness, WitnessError};
@@ -12,6 +11,7 @@ use crate::metadata::{
     check_supported,
     write::{MetadataUpdate, update_metadata},
 };
+use crate::paced_calls::join_paced;
 use crate::reports::node_condition::{assess_nodes, is_rack_working};
 use crate::reports::{
     find_format_version, find_newest_node, get_node_info, index_replicas, is_latest_member, list_active_nodes,
@@ -92,7 +92,7 @@ impl ClusterEditor {
     ) -> Result<(), ClusterError> {
         let (node_ids, addresses): (Vec<u32>, Vec<_>) = nodes.map(|node| (node.node_id, &node.client_address)).unzip();
         let values_before = self.witness.read_write_checks(&node_ids).await?;
-        let results = join_all(addresses.iter().map(|address| self.admin.check_store(address))).await;
+        let results = join_paced(addresses.iter().map(|address| self.admin.check_store(address))).await;
         let values_after = self.witness.read_write_checks(&node_ids).await?;
         match (0..node_ids.len()).find(|index| results[*index].is_ok() && values_before[*index] == values_after[*index])
         {
@@ -113,7 +113,7 @@ impl ClusterEditor {
         let nodes = metadata.nodes.iter().filter(|node| matches!(reports.get(&node.node_id), Some(Ok(_))));
         let read_version =
             async |node: &NodeDescriptor| (node.node_id, self.admin.fetch_command_write(&node.client_address).await);
-        let results = join_all(nodes.map(read_version)).await;
+        let results = join_paced(nodes.map(read_version)).await;
         if results.iter().any(|(_, result)| matches!(result, Ok(version) if *version == expected_version)) {
             return Ok(());
         }
@@ -126,7 +126,8 @@ impl ClusterEditor {
 
     /// Returns the identity of each node at `addresses`, unless another running process has its node ID.
     pub async fn get_joining_nodes(&self, addresses: &[String]) -> Result<Vec<NodeInfo>, ClusterError> {
-        let infos = try_join_all(addresses.iter().map(|address| self.admin.get_node_info(address))).await?;
+        let infos = join_paced(addresses.iter().map(|address| self.admin.get_node_info(address))).await;
+        let infos = infos.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (_, reports) = self.load_cluster().await?;
         for info in &infos {
             let mut processes = get_node_info(info.node_id, &reports).into_iter().chain(&infos);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use twinlog_consensus::{GroupId, NodeId, Pair, Register, ReplicaId, StorageId, StoreId};
 use twinlog_proto::format::ClusterVersion;
@@ -10,6 +9,7 @@ use twinlog_proto::v1::{ClusterMetadata, EditHistory, HashRangeMap, NodeDescript
 use twinlog_witness::Witness;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::paced_calls::join_paced;
 use crate::{
     AdminClient, ClusterError, MAX_GROUP_COUNT, create_placement,
     metadata::{
@@ -60,8 +60,8 @@ pub async fn initialize_cluster(
 ) -> Result<ClusterMetadata, ClusterError> {
     check_group_count(options.group_count)?;
     let deadline = Instant::now() + options.node_start_timeout;
-    let infos =
-        try_join_all(options.node_addresses.iter().map(|address| wait_for_node(admin, address, deadline))).await?;
+    let infos = join_paced(options.node_addresses.iter().map(|address| wait_for_node(admin, address, deadline))).await;
+    let infos = infos.into_iter().collect::<Result<Vec<_>, _>>()?;
     let metadata = initialize_store(witness, &infos, options).await?;
     match admin.distribute_metadata(&metadata, |_| true).await.pop() {
         Some(error) => Err(error),

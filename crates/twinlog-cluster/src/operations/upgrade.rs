@@ -1,10 +1,10 @@
 //! Raises the format version of a cluster once every node runs a release that supports it.
 
-use futures::future::join_all;
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{ClusterMetadata, NodeStatus};
 
 use crate::metadata::limits::select_higher_limits;
+use crate::paced_calls::join_paced;
 use crate::reports::{check_node_release, get_node_info};
 use crate::{ClusterEditor, ClusterError, NodeReports};
 
@@ -31,7 +31,7 @@ impl ClusterEditor {
     /// before an edit has raised its stored format version.
     async fn collect_empty_node_reports(&self, metadata: &ClusterMetadata, reports: &NodeReports) -> NodeReports {
         let nodes = metadata.nodes.iter().filter(|node| get_node_info(node.node_id, reports).is_none());
-        let infos = join_all(nodes.map(|node| self.admin.get_node_info(&node.client_address))).await;
+        let infos = join_paced(nodes.map(|node| self.admin.get_node_info(&node.client_address))).await;
         let empty_infos = infos.into_iter().flatten().filter(|info| info.cluster_id == 0);
         empty_infos.map(|info| (info.node_id, Ok(NodeStatus { info: Some(info), ..NodeStatus::default() }))).collect()
     }

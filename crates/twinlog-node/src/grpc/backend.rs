@@ -11,7 +11,8 @@ use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request, call_reply::Resul
 use twinlog_witness::Witness;
 
 use super::{
-    consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder, metadata_replies::MetadataReplies, pause_monitor::PauseMonitor,
+    consumer_host::ConsumerHost, delivery::ChannelTransport, forwarding::Forwarder, metadata_replies::MetadataReplies,
+    pause_monitor::PauseMonitor,
 };
 use crate::{
     NodeConfig,

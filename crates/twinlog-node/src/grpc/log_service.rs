@@ -23,10 +23,7 @@ use super::{
     subscription::serve_subscription,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{
-    budget::Charge,
-    metrics::CallKind,
-};
+use crate::{budget::Charge, metrics::CallKind};
 
 /// A call of a unary method that has been admitted, and has no task yet.
 pub(super) struct UnaryCall {

@@ -72,7 +72,8 @@ impl ReplyState {
         let metadata = cache.get_usable()?;
         let replacement = self.visible_metadata.find_replacement(caller.get_connection_info(), &metadata);
         let encoding = &mut self.encodings[usize::from(replacement.is_some())];
-        let (metadata, checksum) = replacement.map_or((metadata, None), |(visible, checksum)| (visible, Some(checksum)));
+        let (metadata, checksum) =
+            replacement.map_or((metadata, None), |(visible, checksum)| (visible, Some(checksum)));
         if let Some(base_version) = base_version {
             let checksum = checksum.unwrap_or_else(|| cache.get_checksum(&metadata));
             return Ok(encode_with_prefix(&metadata.create_delta(base_version, checksum)).into());

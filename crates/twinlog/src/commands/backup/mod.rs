@@ -24,6 +24,8 @@ enum Command {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // The client connects to every node.
+    twinlog_net::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let result = runtime.block_on(async {
         match arguments.command {

@@ -56,6 +56,8 @@ impl CommonArguments {
     /// Connects, and runs `command` on this thread. The client has its own thread, so it keeps its
     /// connections alive while `command` blocks on a pipe.
     fn run_with_client(&self, command: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        // A command for all groups connects to every node.
+        twinlog_net::raise_open_file_limit();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         runtime.block_on(async { command(self.cluster.connect_client(self.timeout).await?).await })
     }
