@@ -13,7 +13,6 @@ use prost::Message;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Mutex, Semaphore},
-    time::sleep,
 };
 use twinlog_client::{Client, ClientConfig};
 use twinlog_cluster::AdminClient;
@@ -120,7 +119,7 @@ impl MockCluster {
                 let is_first = self.status_counts[node_id as usize].fetch_add(1, Relaxed) == 0;
                 let permit = self.status_queue.try_acquire();
                 if permit.is_err() || (is_first && LOSSY_NODE_IDS.contains(&node_id)) {
-                    return Ok(sleep(Duration::from_secs(60)).await);
+                    return std::future::pending().await;
                 }
                 self.use_link(STATUS_DURATION).await;
                 let info = NodeInfo { cluster_id: 1, node_id, ..Default::default() };

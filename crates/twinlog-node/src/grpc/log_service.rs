@@ -16,14 +16,17 @@ use super::{
     caller::{CallStream, ClientConnection},
     consumer::spawn_consumer,
     decoding::decode_request,
-    framing::{MessageReader, check_encoding, encode_message, parse_timeout_ms},
+    framing::{MessageReader, attach_charge, check_encoding, encode_message, parse_timeout_ms},
     metadata_replies::MetadataRequest,
     origin::Origin,
     schema::HasSchema,
     subscription::serve_subscription,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
-use crate::{budget::Charge, metrics::CallKind};
+use crate::{
+    budget::{Charge, Priority},
+    metrics::CallKind,
+};
 
 /// A call of a unary method that has been admitted, and has no task yet.
 pub(super) struct UnaryCall {
@@ -149,7 +152,13 @@ async fn serve_metadata<T: HasSchema + MetadataRequest>(mut stream: CallStream) 
     let CallStream { caller, reader, response } = &mut stream;
     let reply = async {
         let request = decode_request::<T>(reader.read_only_message().await?)?;
-        caller.get_backend().metadata_replies.create_reply(caller, request.get_base_version()).await
+        let (backend, connection) = (caller.get_backend(), caller.get_connection_info());
+        let message =
+            backend.metadata_replies.create_reply(&backend.metadata, connection, request.get_base_version()).await?;
+        // A client needs the metadata in order to write.
+        caller.check_budget(Priority::Call, message.len())?;
+        let charge = caller.get_budget().force_charge(message.len());
+        Ok(attach_charge(message, charge))
     };
     let reply = tokio::select! {
         biased;

@@ -6,13 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::Mutex;
+use twinlog_net::ConnectionInfo;
 use twinlog_proto::v1::{ClusterMetadata, Error, GetMetadataDeltaRequest, GetMetadataRequest};
 
-use super::{
-    Caller,
-    framing::{attach_charge, encode_with_prefix},
-};
-use crate::{access::VisibleMetadata, budget::Priority};
+use super::framing::encode_with_prefix;
+use crate::{access::VisibleMetadata, metadata::MetadataCache};
 
 /// After replies of this many bytes, the next one waits until every other runnable task has run.
 const TURN_BYTES: usize = 256 << 10;
@@ -51,26 +49,32 @@ struct ReplyState {
 
 impl MetadataReplies {
     /// Waits for the call's turn, and returns its message: the changes since `base_version`, or else the whole metadata.
-    pub async fn create_reply(&self, caller: &Caller, base_version: Option<u64>) -> Result<Bytes, Error> {
+    pub async fn create_reply(
+        &self,
+        cache: &MetadataCache,
+        connection: &ConnectionInfo,
+        base_version: Option<u64>,
+    ) -> Result<Bytes, Error> {
         let mut state = self.0.lock().await;
         if state.turn_bytes >= TURN_BYTES {
             tokio::task::yield_now().await;
             state.turn_bytes = 0;
         }
-        let message = state.encode_reply(caller, base_version)?;
+        let message = state.encode_reply(cache, connection, base_version)?;
         state.turn_bytes += message.len().max(MIN_REPLY_BYTES);
-        // A client needs the metadata in order to write.
-        caller.check_budget(Priority::Call, message.len())?;
-        let charge = caller.get_budget().force_charge(message.len());
-        Ok(attach_charge(message, charge))
+        Ok(message)
     }
 }
 
 impl ReplyState {
-    fn encode_reply(&mut self, caller: &Caller, base_version: Option<u64>) -> Result<Bytes, Error> {
-        let cache = &caller.get_backend().metadata;
+    fn encode_reply(
+        &mut self,
+        cache: &MetadataCache,
+        connection: &ConnectionInfo,
+        base_version: Option<u64>,
+    ) -> Result<Bytes, Error> {
         let metadata = cache.get_usable()?;
-        let replacement = self.visible_metadata.find_replacement(caller.get_connection_info(), &metadata);
+        let replacement = self.visible_metadata.find_replacement(connection, &metadata);
         let encoding = &mut self.encodings[usize::from(replacement.is_some())];
         let (metadata, checksum) =
             replacement.map_or((metadata, None), |(visible, checksum)| (visible, Some(checksum)));
