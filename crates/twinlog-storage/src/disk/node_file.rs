@@ -353,6 +353,6 @@ mod tests {
         let bytes = &disk.save_image().0[FILE_NAME];
         let first_copy = &bytes[..bytes.len() / 2];
         let length_without_padding = first_copy.iter().rposition(|byte| *byte != 0).unwrap() + 1;
-        assert_golden_bytes(StoredVersion::V4, "node", &first_copy[..length_without_padding]);
+        assert_golden_bytes(StoredVersion::V6, "node", &first_copy[..length_without_padding]);
     }
 }

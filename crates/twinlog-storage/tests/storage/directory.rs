@@ -25,7 +25,7 @@ use crate::tails::{append_to_tail, create_key, find_tail, read_tail};
 const ARCHIVED_GROUP: GroupId = GroupId(2);
 const PAYMENT_GROUP: GroupId = GroupId(3);
 const SEGMENTED_GROUP: GroupId = GroupId(4);
-const DAMAGED_GROUP: GroupId = GroupId(5);
+pub const DAMAGED_GROUP: GroupId = GroupId(5);
 const RECOVERED_GROUP: GroupId = GroupId(6);
 const TAIL_KEY: TailKey = create_key(7);
 

@@ -9,6 +9,7 @@ use twinlog_storage::{
     migrate_directory,
 };
 
+use crate::directory::DAMAGED_GROUP;
 use crate::node::TestNode;
 
 const OLD_VERSIONS: [u32; 5] = [1, 2, 3, 4, 5];
@@ -32,7 +33,7 @@ fn try_open(disk: &SimulatedFileSystem, version: ClusterVersion) -> Result<TestN
     TestNode::try_open_at_version(Arc::new(disk.clone()), StorageConfig::new_for_simulation(), 0, 99, version)
 }
 
-/// Returns the entries of each replica that no trim covers.
+/// Returns the entries of each replica that no trim covers, except for the replica that a fixture has corrupted.
 pub fn read_logs(disk: &SimulatedFileSystem) -> Vec<Vec<Entry>> {
     let reader = OfflineReader::open(Arc::new(disk.clone())).unwrap();
     let read_log = |group_id| {
@@ -50,7 +51,7 @@ pub fn read_logs(disk: &SimulatedFileSystem) -> Vec<Vec<Entry>> {
         assert!(!entries.is_empty());
         entries
     };
-    reader.list_group_ids().into_iter().map(read_log).collect()
+    reader.list_group_ids().into_iter().filter(|group_id| *group_id != DAMAGED_GROUP).map(read_log).collect()
 }
 
 #[test]

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_storage::{ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, SimulatedFileSystem, StorageConfig};
+use twinlog_consensus::GroupId;
+use twinlog_storage::{
+    ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, SimulatedFileSystem, StorageConfig, is_mirrored_page,
+};
 
 use crate::migration::{load_migrated_fixture, read_logs};
 use crate::model::ModelLog;
-use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes, format_key, format_value};
+use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
 
 fn open_node(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
     let config = StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
@@ -135,38 +138,38 @@ fn checkpoint_replaces_a_write_that_has_lost_a_copy() {
     assert_log_is_whole(&disk, &log, "both copies");
 }
 
-/// Returns a migrated disk whose WAL has one copy of each page, its running node, and its log.
-fn open_migrated_node() -> (SimulatedFileSystem, TestNode, ModelLog) {
-    let disk = load_migrated_fixture("version-3-expiry");
-    let log = ModelLog { entries: read_logs(&disk).remove(0) };
+/// A group that the fixtures lack.
+const NEW_GROUP: GroupId = GroupId(77);
+
+/// Returns a disk of format version 5, whose WAL has one copy of each page, after its migration and the first writes.
+fn write_after_migration() -> (SimulatedFileSystem, TestNode) {
+    let disk = load_migrated_fixture("version-5");
     let mut node = open_node(&disk, ClusterVersion::OLDEST);
-    node.recovery.node_file.save_metadata(7, Bytes::new()).unwrap();
-    node.run_jobs();
-    (disk, node, log)
+    let mut log = node.create_group(NEW_GROUP);
+    node.put_keys(NEW_GROUP, &mut log, 0..3);
+    (disk, node)
 }
 
 #[test]
 fn checkpoint_replaces_the_wal_files_from_before_a_migration() {
-    let (disk, mut node, mut log) = open_migrated_node();
-    node.put_keys(GROUP, &mut log, 1003..1006);
+    let (disk, mut node) = write_after_migration();
     node.run_for(Duration::from_secs(5));
-    let image = disk.save_image();
-    let mut wal_files = image.0.iter().filter(|(name, _)| name.ends_with(".wal"));
-    assert!(wal_files.all(|(_, contents)| {
-        contents.chunks(2 * PAGE_BYTES).all(|pages| pages[..PAGE_BYTES] == pages[PAGE_BYTES..])
-    }));
-    disk.lose_power(0);
-    assert_log_is_whole(&disk, &log, "a write from before the migration");
+    let (expected_logs, mut image) = (read_logs(&disk), disk.save_image());
+    for name in load_migrated_fixture("version-5").save_image().0.keys().filter(|name| name.ends_with(".wal")) {
+        let contents = image.0.get_mut(name).filter(|contents| !is_mirrored_page(contents, 0));
+        contents.into_iter().for_each(|contents| contents.fill(0xff));
+    }
+    assert!(read_logs(&create_disk(image)) == expected_logs);
 }
 
 #[test]
 fn first_write_after_a_migration_has_two_copies() {
-    let (disk, mut node, mut log) = open_migrated_node();
-    node.put_keys(GROUP, &mut log, 1003..1006);
-    let (name, position) = find_bytes(&disk, ".wal", &format_value(GROUP, 1003));
+    let (disk, _node) = write_after_migration();
+    let expected_logs = read_logs(&disk);
+    let (name, position) = find_bytes(&disk, ".wal", &format_value(NEW_GROUP, 0));
     disk.flip_bit_of_one_copy(&name, position);
     disk.lose_power(0);
-    assert_log_is_whole(&disk, &log, "the first write after the migration");
+    assert!(read_logs(&disk) == expected_logs);
 }
 
 /// Appends one record of `value` in its own flush.
