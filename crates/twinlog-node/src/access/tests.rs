@@ -259,10 +259,8 @@ fn name_with_a_grant_of_ids_uses_no_other_idempotency_key_or_hold_id() {
         create_hold("order-1", "own-2"),
         create_hold("own-1", "order-2"),
     ];
-    for (format_version, expected) in [(5, [true; 4]), (6, [true, true, false, false])] {
-        metadata.format_version = format_version;
-        assert_eq!(requests.each_ref().map(|request| is_allowed(&connection, &metadata, request)), expected);
-    }
+    let expected = [true, true, false, false];
+    assert_eq!(requests.each_ref().map(|request| is_allowed(&connection, &metadata, request)), expected);
     metadata.access_lists = create_metadata("team", &[(Write, "a/")]).access_lists;
     let expected = [true, false, false, false];
     assert_eq!(requests.each_ref().map(|request| is_allowed(&connection, &metadata, request)), expected);
@@ -270,8 +268,7 @@ fn name_with_a_grant_of_ids_uses_no_other_idempotency_key_or_hold_id() {
 
 #[test]
 fn name_with_a_grant_of_ids_uses_no_other_predictable_producer_id() {
-    let mut metadata = create_metadata("team", &[(Write, "a/"), (AccessOperation::Id, "own-")]);
-    metadata.format_version = 6;
+    let metadata = create_metadata("team", &[(Write, "a/"), (AccessOperation::Id, "own-")]);
     for (producer_id, expected) in [
         ("own-job", true),
         ("nightly-job", false),
@@ -294,7 +291,8 @@ fn name_with_a_grant_of_ids_uses_no_other_predictable_producer_id() {
 #[test]
 fn new_hold_carries_the_prefixes_of_the_holds_that_its_caller_may_end() {
     let append = AppendRequest::new_hold(Payer { key: "a/1".into(), minimum: 0 }, NewHold::default());
-    let (request, _) = filter_call(&[(TransferOut, "a/")], append, CallResult::Append(Default::default()));
+    let (request, _) =
+        filter_call(&[(TransferOut, "a/"), (AccessOperation::Id, "")], append, CallResult::Append(Default::default()));
     assert!(
         matches!(request, Request::Append(append) if append.transfer.as_ref().unwrap().hold_key_prefixes == ["a/"])
     );

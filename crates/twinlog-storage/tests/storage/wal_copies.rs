@@ -10,7 +10,7 @@ use twinlog_storage::{
 
 use crate::migration::{load_migrated_fixture, read_logs};
 use crate::model::ModelLog;
-use crate::node::{GROUP, TestNode, find_bytes, format_key, format_value};
+use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes, format_key, format_value};
 
 fn open_node(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
     let config = StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
