@@ -119,6 +119,7 @@ One file for each design decision, with the options that were tried and their fi
 
 ## Cluster operations and scale
 
+- [Where the time goes at full size, in 0.6.0](cluster/full-size-0.6.md)
 - [Runs on separate machines](cluster/separate-machines.md)
 - [Logging and checking replicas in production](cluster/event-log.md)
 - [Nodes and copies that only seem to work](cluster/failed-nodes.md)
