@@ -188,7 +188,7 @@ fn tail_is_deleted_only_for_a_later_register_of_its_group_and_generation() {
         (KEY.group_id, &later, 0),
     ] {
         let mut holder = TestHolder::start().holder;
-        call_with_context(true, false, |context| holder.handle_register(context, group_id, register));
+        call_with_context(true, false, |context| holder.delete_outdated_tails(context, group_id, register));
         assert_eq!(holder.iterate_tails().len(), expected_count);
     }
 }

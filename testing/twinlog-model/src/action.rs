@@ -131,8 +131,10 @@ pub enum Action {
 /// One step of a node that holds tails. The backup of its disk is empty at first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum HolderAction {
-    /// Makes the pending writes durable, and then performs the pending calls on the node's record.
+    /// Makes the pending writes durable.
     Flush,
+    /// Performs the pending call at this index on the node's record. A write first flushes the disk, for its stamp.
+    CallRecord(usize),
     /// Replaces the link to this node.
     ResetLink(NodeIndex),
     /// Seals every tail, as a full disk or a late request does.
@@ -145,7 +147,7 @@ pub enum HolderAction {
     RequestDeletion(NodeIndex),
     /// Makes the leader on this node send the committed entries that its peer lacks (T6).
     Prefill(NodeIndex),
-    /// Deletes the tails that the register makes obsolete (T8).
+    /// Deletes the tails that the register makes obsolete, and asks its replicas about the other earlier ones (T8).
     ReadRegister,
     Restart {
         kind: RestartKind,
@@ -265,7 +267,7 @@ impl Action {
             Self::Flush(_)
             | Self::ConfirmRecord(_)
             | Self::ConfirmProbe(_)
-            | Self::Holder(_, HolderAction::Flush)
+            | Self::Holder(_, HolderAction::Flush | HolderAction::CallRecord(_))
             | Self::Deliver(_)
             | Self::ExecuteCall(_)
             | Self::DeliverReply(_)

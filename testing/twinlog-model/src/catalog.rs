@@ -31,6 +31,9 @@ const SOLO_WITH_BACKUP: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::F
 const CAUGHT_UP: &[Action] = &[ELECT, Action::Fence(0), Action::BackUpDisk(0)];
 const SOLO_WITH_LEARNER: &[Action] =
     &[ELECT, Action::Fence(0), Action::SetLearner { leader: 0, learner: Some(2) }, Action::BackUpDisk(0)];
+/// Like `SOLO`, without a peer that could catch up.
+const WITH_LOST_PEER: &[Action] =
+    &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::Wipe(1), Action::Connect(0, 1)];
 const SOLO_WITH_COMMAND: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::Append(0)];
 /// Like `SOLO`, with a backup of the holder's memory from before any command.
 const WITH_HOLDER_BACKUP: &[Action] =
@@ -83,6 +86,7 @@ impl Scenario {
             budgets,
             max_term: 3,
             has_instant_flush: false,
+            delays_holder_records: false,
             checks_liveness: false,
             checks_failover: false,
             checks_witness_outage: false,
@@ -118,6 +122,10 @@ impl Scenario {
 
     fn with_delayed_flush(self) -> Self {
         Self { has_instant_flush: false, ..self }
+    }
+
+    fn with_delayed_holder_records(self) -> Self {
+        Self { delays_holder_records: true, ..self }
     }
 
     fn with_reordering(self) -> Self {
@@ -298,6 +306,7 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
             SOLO_WITH_COMMAND,
             &[(HolderChange, 1), (Seal, 1), (Append, 1), (TailDeletion, 1)],
         ),
+        new("tail-deletion", Repair, SOLO_WITH_COMMAND, &[(HolderChange, 1), (Append, 1), (TailDeletion, 2)]),
         new("tail-outage", Repair, PAIRED, &[(Fence, 1), (Seal, 1), (HolderChange, 1), (Append, 1)])
             .with_witness_outage(),
         new("tail-sealed-release", Repair, WITH_SEALED_TAIL, &[(Pair, 2), (Append, 2), (OldDisk, 1)]).with_liveness(),
@@ -305,6 +314,13 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
             .with_liveness(),
         new("tail-learner", Repair, SOLO_WITH_LEARNER, &[(Pair, 1), (OldDisk, 1)]).with_liveness(),
         new("tail-takeover", Takeover, CAUGHT_UP, &[(Campaign, 1), (Append, 1), (Read, 1)]),
+        new(
+            "tail-overlapping-calls",
+            Repair,
+            WITH_LOST_PEER,
+            &[(Read, 1), (TimeMark, 1), (Append, 1), (HolderCopy, 1)],
+        )
+        .with_delayed_holder_records(),
         new("tail-rebuild", Repair, CAUGHT_UP, &[(NewStore, 1), (HolderChange, 1), (LogReport, 2)]).with_liveness(),
     ]
 }
@@ -320,6 +336,15 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
             WITH_MARKED_HOLDER_BACKUP,
             &[(TimeMark, 1), (Append, 1), (HolderCopy, 1), (Campaign, 1)],
         ),
+        new(
+            "tail-overlapping-flushes",
+            Repair,
+            WITH_LOST_PEER,
+            &[(Read, 1), (TimeMark, 2), (Append, 1), (HolderCopy, 1)],
+        )
+        .with_delayed_flush(),
+        new("tail-delayed-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)])
+            .with_delayed_holder_records(),
         new("tail-returned-holder", Takeover, WITH_FORMER_HOLDER, &[(Backfill, 1), (HolderChange, 1), (Campaign, 1)]),
         new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
         new("tail-time-mark", Repair, WITH_TIME_MARK, &[(Fence, 1), (TimeMark, 1), (Campaign, 1)]),

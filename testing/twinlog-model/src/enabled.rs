@@ -32,7 +32,7 @@ impl World {
                 Call::Executed(_) => Action::DeliverReply(index),
             }));
         }
-        self.list_holder_flushes(actions);
+        self.list_holder_completions(actions);
     }
 
     /// Appends every action that may happen next, regardless of budgets.

@@ -19,6 +19,8 @@ pub struct Scenario {
     pub max_term: u64,
     /// Makes every write durable in the step that issues it, which leaves room for more faults.
     pub has_instant_flush: bool,
+    /// Makes a holder's calls on its record steps of their own, also with instant flushes.
+    pub delays_holder_records: bool,
     /// Runs the liveness check from every state.
     pub checks_liveness: bool,
     /// Requires from every state that the group continues without any one node.
@@ -62,6 +64,7 @@ impl Scenario {
         if self.has_instant_flush {
             world.settle(|_, action| match action {
                 Action::Flush(_) | Action::Holder(_, HolderAction::Flush) => true,
+                Action::Holder(_, HolderAction::CallRecord(_)) => !self.delays_holder_records,
                 Action::ConfirmRecord(_) | Action::ConfirmProbe(_) => self.tail_use.is_some(),
                 _ => false,
             })?;

@@ -108,6 +108,7 @@ impl World {
     /// Takes one step, and returns the property that it violates, if any. A refused request has no effect.
     pub fn apply_action(&mut self, action: Action) -> Result<(), String> {
         self.execute_action(action)?;
+        self.check_holder_backups()?;
         self.check_protected_entries()
     }
 
@@ -348,10 +349,7 @@ impl World {
                 self.deliver_tail_request(destination, sender, request);
                 return Ok(());
             }
-            Payload::TailReply(reply) => {
-                return self
-                    .call_replica(destination, |replica, context| replica.handle_tail_reply(context, sender, reply));
-            }
+            Payload::TailReply(reply) => return self.deliver_tail_reply(destination, sender, reply),
             Payload::Snapshot(snapshot) => return self.offer_snapshot(destination, sender.replica_id, &snapshot),
         };
         if self.nodes[destination].is_cloned && self.nodes[destination].replica.is_none() {

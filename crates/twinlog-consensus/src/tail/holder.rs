@@ -135,8 +135,10 @@ impl Session {
     fn send_acknowledgement(&mut self, context: &mut HolderContext, key: TailKey, has_commands: bool) {
         let acknowledgement = self.limit_acknowledgement(has_commands);
         context.send_reply(self.leader, key, TailReplyBody::Acknowledge(acknowledgement));
-        let call = self.gate.as_mut().and_then(|gate| gate.start_call(self.acknowledgement.read_round, has_commands));
-        context.outputs.extend(call.map(|purpose| HolderOutput::CallRecord { key, purpose }));
+        let Some(gate) = &mut self.gate else { return };
+        while let Some(purpose) = gate.start_call(self.acknowledgement.read_round, has_commands) {
+            context.outputs.push(HolderOutput::CallRecord { key, purpose });
+        }
     }
 }
 
@@ -331,8 +333,8 @@ impl Holder {
                 *takeover_record = TakeoverRecord::Confirmed;
                 self.handle_seal(context, sender, key, request);
             }
-        } else if let Some(session) = session {
-            session.gate.take_if(|gate| gate.complete_call());
+        } else if let Some(session) = session.as_mut().filter(|session| session.gate.is_some()) {
+            session.gate.take_if(|gate| gate.complete_call(purpose));
             session.send_acknowledgement(context, key, stored.state.has_commands);
         }
     }

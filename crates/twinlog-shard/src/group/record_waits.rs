@@ -17,7 +17,11 @@ impl Group {
         if let Some(position) = self.replica.get_unrecorded_position()
             && mem::replace(&mut self.record_requested_position, position) != position
         {
-            context.witness.get_waits_mut().request_write(self.get_handle(), position);
+            let waits = context.witness.get_waits_mut();
+            match self.replica.get_holder() {
+                Some(_) => waits.request_epoch_write(self.get_handle(), position),
+                None => waits.request_write(self.get_handle(), position),
+            }
         }
         if let Some(position) = self.replica.get_unprobed_position()
             && mem::replace(&mut self.probe_requested_position, position) != position

@@ -25,8 +25,8 @@ pub(crate) enum Item {
         group_id: GroupId,
         message: Message,
     },
-    /// The sender has a replica that the placement no longer names.
-    RemovalQuery {
+    /// No supported release sends it. It keeps the indexes of the later variants.
+    UnusedRemovalQuery {
         group_id: GroupId,
     },
     /// The sender leads the group in `generation` and `epoch`, with two copies on other nodes than the recipient.
@@ -50,7 +50,7 @@ pub(crate) enum Item {
         is_paired: bool,
         lost_entries: Option<LostEntries>,
     },
-    /// From version 4: a `RemovalQuery` with an entry of the sender's log that has committed, or may have.
+    /// The sender has a replica that the placement no longer names. Its entry at `commit_position` has committed, or may have.
     RemovalQueryWithPosition {
         group_id: GroupId,
         commit_position: LogPosition,
@@ -176,7 +176,7 @@ mod tests {
         let epoch = Epoch { term: Term(5), subterm: Subterm(6) };
         [
             create_append_item(hex::decode(TRIM_COMMAND).unwrap().into()),
-            Item::RemovalQuery { group_id: GroupId(300) },
+            Item::UnusedRemovalQuery { group_id: GroupId(300) },
             Item::RemovalApproval { group_id: GroupId(301), generation: Generation(4), epoch },
         ]
     }

@@ -84,9 +84,9 @@ impl Shard {
             Item::LossAnswer { group_id, is_paired, lost_entries } => {
                 self.handle_loss_answer(group_id, is_paired, lost_entries)
             }
-            Item::RemovalQuery { group_id } => self.answer_removal_query(sender.replica_id.node_id, group_id, None),
+            Item::UnusedRemovalQuery { .. } => {}
             Item::RemovalQueryWithPosition { group_id, commit_position } => {
-                self.answer_removal_query(sender.replica_id.node_id, group_id, Some(commit_position))
+                self.answer_removal_query(sender.replica_id.node_id, group_id, commit_position)
             }
             Item::RemovalApproval { group_id, generation, epoch } => {
                 self.handle_removal_approval(group_id, generation, epoch, false)

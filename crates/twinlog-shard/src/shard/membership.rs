@@ -23,12 +23,7 @@ impl Shard {
 
     /// Approves the removal of the replica on `node_id` if this node leads the group and is paired without it,
     /// and no damage may need it. The approval says whether this log lacks `commit_position`.
-    pub(crate) fn answer_removal_query(
-        &mut self,
-        node_id: NodeId,
-        group_id: GroupId,
-        commit_position: Option<LogPosition>,
-    ) {
+    pub(crate) fn answer_removal_query(&mut self, node_id: NodeId, group_id: GroupId, commit_position: LogPosition) {
         let Some(group) = self.groups.get(group_id) else { return };
         let status = group.replica.get_status();
         if status.role == Role::Leader
@@ -38,11 +33,10 @@ impl Shard {
             && group.is_pair_known_intact(&self.context)
         {
             let (generation, epoch) = (status.generation, status.epoch);
-            let approval = match commit_position {
-                Some(position) if group.replica.get_log().contradicts_committed(position) => {
-                    Item::QuarantineApproval { group_id, generation, epoch }
-                }
-                _ => Item::RemovalApproval { group_id, generation, epoch },
+            let approval = if group.replica.get_log().contradicts_committed(commit_position) {
+                Item::QuarantineApproval { group_id, generation, epoch }
+            } else {
+                Item::RemovalApproval { group_id, generation, epoch }
             };
             self.context.peers.send_to_node(node_id, &approval);
         }

@@ -7,7 +7,6 @@ use twinlog_consensus::{
     StorageId, Subterm, TailId, TailInfo, TailKey, TailLocation, TailReply, TailReplyBody, TailRequest,
     TailRequestBody, Term, Verification,
 };
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1 as api;
 use twinlog_storage::{TailEvent, WriteSequence};
 use twinlog_witness_scheduler::Priority;
@@ -87,9 +86,6 @@ impl Shard {
             if let TailReplyBody::DeletionQuery { last } = reply.body {
                 return group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, Some(last));
             }
-            if reply.body == TailReplyBody::Rejected && self.context.get_format_version() < ClusterVersion::V6 {
-                group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, None);
-            }
             if matches!(&reply.body, TailReplyBody::Sealed(part) if !group.admit_tail_part(&self.context, part)) {
                 return;
             }
@@ -165,8 +161,7 @@ impl Shard {
         let (holder, io) = self.borrow_holder();
         holder.seal_orphaned_tails(io);
         let context = &mut self.context;
-        let format_version = context.get_format_version();
-        context.holder.send_deletion_queries(&mut context.peers, context.now.monotonic, format_version);
+        context.holder.send_deletion_queries(&mut context.peers, context.now.monotonic);
         for group_id in context.holder.take_due_reads(context.now.monotonic, &context.metadata) {
             let caller = RegisterCaller::Holder(group_id);
             context.witness.call_register(group_id, caller, RegisterRequest::Read, Priority::Background);
@@ -181,9 +176,7 @@ impl Shard {
         if register.store_id.0 != self.context.metadata.store_id {
             return;
         }
-        // A pair can have lost entries that only a retained tail still has.
-        let end = TailKey { group_id, tail_id: TailId::from_register(register) };
-        self.step_holder(|holder, context| holder.delete_tails_before(context, end, false));
+        self.step_holder(|holder, context| holder.delete_outdated_tails(context, group_id, register));
         self.context.holder.start_deletion_query(self.context.now.monotonic, group_id, register);
     }
 

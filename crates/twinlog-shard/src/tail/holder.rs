@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use twinlog_consensus::{
     GroupId, Holder, HolderContext, HolderOutput, MonotonicTime, NodeId, ProcessId, RecordPurpose, Register, ReplicaId,
-    TailKey, TailReply, TailReplyBody, TailRequest, Verification, WriteId,
+    TailKey, TailReply, TailRequest, Verification, WriteId,
 };
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::{DiskStatus, Storage, TailEvent, TailReadError, WriteSequence};
 
@@ -225,20 +224,14 @@ impl HolderDriver {
         self.cleanup.get_queries().values().flat_map(|query| query.node_ids)
     }
 
-    pub fn send_deletion_queries(&mut self, peers: &mut PeerTable, now: MonotonicTime, format_version: ClusterVersion) {
+    pub fn send_deletion_queries(&mut self, peers: &mut PeerTable, now: MonotonicTime) {
         if self.cleanup.end_finished_queries(now, &self.holder) {
             peers.invalidate_needed_nodes();
         }
         for (&group_id, query) in self.cleanup.get_queries() {
-            for tail in self.holder.iterate_tails_before(TailKey { group_id, tail_id: query.end }) {
-                // Release 0.5 cannot decode the query, and ignores the rejection of an earlier tail.
-                let body = if format_version >= ClusterVersion::V6 {
-                    TailReplyBody::DeletionQuery { last: tail.stored.get_last_position() }
-                } else {
-                    TailReplyBody::Rejected
-                };
+            for reply in self.holder.build_deletion_queries(TailKey { group_id, tail_id: query.end }) {
                 for node_id in query.node_ids {
-                    let reply = TailReply { tail_id: tail.key.tail_id, body: body.clone() };
+                    let reply = reply.clone();
                     if node_id == self.executor.process_id.replica_id.node_id {
                         self.executor.local_messages.push_back((group_id, LocalMessage::Reply(reply)));
                     } else {

@@ -31,10 +31,16 @@ impl RecordCallQueue {
         witness: &mut WitnessDriver,
     ) -> Option<(TailKey, RecordPurpose)> {
         for (key, purpose) in self.new_calls.drain(..) {
-            match purpose {
-                RecordPurpose::ReadRound => self.reads.push_back((witness.request_record_read(), key)),
-                _ => self.writes.push_back((witness.request_record_write(now), key, purpose)),
+            if purpose == RecordPurpose::ReadRound {
+                self.reads.push_back((witness.request_record_read(), key));
+                continue;
             }
+            let request_id = witness.request_record_write(now);
+            // Background commands repeat, and no client waits for them.
+            if purpose != RecordPurpose::BackgroundCommand {
+                witness.get_waits_mut().expedite_write(request_id);
+            }
+            self.writes.push_back((request_id, key, purpose));
         }
         let guard = witness.get_rollback_guard();
         while let Some((_, key, purpose)) = self.writes.pop_front_if(|write| guard.is_write_confirmed(write.0)) {

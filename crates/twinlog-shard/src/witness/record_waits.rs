@@ -81,6 +81,10 @@ pub(crate) struct RecordWaits {
     writes: BatchQueue<WriteRequestId>,
     probes: BatchQueue<RecordRound>,
     is_background_write_due: bool,
+    /// One of the new positions in `writes` starts a tail epoch.
+    is_epoch_write_due: bool,
+    /// The latest request of the holder that skips the call spacing.
+    urgent_request_id: Option<WriteRequestId>,
     /// The total size of the commands that solo leaders have logged, and its value at the last request.
     logged_bytes: u64,
     requested_bytes: u64,
@@ -118,6 +122,17 @@ impl RecordWaits {
     /// Requests a write of the record that covers the log of `handle` up to `position`.
     pub fn request_write(&mut self, handle: ReplicaHandle, position: LogPosition) {
         self.writes.new_positions.push((handle, position));
+    }
+
+    /// Does the same for the first entry of a tail epoch, which needs no further write and so skips the call spacing.
+    pub fn request_epoch_write(&mut self, handle: ReplicaHandle, position: LogPosition) {
+        self.request_write(handle, position);
+        self.is_epoch_write_due = true;
+    }
+
+    /// See [`RollbackGuard::expedite_write`].
+    pub fn expedite_write(&mut self, request_id: WriteRequestId) {
+        self.urgent_request_id = Some(request_id);
     }
 
     /// Requests a call that is sent after the append of the entry at `position`.
@@ -173,6 +188,10 @@ impl RecordWaits {
         }
         let start_bytes = mem::replace(&mut self.requested_bytes, self.logged_bytes);
         self.writes.submit_positions(now, start_bytes, || guard.request_write_for_commit(now));
+        let epoch_batch = mem::take(&mut self.is_epoch_write_due).then(|| self.writes.batches.back()).flatten();
+        for request_id in epoch_batch.map(|batch| batch.request).into_iter().chain(self.urgent_request_id.take()) {
+            guard.expedite_write(request_id);
+        }
         self.probes.submit_positions(now, start_bytes, || {
             let round = guard.get_next_round();
             guard.request_round(round);

@@ -106,3 +106,38 @@ fn forced_recovery_does_not_wait_for_a_tail_of_an_earlier_epoch_than_its_log() {
     group.run(Action::ForceRecovery(A));
     group.assert_solo(A);
 }
+
+#[test]
+fn query_deletes_a_tail_after_a_forced_recovery_only_if_that_has_kept_its_commands() {
+    for (is_tail_appended, expected_tail_count) in [(true, 0), (false, 1)] {
+        // No recovery waits for a tail that is not retained.
+        let mut group = TestGroup::start_tail_epoch_with_space(Repair, TailSpace::Low);
+        group.run(Action::Append(A));
+        group.run(Action::Wipe(A));
+        group.run(Action::SetHolder { node: B, holder: None });
+        if !is_tail_appended {
+            group.hold(Hold::MessagesFrom(HOLDER));
+        }
+        group.run(Action::ForceRecovery(B));
+        group.run(Action::ReportHolderFailure(B));
+        group.release(Hold::MessagesFrom(HOLDER));
+        group.run(Action::Holder(HOLDER, HolderAction::ReadRegister));
+        assert_eq!(group.world.get_holder(HOLDER).disk.len(), 1, "the group has one copy");
+        group.replace_peer(B, C);
+        group.assert_paired(B);
+        group.run(Action::Holder(HOLDER, HolderAction::ReadRegister));
+        assert_eq!(group.world.get_holder(HOLDER).disk.len(), expected_tail_count);
+    }
+}
+
+#[test]
+fn retained_tail_outlives_a_rejoin_until_the_leader_has_answered_its_query() {
+    let mut group = TestGroup::start_tail_epoch(Repair);
+    group.connect_and_pair(A, B);
+    group.assert_paired(A);
+    group.hold(Hold::MessagesFrom(HOLDER));
+    group.run(Action::Holder(HOLDER, HolderAction::ReadRegister));
+    assert_eq!(group.world.get_holder(HOLDER).disk.len(), 1);
+    group.release(Hold::MessagesFrom(HOLDER));
+    assert_eq!(group.world.get_holder(HOLDER).disk.len(), 0);
+}

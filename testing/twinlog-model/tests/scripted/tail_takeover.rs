@@ -356,3 +356,36 @@ fn time_mark_needs_no_consent_unless_a_command_precedes_it_or_the_holder_is_reve
         assert_eq!(group.is_leader(B), expects_takeover, "{actions:?}");
     }
 }
+
+#[test]
+fn first_command_waits_only_for_its_own_call_on_the_holders_record() {
+    for earlier_action in [Action::Read(A), Action::AppendTimeMark(A)] {
+        for (confirmed_call_index, expects_commit) in [(0, false), (1, true)] {
+            let mut group = start_idle_tail_with_holder_backup();
+            group.hold(Hold::Records(HOLDER));
+            group.run(earlier_action);
+            assert!(!group.try_commit(A));
+            let calls = group.list_held_actions(Hold::Records(HOLDER));
+            assert_eq!(calls.len(), 2, "after {earlier_action:?}");
+            group.run(calls[confirmed_call_index]);
+            let leader = group.get_replica(A);
+            let has_committed = leader.get_commit_index() == leader.get_log().get_last_index();
+            assert_eq!(has_committed, expects_commit, "call {confirmed_call_index} after {earlier_action:?}");
+        }
+    }
+}
+
+#[test]
+fn read_does_not_wait_for_the_record_write_of_a_background_command() {
+    let mut group = start_idle_tail_with_holder_backup();
+    group.hold(Hold::Records(HOLDER));
+    group.run(Action::AppendTimeMark(A));
+    assert!(!group.try_read(A));
+    let (expected_count, expected_index) =
+        (group.world.get_served_read_count() + 1, group.get_replica(A).get_commit_index());
+    group.run(group.list_held_actions(Hold::Records(HOLDER))[1]);
+    assert_eq!(
+        (group.world.get_served_read_count(), group.get_replica(A).get_commit_index()),
+        (expected_count, expected_index)
+    );
+}

@@ -20,7 +20,7 @@ pub const SECOND_HOLDER: NodeIndex = FIRST_HOLDER + 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     Flushes(NodeIndex),
-    /// The store confirms no write of the node's record.
+    /// The store confirms no write of the node's record, and for a holder no read either.
     Records(NodeIndex),
     /// The store answers no probe of the node.
     Probes(NodeIndex),
@@ -46,7 +46,10 @@ pub struct TestGroup {
 impl Hold {
     fn blocks(self, world: &World, action: Action) -> bool {
         let Action::Deliver(index) = action else {
+            let is_record_call =
+                |node| matches!(action, Action::Holder(index, HolderAction::CallRecord(_)) if index == node);
             return match self {
+                Self::Flushes(node) | Self::Records(node) if is_record_call(node) => true,
                 Self::Flushes(node) => {
                     [Action::Flush(node), Action::Holder(node, HolderAction::Flush)].contains(&action)
                 }

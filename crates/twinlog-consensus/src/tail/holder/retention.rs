@@ -6,8 +6,8 @@
 
 use super::{Holder, HolderContext, Tail, TailInfo};
 use crate::{
-    Entries, GroupId, LogIndex, LogPosition, Register, ReplicationSet, StoredTail, TailId, TailKey, TailState,
-    TailWrite,
+    Entries, GroupId, LogIndex, LogPosition, Register, StoredTail, TailId, TailKey, TailReply, TailReplyBody,
+    TailState, TailWrite,
 };
 
 /// How much of their budget the tails of a holder take.
@@ -48,11 +48,18 @@ impl Holder {
         is_trimmable
     }
 
-    /// Deletes the tails of `group_id` that no intact replica needs. `register` is any value that the node's current store
-    /// has returned. A node asks the leader instead, but the model checks this rule of release 0.5.
-    pub fn handle_register(&mut self, context: &mut HolderContext, group_id: GroupId, register: &Register) {
-        let is_paired = matches!(register.replication_set, ReplicationSet::Both(_));
-        self.delete_tails_before(context, TailKey { group_id, tail_id: TailId::from_register(register) }, is_paired);
+    /// Deletes the tails of `group_id` that precede `register` and protect nothing. `register` is any value that the node's
+    /// current store has returned. A pair can have lost entries, so only a leader can give up the other tails.
+    pub fn delete_outdated_tails(&mut self, context: &mut HolderContext, group_id: GroupId, register: &Register) {
+        self.delete_tails_before(context, TailKey { group_id, tail_id: TailId::from_register(register) }, false);
+    }
+
+    /// Returns the query for each tail before `end`, which a register has reached. Send them to that register's replicas.
+    pub fn build_deletion_queries(&self, end: TailKey) -> impl Iterator<Item = TailReply> {
+        self.iterate_tails_before(end).map(|tail| TailReply {
+            tail_id: tail.key.tail_id,
+            body: TailReplyBody::DeletionQuery { last: tail.stored.get_last_position() },
+        })
     }
 
     /// Deletes the tails that the one of `key` replaces. A commit of its epoch proves its fence. The peer's log does not
@@ -70,7 +77,7 @@ impl Holder {
     }
 
     /// Deletes tails before `end`, which no register can name any more.
-    pub fn delete_tails_before(&mut self, context: &mut HolderContext, end: TailKey, includes_retained: bool) {
+    pub(super) fn delete_tails_before(&mut self, context: &mut HolderContext, end: TailKey, includes_retained: bool) {
         let is_obsolete = |tail: &TailInfo| {
             if tail.key.tail_id.generation < end.tail_id.generation {
                 !tail.stored.has_command_entries()

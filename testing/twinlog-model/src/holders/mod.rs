@@ -1,5 +1,7 @@
 //! The nodes that hold tails, and the faults that only a tail can show.
 
+mod deletion;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use twinlog_consensus::{
@@ -37,12 +39,21 @@ pub struct HolderNode {
     lost_tail_id: Option<TailId>,
     is_known_old: bool,
     space: TailSpace,
-    record_calls: Vec<(TailKey, RecordPurpose)>,
+    record_calls: Vec<RecordCall>,
     /// Set if the backup of the memory has written the node's record (R17). No periodic write shows a copy.
     is_superseded: bool,
     memory_backup: Option<Arc<HolderNode>>,
     /// Set once a copy of the memory has run.
     pub(crate) was_swapped: bool,
+}
+
+/// A call on the record of a holder's node that the store has not executed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct RecordCall {
+    key: TailKey,
+    purpose: RecordPurpose,
+    /// Set for a write whose stamp the backup of the memory does not know.
+    supersedes_backup: bool,
 }
 
 fn call_with_context<T>(
@@ -146,11 +157,12 @@ impl World {
         Some(FIRST_HOLDER + self.holders.iter().position(|node| node.process_id.replica_id == replica_id)?)
     }
 
-    pub(crate) fn list_holder_flushes(&self, actions: &mut Vec<Action>) {
-        let flushing = (FIRST_HOLDER..)
-            .zip(&self.holders)
-            .filter(|(_, node)| !node.pending_writes.is_empty() || !node.record_calls.is_empty());
-        actions.extend(flushing.map(|(index, _)| Action::Holder(index, HolderAction::Flush)));
+    pub(crate) fn list_holder_completions(&self, actions: &mut Vec<Action>) {
+        for (index, node) in (FIRST_HOLDER..).zip(&self.holders) {
+            let flush = (!node.pending_writes.is_empty()).then_some(HolderAction::Flush);
+            let calls = (0..node.record_calls.len()).map(HolderAction::CallRecord);
+            actions.extend(flush.into_iter().chain(calls).map(|action| Action::Holder(index, action)));
+        }
     }
 
     pub(crate) fn list_holder_actions(&self, actions: &mut Vec<Action>) {
@@ -278,6 +290,31 @@ impl World {
         }
     }
 
+    /// Checks that the record shows the backup of a holder's memory, if that has a tail without a command which lacks a
+    /// commit of its epoch (T9). Such a tail would elect the peer without consent.
+    pub(crate) fn check_holder_backups(&self) -> Result<(), String> {
+        let backups =
+            self.holders.iter().filter(|node| !node.was_swapped).filter_map(|node| node.memory_backup.as_ref());
+        for backup in backups.filter(|backup| !backup.is_superseded) {
+            let leaders = self.nodes.iter().filter_map(|node| node.get_leading_replica());
+            for leader in leaders.filter(|leader| leader.get_holder() == Some(backup.process_id)) {
+                let tail_id = TailId { generation: leader.get_generation(), epoch: leader.get_epoch() };
+                let tail = backup.holder.get_tail(TailKey { group_id: GROUP_ID, tail_id }).map(|tail| tail.stored);
+                let commit_index = leader.get_commit_index();
+                let is_outdated = |tail: &StoredTail| {
+                    let last = tail.get_last_position();
+                    last.epoch == tail_id.epoch && last.index < commit_index && !tail.state.has_commands
+                };
+                if tail.is_some_and(is_outdated) {
+                    return Err(format!(
+                        "holder copy: no record shows a tail that lacks committed index {commit_index}"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether `register` names a tail that no earlier rollback has affected.
     pub(crate) fn is_tail_reliable(&self, register: &Register) -> bool {
         let is_reliable = |index| self.get_holder(index).lost_tail_id < Some(TailId::from_register(register));
@@ -299,6 +336,7 @@ impl World {
     pub(crate) fn apply_holder_action(&mut self, index: NodeIndex, action: HolderAction) -> Result<(), String> {
         match action {
             HolderAction::Flush => self.flush_holder(index)?,
+            HolderAction::CallRecord(call_index) => self.call_holder_record(index, call_index)?,
             HolderAction::Prefill(node) => self.send_prefill(node, index)?,
             HolderAction::ResetLink(node) => self.reset_holder_link(node, index)?,
             HolderAction::Seal => self.call_holder(index, |holder, context| {
@@ -309,16 +347,14 @@ impl World {
             }),
             HolderAction::SetSpace(space) => self.get_holder_mut(index).space = space,
             HolderAction::RequestDeletion(node) => {
-                for request in self.list_deletion_requests(node, index) {
+                if let Some(request) = self.nodes[node].replica.as_ref().and_then(Replica::build_tail_deletion) {
                     self.send_payload(node, index, Payload::TailRequest(request));
                 }
             }
-            HolderAction::ReadRegister => {
-                let register = self.get_register().cloned().ok_or("the store has no register")?;
-                self.call_holder(index, |holder, context| holder.handle_register(context, GROUP_ID, &register));
-            }
+            HolderAction::ReadRegister => self.clean_up_tails(index)?,
             HolderAction::BackUpDisk => self.get_holder_mut(index).backup = self.get_holder(index).disk.clone(),
             HolderAction::BackUpMemory => {
+                self.get_holder_mut(index).record_calls.iter_mut().for_each(|call| call.supersedes_backup = false);
                 self.get_holder_mut(index).memory_backup = Some(self.holders[index - FIRST_HOLDER].clone());
             }
             HolderAction::SwapMemory => self.swap_holder_memory(index)?,
@@ -337,17 +373,6 @@ impl World {
             }
         }
         Ok(())
-    }
-
-    /// Returns the replica's own request to the holder at `index`, and its answers to the queries of that holder.
-    fn list_deletion_requests(&self, node: NodeIndex, index: NodeIndex) -> Vec<TailRequest> {
-        let Some(replica) = &self.nodes[node].replica else { return Vec::new() };
-        let end =
-            TailKey { group_id: GROUP_ID, tail_id: self.get_register().map(TailId::from_register).unwrap_or_default() };
-        let tails = self.get_holder(index).holder.iterate_tails_before(end);
-        let answers =
-            tails.filter_map(|tail| replica.approve_tail_deletion(tail.key.tail_id, tail.stored.get_last_position()));
-        replica.build_tail_deletion().into_iter().chain(answers).collect()
     }
 
     pub(crate) fn deliver_tail_request(&mut self, index: NodeIndex, sender: ProcessId, request: TailRequest) {
@@ -456,7 +481,8 @@ impl World {
                     node.pending_writes.push(write);
                 }
                 HolderOutput::CallRecord { key, purpose } => {
-                    self.get_holder_mut(index).record_calls.push((key, purpose))
+                    let supersedes_backup = purpose != RecordPurpose::ReadRound;
+                    self.get_holder_mut(index).record_calls.push(RecordCall { key, purpose, supersedes_backup })
                 }
                 HolderOutput::ReadEntries(read) => {
                     let entries = [self.get_holder(index).read_entry(read)].into_iter().collect();
@@ -476,14 +502,19 @@ impl World {
         self.store_tail_writes(index, usize::MAX)?;
         let write_id = self.get_holder(index).last_write_id.0;
         self.call_holder(index, |holder, context| holder.handle_writes_durable(context, write_id));
-        for (key, purpose) in std::mem::take(&mut self.get_holder_mut(index).record_calls) {
-            self.read_holder_record(index)?;
-            let backup = self.get_holder_mut(index).memory_backup.as_mut();
-            if let Some(backup) = backup.filter(|_| purpose != RecordPurpose::ReadRound) {
-                Arc::make_mut(backup).is_superseded = true;
-            }
-            self.call_holder(index, |holder, context| holder.handle_record_confirmed(context, key, purpose));
+        Ok(())
+    }
+
+    fn call_holder_record(&mut self, index: NodeIndex, call_index: usize) -> Result<(), String> {
+        let RecordCall { key, purpose, supersedes_backup } = self.get_holder_mut(index).record_calls.remove(call_index);
+        if purpose != RecordPurpose::ReadRound {
+            self.flush_holder(index)?;
         }
+        self.read_holder_record(index)?;
+        if let Some(backup) = self.get_holder_mut(index).memory_backup.as_mut().filter(|_| supersedes_backup) {
+            Arc::make_mut(backup).is_superseded = true;
+        }
+        self.call_holder(index, |holder, context| holder.handle_record_confirmed(context, key, purpose));
         Ok(())
     }
 
