@@ -3,7 +3,7 @@
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use twinlog_client::{self as api, CallResult, SystemRow};
+use twinlog_client::{self as api, CallResult, FailedBalance, SystemRow};
 
 use crate::cursors::{Position, convert_commit, convert_cursor_list};
 use crate::pickling::{define_message_methods, define_reply_class};
@@ -285,7 +285,9 @@ pub fn convert_result(
 /// Returns the `TwinlogError` for `error`.
 pub fn convert_error(python: Python<'_>, error: api::Error) -> PyErr {
     let code = error.code().get_short_name();
-    let arguments = (error.to_string(), code, error.is_not_applied(), error.logged, error.failed_index);
+    let failed_balance = Some(error.failed_balance()).filter(|balance| *balance != FailedBalance::Unspecified);
+    let failed_balance = failed_balance.map(|balance| balance.as_str_name().trim_start_matches("FAILED_BALANCE_"));
+    let arguments = (error.to_string(), code, error.is_not_applied(), error.logged, error.failed_index, failed_balance);
     let module = python.import("twinlog_client._error");
     let exception = module.and_then(|module| module.getattr("TwinlogError")?.call1(arguments));
     exception.map_or_else(|import_error| import_error, PyErr::from_value)

@@ -1,5 +1,6 @@
 """Runs the code of docs/payment-service.md."""
 
+import pickle
 import re
 import unittest
 from pathlib import Path
@@ -7,7 +8,7 @@ from typing import Any
 
 import twinlog_client
 from local_cluster import ENDPOINTS, OPTIONS, start_cluster
-from twinlog_client import Client, Credit, Transfer
+from twinlog_client import Client, Credit, Transfer, TwinlogError
 
 PAGE_PATH = Path(__file__).parents[3] / "docs/payment-service.md"
 MANUAL: dict[str, Any] = dict(vars(twinlog_client))
@@ -50,6 +51,15 @@ class PaymentServiceTest(unittest.TestCase):
         amounts += [(credit.key, credit.amount) for part in parts for credit in part.credits_in_transit]
         for account, expected_balance in (payer, 60), (merchant, 38), ("eur/fees", 2), ("eur/bob", 7):
             self.assertEqual(sum(amount for key, amount in amounts if key == account.encode()), expected_balance)
+
+    def test_declined_refund_names_its_cause(self) -> None:
+        merchant = "eur/merchant/declining"
+        self.change_balance(merchant, 100)
+        for order, amount, captured, expected_cause in [("small", 60, 50, "RECORD"), ("large", 200, 500, "PAYER")] * 2:
+            with self.assertRaises(TwinlogError) as raised:
+                MANUAL["refund_payment"](self.client, order, order, "eur/dave", merchant, amount, captured)
+            error = pickle.loads(pickle.dumps(raised.exception))
+            self.assertEqual((error.code, error.failed_balance), ("OVERDRAFT", expected_cause))
 
     def test_settlement_pays_the_sum_of_all_groups_once(self) -> None:
         merchant = "eur/merchant/busy"

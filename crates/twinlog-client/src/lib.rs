@@ -79,10 +79,10 @@ pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
     AppendReply, AppendRequest, BalanceChange, Change, ChannelPosition, ClusterMetadata, CommitCursorReply,
     CommitCursorRequest, Condition, ConsumeReply, ConsumeRequest, Credit, CreditState, Cursor, DeleteCursorReply,
-    DeleteCursorRequest, Error, ErrorCode, GetLeaderReply, GetLeaderRequest, GetReply, GetRequest, GroupPosition,
-    Header, HistoryCursor, HistoryReply, HistoryRequest, Hold, KeyResult, ListCreditsReply, ListCreditsRequest,
-    ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer, ReadReply, ReadRequest,
-    ReconcileReply, ReconcileRequest, Record, ReplyHeader, ScanCursor, ScanReply, ScanRequest, ScanScope, SealReply,
-    SealRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer, TrimReply, TrimRequest, call::Request,
-    call_reply::Result as CallResult, system_record::Row as SystemRow, transfer::Funding,
+    DeleteCursorRequest, Error, ErrorCode, FailedBalance, GetLeaderReply, GetLeaderRequest, GetReply, GetRequest,
+    GroupPosition, Header, HistoryCursor, HistoryReply, HistoryRequest, Hold, KeyResult, ListCreditsReply,
+    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer,
+    ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, ScanCursor, ScanReply, ScanRequest,
+    ScanScope, SealReply, SealRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer, TrimReply,
+    TrimRequest, call::Request, call_reply::Result as CallResult, system_record::Row as SystemRow, transfer::Funding,
 };

@@ -1,7 +1,7 @@
 //! The refusals that can be the logged outcome of a request, and their encoding in version 2.
 
 use twinlog_core::{DecodeError, Decoder, put_signed_varint, put_varint};
-use twinlog_proto::v1::{self as api, ErrorCode};
+use twinlog_proto::v1::{self as api, ErrorCode, FailedBalance};
 
 /// Why an append is refused. `index` is the position of the condition or the record in its request. The messages
 /// omit balances, which are record values.
@@ -56,7 +56,16 @@ impl Refusal {
             Self::HoldNotOpen => (ErrorCode::HoldNotOpen, 0),
             Self::HoldExceeded => (ErrorCode::HoldExceeded, 0),
         };
-        api::Error { failed_index, ..api::Error::not_applied(code, self.to_string()) }
+        let failed_balance = self.get_failed_balance().into();
+        api::Error { failed_index, failed_balance, ..api::Error::not_applied(code, self.to_string()) }
+    }
+
+    fn get_failed_balance(self) -> FailedBalance {
+        match self {
+            Self::NotABalance { .. } | Self::BalanceOverflow { .. } | Self::Overdraft { .. } => FailedBalance::Record,
+            Self::PayerNotABalance | Self::PayerOverflow | Self::PayerOverdraft { .. } => FailedBalance::Payer,
+            _ => FailedBalance::Unspecified,
+        }
     }
 
     /// Returns the kind, the index, and the other fields as signed varints.
@@ -124,6 +133,19 @@ mod tests {
         let expected = ["overflows 64 bits", "is below the minimum 0"]
             .map(|cause| format!("record 9: the balance plus the delta {cause}"));
         assert_eq!(refusals.map(|refusal| refusal.to_error().message), expected);
+    }
+
+    #[test]
+    fn logged_refusal_tells_the_payer_from_record_0() {
+        let (index, balance, delta, minimum) = (0, 1, -2, 0);
+        for refusals in [
+            [Refusal::Overdraft { index, balance, delta, minimum }, Refusal::PayerOverdraft { minimum }],
+            [Refusal::BalanceOverflow { index, balance, delta }, Refusal::PayerOverflow],
+            [Refusal::NotABalance { index }, Refusal::PayerNotABalance],
+        ] {
+            let errors = refusals.map(|refusal| Refusal::decode(&refusal.encode()).unwrap().to_error());
+            assert_eq!(errors.map(|error| error.failed_balance()), [FailedBalance::Record, FailedBalance::Payer]);
+        }
     }
 
     #[test]

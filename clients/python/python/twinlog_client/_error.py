@@ -7,14 +7,25 @@ class TwinlogError(Exception):
             with the same idempotency key returns it.
         logged: True if this refusal is the permanent result of the idempotency key.
         failed_index: The index of the condition or record that caused a refusal.
+        failed_balance: Whose balance has caused a refusal: "PAYER", or "RECORD" for the record at `failed_index`. None
+            for other errors, and if the caller may not know it.
     """
 
-    def __init__(self, message: str, code: str, not_applied: bool, logged: bool, failed_index: int) -> None:
-        super().__init__(message, code, not_applied, logged, failed_index)
+    def __init__(
+        self,
+        message: str,
+        code: str,
+        not_applied: bool,
+        logged: bool,
+        failed_index: int,
+        failed_balance: str | None = None,
+    ) -> None:
+        super().__init__(message, code, not_applied, logged, failed_index, failed_balance)
         self.code = code
         self.not_applied = not_applied
         self.logged = logged
         self.failed_index = failed_index
+        self.failed_balance = failed_balance
 
     def __str__(self) -> str:
         return str(self.args[0])

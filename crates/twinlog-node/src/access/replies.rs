@@ -5,7 +5,8 @@ use std::sync::Arc;
 use twinlog_net::ConnectionInfo;
 use twinlog_proto::v1::AccessOperation::{self, Read};
 use twinlog_proto::v1::{
-    ClusterMetadata, Cursor, Error, ErrorCode, NodeStatus, Record, call_reply::Result as CallResult, system_record::Row,
+    ClusterMetadata, Cursor, Error, ErrorCode, FailedBalance, NodeStatus, Record, call_reply::Result as CallResult,
+    system_record::Row,
 };
 
 use super::pages::PageFilter;
@@ -60,7 +61,7 @@ impl ReplyFilter {
     fn filter_refusal(&self, error: &mut Error) {
         match (error.code(), self.hidden_overdraft_index) {
             (ErrorCode::Overdraft, Some(index)) => {
-                error.failed_index = index;
+                (error.failed_index, error.failed_balance) = (index, FailedBalance::Unspecified.into());
                 error.message = format!("record {index}, or a later debit: the balance would be below its minimum");
             }
             (ErrorCode::BalanceOverflow, _) => {

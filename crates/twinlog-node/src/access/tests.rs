@@ -226,6 +226,19 @@ fn overdraft_does_not_show_that_a_hidden_balance_covers_an_earlier_debit() {
 }
 
 #[test]
+fn overdraft_of_the_payer_does_not_show_that_a_hidden_balance_covers_a_record() {
+    let records = vec![NewRecord::add_to_balance("a/1", -1, Some(0))];
+    let append = AppendRequest { records, ..AppendRequest::new_transfer(Payer::new("a/2"), []) };
+    for (readable_prefix, are_errors_equal) in [("a/2", true), ("a/", false)] {
+        let [first, second] = [FailedBalance::Record, FailedBalance::Payer].map(|balance| {
+            let error = Error { failed_balance: balance.into(), ..Error::not_applied(ErrorCode::Overdraft, "") };
+            filter_call(&[(Write, ""), (Read, readable_prefix)], append.clone(), CallResult::Error(error)).1
+        });
+        assert_eq!(first == second, are_errors_equal, "{first:?}, {second:?}");
+    }
+}
+
+#[test]
 fn change_of_a_hidden_balance_gets_a_new_limit_in_each_attempt() {
     let payer = Funding::Payer(Payer { key: "a/1".into(), minimum: 0 });
     for request in [create_append(NewRecord::add_to_balance("b/1", 1, None)), create_transfer(payer)] {

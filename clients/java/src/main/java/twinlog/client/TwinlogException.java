@@ -42,7 +42,7 @@ public abstract class TwinlogException extends RuntimeException {
     return error.getCode();
   }
 
-  /** Returns all fields of the error, among them {@code logged} and {@code failed_index}. */
+  /** Returns all fields of the error, among them {@code logged}, {@code failed_index} and {@code failed_balance}. */
   public LogOuterClass.Error getError() {
     return error;
   }

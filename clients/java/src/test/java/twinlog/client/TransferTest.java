@@ -3,6 +3,8 @@ package twinlog.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static twinlog.client.Messages.createAppend;
+import static twinlog.client.Messages.createBalanceChange;
 import static twinlog.client.Messages.createCapture;
 import static twinlog.client.Messages.createCredit;
 import static twinlog.client.Messages.createExternalPayer;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import twinlog.v1.LogOuterClass.AppendRequest;
 import twinlog.v1.LogOuterClass.CreditState;
 import twinlog.v1.LogOuterClass.ErrorCode;
+import twinlog.v1.LogOuterClass.FailedBalance;
 import twinlog.v1.LogOuterClass.HistoryRequest;
 import twinlog.v1.LogOuterClass.Hold;
 
@@ -25,6 +28,14 @@ class TransferTest extends ClusterFixture {
   private void applyCredit(AppendRequest request) {
     AppendRequest waitingRequest = request.toBuilder().setCreditWaitMs(50_000).build();
     assertEquals(List.of(CreditState.CREDIT_STATE_APPLIED), client.append(waitingRequest).join().getCreditStatesList());
+  }
+
+  @Test
+  void overdraftNamesPayerOrRecord() {
+    var refund = createTransfer("refund", createPayer("r/shop"), createCredit("r/alice", 1));
+    assertEquals(FailedBalance.FAILED_BALANCE_PAYER, getRefusal(client.append(refund)).getError().getFailedBalance());
+    var debit = createAppend("debit", createBalanceChange("r/shop", -1, 0));
+    assertEquals(FailedBalance.FAILED_BALANCE_RECORD, getRefusal(client.append(debit)).getError().getFailedBalance());
   }
 
   @Test
