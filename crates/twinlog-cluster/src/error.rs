@@ -81,6 +81,13 @@ pub enum ClusterError {
     UpgradeNotConfirmed { format_version: u32, reasons: Vec<String> },
     #[error("{rack:?} is neither a node ID nor a rack of the cluster")]
     UnknownRack { rack: String },
+    #[error("the leader rack {rack:?} is neither `both` nor one of the cluster's racks {rack_names:?}")]
+    UnknownLeaderRack { rack: String, rack_names: Vec<String> },
+    #[error(
+        "a leader rack needs format version 7, but the cluster has version {format_version}; upgrade every node, and run \
+         `twinlog cluster finalize-upgrade`"
+    )]
+    LeaderRackNeedsUpgrade { format_version: u32 },
     #[error(
         "node {node_id} cannot lead group {group}, which is placed on the nodes {placed_node_ids:?}; use move-group first"
     )]

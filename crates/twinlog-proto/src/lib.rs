@@ -21,6 +21,7 @@ pub use access::DEFAULT_ACCESS_NAME;
 pub use cursor_handshake::CursorHandshake;
 #[cfg(feature = "grpc")]
 pub use grpc_status::ERROR_TRAILER;
+pub use metadata::BOTH_RACKS;
 pub use routing::hash_key;
 
 /// The generated messages and services of the package `twinlog.v1`.

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::v1::{ClusterMetadata, GroupPlacement, NodeDescriptor, RetentionPolicy};
 
+/// What a command takes in place of a leader rack, to balance the preferred leaders over both racks.
+pub const BOTH_RACKS: &str = "both";
+
 impl ClusterMetadata {
     /// Returns the group of `key`, or `None` if the metadata has no hash range for it.
     pub fn find_group(&self, key: &[u8]) -> Option<u32> {
@@ -26,6 +29,11 @@ impl ClusterMetadata {
     pub fn spans_racks(&self, node_ids: &[u32]) -> bool {
         let get_rack = |node_id| self.find_node(node_id).map(|node| &node.rack);
         node_ids.windows(2).any(|pair| get_rack(pair[0]) != get_rack(pair[1]))
+    }
+
+    /// Returns the rack that has all preferred leaders, or `None` if both racks have half of them.
+    pub fn get_leader_rack(&self) -> Option<&str> {
+        self.leader_rack.as_ref().map(|setting| setting.name.as_str()).filter(|name| !name.is_empty())
     }
 
     /// Returns the number of groups. Their IDs start at 0.

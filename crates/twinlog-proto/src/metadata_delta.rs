@@ -27,6 +27,7 @@ impl ClusterMetadata {
             revoked_store_ids: self.revoked_store_ids.clone(),
             rebuild_sources: self.rebuild_sources.clone(),
             access_lists: self.access_lists.clone(),
+            leader_rack: self.leader_rack.clone(),
             edit_history: self.edit_history.as_ref().map(|history| EditHistory {
                 node_versions: BTreeMap::new(),
                 group_versions: Vec::new(),

@@ -6,6 +6,7 @@ use twinlog_proto::v1::{ClusterMetadata, DisplacedLeader, NodeDescriptor, NodeIn
 
 use super::{
     check_format_support,
+    leader_rack::{rename_leader_rack, set_leader_rack},
     placement::{find_placement, swap_leader},
 };
 use crate::ClusterError;
@@ -48,6 +49,8 @@ pub enum MetadataChange {
         controller_node_id: u32,
     },
     SetRetention(RetentionPolicy),
+    /// Puts all preferred leaders into this rack, or balances them for [`twinlog_proto::BOTH_RACKS`].
+    SetLeaderRack(String),
 }
 
 impl MetadataChange {
@@ -81,6 +84,7 @@ impl MetadataChange {
                 }
                 Ok(())
             }
+            Self::SetLeaderRack(rack) => set_leader_rack(metadata, rack),
             Self::SetRetention(retention) => {
                 metadata.retention = Some(*retention);
                 Ok(())
@@ -160,6 +164,7 @@ fn replace_rack(metadata: &mut ClusterMetadata, rack: &str, new_nodes: &[NodeInf
         node.rack.clone_from(new_rack);
         node.set_state(NodeState::Draining);
     }
+    rename_leader_rack(metadata, rack, new_rack);
     new_nodes.iter().try_for_each(|info| add_node(metadata, info))
 }
 

@@ -1,10 +1,10 @@
-//! Records which edit has last changed each node, each group and each retention limit.
+//! Records which edit has last changed each node, each group, each retention limit and the leader rack.
 
 use std::collections::BTreeMap;
 
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, NodeDescriptor};
 
-use super::limits::record_limit_edits;
+use super::{leader_rack::record_leader_rack_edit, limits::record_limit_edits};
 
 /// Gives the version of `metadata` to each item that differs from `predecessor`.
 pub(super) fn record_edit(metadata: &mut ClusterMetadata, predecessor: &ClusterMetadata) {
@@ -12,6 +12,7 @@ pub(super) fn record_edit(metadata: &mut ClusterMetadata, predecessor: &ClusterM
     record_placement_edits(&mut history, metadata, predecessor);
     metadata.edit_history = Some(history);
     record_limit_edits(metadata, predecessor);
+    record_leader_rack_edit(metadata, predecessor);
 }
 
 fn record_placement_edits(history: &mut EditHistory, metadata: &ClusterMetadata, predecessor: &ClusterMetadata) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlog_proto::v1::{ClusterMetadata, EditHistory, GroupPlacement, NodeDescriptor, NodeState};
 
 use super::history::{get_group_version, get_node_version, index_nodes};
+use super::leader_rack::merge_leader_rack;
 use super::limits::merge_limits;
 use super::rebuild::{copy_placement, is_later_rebuild_source};
 
@@ -52,6 +53,7 @@ fn merge_settings(merged: &mut ClusterMetadata, cache: CachedMetadata) {
     merged.format_version = merged.format_version.max(cached.format_version);
     merged.merge_access_lists(cached);
     merge_limits(merged, cached, cache.node_id);
+    merge_leader_rack(merged, cached);
     merged.raise_generations(&cached.generations);
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod access;
 pub(crate) mod addresses;
 pub(crate) mod changes;
 mod history;
+pub(crate) mod leader_rack;
 pub(crate) mod limits;
 pub(crate) mod merge;
 pub(crate) mod placement;

@@ -14,7 +14,8 @@ use self::node_actions::{NodeAction, choose_action};
 use self::racks::{Rack, Racks};
 pub use self::slow_nodes::SlowNodeGoal;
 use crate::ClusterError;
-use crate::metadata::placement::{balance_leaders, find_placement, swap_leader};
+use crate::metadata::leader_rack::assign_leaders;
+use crate::metadata::placement::{find_placement, swap_leader};
 use crate::reports::{
     GroupReplicas, NodeReports,
     disk_space::SpaceLedger,
@@ -71,7 +72,7 @@ pub struct MoveGoal {
     pub slow_nodes: SlowNodeGoal,
     /// The [`MovePlan::refused_moves`] of recent plans, which are not repeated.
     pub refused_moves: BTreeSet<(u32, u32)>,
-    /// Evens out the replica counts within each rack and the preferred leaders, and relieves every full node.
+    /// Evens out the replica counts within each rack, assigns the preferred leaders, and relieves every full node.
     pub rebalance: bool,
     pub requested_move: Option<RequestedMove>,
     /// A new node that replaces another. It receives replicas even while it is slow, as its first flushes can be.
@@ -177,7 +178,9 @@ pub fn plan_moves(
     racks.0.iter().for_each(|rack| planner.plan_rack(metadata, rack));
     // A move makes the remaining replica the preferred leader, so the last move ends with a correction.
     if (goal.rebalance || had_running_moves) && planner.plan.running_count + planner.plan.waiting_count == 0 {
-        planner.balance_preferred_leaders(&racks.0[0].node_ids);
+        let is_swappable =
+            |placement: &GroupPlacement| placement.list_node_ids().all(|id| may_lead(&planner.conditions, id));
+        planner.plan.changed_leader_count += assign_leaders(metadata, &mut planner.plan.groups, is_swappable)?;
     }
     let switched_groups = list_switched_groups(metadata, &replicas_by_group);
     Ok(MovePlan { copies: planner.list_copy_states(), switched_groups, ..planner.plan })
@@ -290,19 +293,6 @@ impl<'a> Planner<'a> {
             self.plan.omitted_node_ids.extend(rack.iter().filter(is_omitted));
             destinations.retain(|node_id| !self.conditions[node_id].is_short_of_space);
             self.rebalance_rack(&destinations);
-        }
-    }
-
-    fn balance_preferred_leaders(&mut self, rack: &[u32]) {
-        let conditions = &self.conditions;
-        let is_swappable =
-            |placement: &&mut GroupPlacement| placement.list_node_ids().all(|id| may_lead(conditions, id));
-        let placements: Vec<_> = self.plan.groups.iter_mut().filter(is_swappable).collect();
-        let mut balanced_placements: Vec<_> = placements.iter().map(|placement| **placement).collect();
-        balance_leaders(&mut balanced_placements, rack);
-        for (placement, balanced) in placements.into_iter().zip(balanced_placements) {
-            self.plan.changed_leader_count += usize::from(*placement != balanced);
-            *placement = balanced;
         }
     }
 

@@ -41,6 +41,8 @@ pub struct ClusterStatus {
     pub colocated_group_count: usize,
     /// The groups whose replicas are not yet on the nodes of their placement.
     pub moving_group_count: usize,
+    /// The rack that has all preferred leaders, unless both racks have half of them.
+    pub leader_rack: Option<String>,
     /// The groups that a node other than their preferred leader leads.
     pub displaced_leader_count: usize,
     /// The committed bytes that exist on one replica only, over all groups.
@@ -195,6 +197,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         groups_without_rack_redundancy: 0,
         colocated_group_count: 0,
         moving_group_count: 0,
+        leader_rack: metadata.get_leader_rack().map(str::to_owned),
         displaced_leader_count: 0,
         exposed_bytes: 0,
         unprotected_bytes: 0,

@@ -12,7 +12,9 @@ use std::{ops::Range, time::Duration};
 use clap::{Parser, ValueEnum, value_parser};
 pub(crate) use load::{CALL_TIMEOUT, CallSample};
 pub use report::{BenchmarkReport, LatencySummary, PhaseReport};
+use twinlog_cluster::MetadataChange;
 use twinlog_consensus::{GroupState, ReplicationSet};
+use twinlog_proto::{BOTH_RACKS, v1::ClusterMetadata};
 use twinlog_shard::ShardConfig;
 use twinlog_storage::StorageConfig;
 use twinlog_witness::{Backend, WitnessConfig};
@@ -22,7 +24,7 @@ use crate::{
     event::Event,
     machines::Machines,
     store_capacity::{StoreCosts, StoreQueue},
-    violation::require,
+    violation::{require, violation},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -94,6 +96,9 @@ pub struct BenchmarkOptions {
     /// For how long the fault continues after the takeover
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub one_copy_ms: u64,
+    /// The rack that has all preferred leaders: rack-a, rack-b or both
+    #[arg(long, default_value = BOTH_RACKS)]
+    pub leader_rack: String,
     #[arg(long, value_enum, default_value_t = BenchmarkStore::Cas)]
     pub store: BenchmarkStore,
     /// Divides the store's capacity, so that a smaller cluster loads it as a large one does
@@ -158,7 +163,13 @@ impl BenchmarkOptions {
             skips_checks: self.skip_checks,
             starvation_intervals: starved_node_ids.map(|node_id| (node_id, Range::default())).collect(),
         };
-        Simulation::start_on_machines(config, Duration::ZERO, Some(machines))
+        let mut simulation = Simulation::start_on_machines(config, Duration::ZERO, Some(machines))?;
+        // No process has started yet, so this replaces the initial metadata.
+        let mut metadata = ClusterMetadata::clone(simulation.get_metadata());
+        let change = MetadataChange::SetLeaderRack(self.leader_rack.clone());
+        change.apply_to(&mut metadata).map_err(|error| violation!(Stability, "{error}"))?;
+        simulation.store_metadata(metadata);
+        Ok(simulation)
     }
 
     fn list_failing_node_ids(&self) -> Vec<u32> {

@@ -4,6 +4,7 @@ mod access;
 mod delete_archive;
 mod finalize_upgrade;
 mod init;
+mod leader_rack;
 mod moves;
 mod rebuild_store;
 mod recover;
@@ -41,6 +42,7 @@ enum Command {
     Top(top::Arguments),
     RestartWaves(restart_waves::Arguments),
     Retention(retention::Arguments),
+    LeaderRack(leader_rack::Arguments),
     #[command(subcommand)]
     Access(access::Command),
     #[command(flatten)]
@@ -64,6 +66,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Command::Top(arguments) => top::run(arguments, output).await,
             Command::RestartWaves(arguments) => restart_waves::run(arguments, output).await,
             Command::Retention(arguments) => retention::run(arguments, output).await,
+            Command::LeaderRack(arguments) => leader_rack::run(arguments, output).await,
             Command::Access(command) => access::run(command, output).await,
             Command::Move(command) => moves::run(command, output).await,
             Command::Recover(arguments) => recover::run(arguments, output).await,

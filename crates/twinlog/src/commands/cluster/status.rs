@@ -188,6 +188,9 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         status.moving_group_count,
         status.displaced_leader_count,
     ))?;
+    if let Some(rack) = &status.leader_rack {
+        print_line(format_args!("leaders: preferred in {rack}"))?;
+    }
     if status.groups_without_rack_redundancy > 0 {
         print_line(format_args!(
             "racks:   {} groups lack rack redundancy; {} of them have both copies in one rack",
