@@ -42,8 +42,8 @@ mod violation;
 mod workload;
 
 pub use benchmark::{
-    BenchmarkFault, BenchmarkOptions, BenchmarkRack, BenchmarkReport, BenchmarkStore, Hardware, LatencySummary,
-    PhaseReport, run_benchmark,
+    BenchmarkFault, BenchmarkLeaderRack, BenchmarkOptions, BenchmarkRack, BenchmarkReport, BenchmarkStore, Hardware,
+    LatencySummary, PhaseReport, run_benchmark,
 };
 pub use config::SimulationConfig;
 pub use fault::{Fault, FaultId};

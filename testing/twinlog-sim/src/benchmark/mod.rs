@@ -60,6 +60,14 @@ pub enum BenchmarkRack {
     B,
 }
 
+/// Where the preferred leaders are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum BenchmarkLeaderRack {
+    A,
+    B,
+    Both,
+}
+
 /// The store of a benchmark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum BenchmarkStore {
@@ -96,9 +104,9 @@ pub struct BenchmarkOptions {
     /// For how long the fault continues after the takeover
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub one_copy_ms: u64,
-    /// The rack that has all preferred leaders: rack-a, rack-b or both
-    #[arg(long, default_value = BOTH_RACKS)]
-    pub leader_rack: String,
+    /// The rack that has all preferred leaders
+    #[arg(long, value_enum, default_value_t = BenchmarkLeaderRack::Both)]
+    pub leader_rack: BenchmarkLeaderRack,
     #[arg(long, value_enum, default_value_t = BenchmarkStore::Cas)]
     pub store: BenchmarkStore,
     /// Divides the store's capacity, so that a smaller cluster loads it as a large one does
@@ -166,7 +174,12 @@ impl BenchmarkOptions {
         let mut simulation = Simulation::start_on_machines(config, Duration::ZERO, Some(machines))?;
         // No process has started yet, so this replaces the initial metadata.
         let mut metadata = ClusterMetadata::clone(simulation.get_metadata());
-        let change = MetadataChange::SetLeaderRack(self.leader_rack.clone());
+        let rack = match self.leader_rack {
+            BenchmarkLeaderRack::A => &metadata.nodes[0].rack,
+            BenchmarkLeaderRack::B => &metadata.nodes[1].rack,
+            BenchmarkLeaderRack::Both => BOTH_RACKS,
+        };
+        let change = MetadataChange::SetLeaderRack(rack.to_owned());
         change.apply_to(&mut metadata).map_err(|error| violation!(Stability, "{error}"))?;
         simulation.store_metadata(metadata);
         Ok(simulation)
