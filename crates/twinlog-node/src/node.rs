@@ -99,6 +99,7 @@ impl Node {
             storage_id: recovery.storage_id.0,
             boot_id: boot_id.0,
             mount: Some(mount_check.compute_digest()),
+            preferred_rack: config.shard.preferred_rack.clone().unwrap_or_default(),
             ..NodeInfo::default()
         };
         let wal_positions = WalPositionKeeper::load(recovery.node_file.clone());

@@ -5,11 +5,29 @@
 use twinlog_proto::{
     BOTH_RACKS,
     format::ClusterVersion,
-    v1::{ClusterMetadata, GroupPlacement, LeaderRack},
+    v1::{ClusterMetadata, GroupPlacement, LeaderRack, NodeInfo},
 };
 
 use super::placement::{balance_leaders, split_into_racks, swap_leader};
 use crate::ClusterError;
+
+/// A smaller cluster sends so few requests to the witness in a cut that elections add little to its stall.
+const MIN_NODE_COUNT: usize = 32;
+/// Nodes with more replicas are likely to be limited by their CPUs, and one rack's nodes have only half of those.
+const MAX_REPLICAS_PER_NODE: usize = 64;
+
+/// Returns the leader rack of a new cluster of the nodes `infos`, or [`BOTH_RACKS`]. It is the rack that would win a cut.
+pub(crate) fn choose_default_leader_rack(metadata: &ClusterMetadata, infos: &[NodeInfo]) -> String {
+    let is_preferred = |rack: &&String| infos.iter().any(|info| info.preferred_rack == **rack);
+    let rack = infos.iter().map(|info| &info.rack).min_by_key(|rack| (!is_preferred(rack), *rack));
+    let is_suitable = |rack: &&String| {
+        let node_count = infos.iter().filter(|info| info.rack == **rack).count();
+        infos.len() >= MIN_NODE_COUNT
+            && metadata.get_group_count() <= node_count * MAX_REPLICAS_PER_NODE
+            && metadata.allows_format_version(ClusterVersion::V7)
+    };
+    rack.filter(is_suitable).map_or(BOTH_RACKS, String::as_str).to_owned()
+}
 
 /// Chooses the preferred leader of each group that `is_eligible` accepts. Returns how many have changed.
 pub(crate) fn assign_leaders(

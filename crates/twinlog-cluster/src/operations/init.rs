@@ -16,6 +16,7 @@ use crate::{
         addresses::check_initial_addresses,
         changes::{describe_node, record_mount},
         check_format_support,
+        leader_rack::{choose_default_leader_rack, set_leader_rack},
         write::install_metadata,
     },
 };
@@ -29,6 +30,8 @@ pub struct InitOptions {
     pub node_addresses: Vec<String>,
     pub group_count: u32,
     pub retention: RetentionPolicy,
+    /// The rack of all preferred leaders, or [`twinlog_proto::BOTH_RACKS`]. The default depends on the cluster's shape.
+    pub leader_rack: Option<String>,
     /// Makes the groups reject clients until a restore has opened them.
     pub is_for_restore: bool,
     /// How long to wait for nodes that are still starting.
@@ -43,6 +46,7 @@ impl InitOptions {
             node_addresses,
             group_count,
             retention: RetentionPolicy::default(),
+            leader_rack: None,
             is_for_restore: false,
             node_start_timeout,
         }
@@ -95,6 +99,8 @@ async fn initialize_store(
     metadata.format_version =
         infos.iter().map(|info| info.newest_format_version).fold(metadata.format_version, u32::min);
     metadata.edit_history = Some(EditHistory::default());
+    let leader_rack = options.leader_rack.clone().unwrap_or_else(|| choose_default_leader_rack(&metadata, infos));
+    set_leader_rack(&mut metadata, &leader_rack)?;
     infos.iter().for_each(|info| record_mount(&mut metadata, info));
     let mut stored = witness.get_metadata().await?;
     let stored_cluster_id = stored.as_ref().map_or(0, |stored| stored.metadata.cluster_id);
@@ -194,8 +200,8 @@ mod tests {
 
     use super::*;
 
-    fn create_infos() -> Vec<NodeInfo> {
-        let create_info = |node_id: u32| NodeInfo {
+    fn create_info(node_id: u32) -> NodeInfo {
+        NodeInfo {
             node_id,
             client_address: format!("node-{node_id}:7400"),
             peer_address: format!("node-{node_id}:7401"),
@@ -203,8 +209,41 @@ mod tests {
             storage_id: 100 + u64::from(node_id),
             newest_format_version: ClusterVersion::NEWEST.get_number(),
             ..NodeInfo::default()
-        };
+        }
+    }
+
+    fn create_infos() -> Vec<NodeInfo> {
         (0..4).map(create_info).collect()
+    }
+
+    #[tokio::test]
+    async fn only_many_sparse_nodes_get_a_leader_rack_by_default() {
+        for case @ (node_count, group_count, format_version, preferred_rack, option, expected) in [
+            (32, 1024, 7, "", None, Some("rack-0")),
+            (32, 1024, 7, "rack-1", None, Some("rack-1")),
+            (32, 1024, 7, "rack-9", None, Some("rack-0")),
+            (32, 1025, 7, "", None, None),
+            (30, 100, 7, "", None, None),
+            (32, 100, 6, "", None, None),
+            (32, 100, 7, "", Some("both"), None),
+            (4, 100, 7, "rack-0", Some("rack-1"), Some("rack-1")),
+        ] {
+            let create_info = |node_id| NodeInfo {
+                newest_format_version: format_version,
+                preferred_rack: preferred_rack.to_owned(),
+                ..create_info(node_id)
+            };
+            let infos = Vec::from_iter((0..node_count).map(create_info));
+            let options =
+                InitOptions { leader_rack: option.map(str::to_owned), ..InitOptions::new(Vec::new(), group_count) };
+            let witness = Witness::new(Arc::new(MemoryStore::default()));
+            let metadata = initialize_store(&witness, &infos, &options).await.unwrap();
+            assert_eq!(metadata.get_leader_rack(), expected, "{case:?}");
+            let is_in_rack =
+                |rack| metadata.groups.iter().any(|group| infos[group.primary_node_id as usize].rack == rack);
+            assert_eq!(["rack-0", "rack-1"].map(is_in_rack), ["rack-1", "rack-0"].map(|other| expected != Some(other)));
+            assert_eq!(initialize_store(&witness, &infos, &options).await.unwrap(), metadata);
+        }
     }
 
     async fn initialize(

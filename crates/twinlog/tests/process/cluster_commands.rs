@@ -274,6 +274,44 @@ async fn operator_finds_the_busiest_group_and_moves_it_and_its_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn leader_rack_moves_the_leaders_under_load_and_outlasts_a_drain() {
+    let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
+    assert_eq!(run_cluster_command(&cluster, "leader-rack").unwrap()["leader_rack"], Value::Null);
+    assert_refused(&cluster, "leader-rack rack-c", r#"["rack-a", "rack-b"]"#);
+    let (client, is_stopped) = (cluster.connect_client().await, Arc::new(AtomicBool::new(false)));
+    let load = tokio::spawn({
+        let (client, is_stopped) = (client.clone(), Arc::clone(&is_stopped));
+        async move {
+            let mut values = Vec::new();
+            while !is_stopped.load(Ordering::Relaxed) {
+                for group in 0..8 {
+                    assert_eq!(append_value(&client, group, values.len()).await.copies, 2);
+                }
+                values.push(values.len().to_string());
+            }
+            values
+        }
+    });
+    for (command, leader_rack, rack_b_leader_count) in
+        [("leader-rack rack-b", Some("rack-b"), 8), ("drain-node 1", Some("rack-b"), 8), ("leader-rack both", None, 4)]
+    {
+        run_cluster_command(&cluster, command).unwrap();
+        let has_expected_leaders = |status: &ClusterStatus| {
+            let rack_b_groups = status.available_groups.iter().filter(|group| group.leader_node_id % 2 == 1);
+            status.is_fully_paired()
+                && status.displaced_leader_count == 0
+                && rack_b_groups.count() == rack_b_leader_count
+        };
+        assert_eq!(cluster.wait_for_status(command, has_expected_leaders).await.leader_rack.as_deref(), leader_rack);
+    }
+    is_stopped.store(true, Ordering::Relaxed);
+    let values = load.await.unwrap();
+    for group in 0..8 {
+        assert_eq!(read_values(&client, group).await, values);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_rack_is_safe_to_stop_and_both_are_not() {
     let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
     assert_eq!(run_cluster_command(&cluster, "restart-waves --wave-size 5").unwrap().to_string(), "[[0,2],[1,3]]");

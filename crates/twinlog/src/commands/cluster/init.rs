@@ -18,6 +18,10 @@ pub struct Arguments {
     /// The number of groups. It cannot change later
     #[arg(long, value_name = "COUNT")]
     groups: u32,
+    /// The rack that leads all groups, or `both` [default: the preferred rack with at least 32 nodes in all and at most 64
+    /// replicas on each, and otherwise both]
+    #[arg(long, value_name = "RACK|both")]
+    leader_rack: Option<String>,
     /// Reject all calls of clients until `twinlog backup restore` has filled the cluster
     #[arg(long)]
     for_restore: bool,
@@ -35,6 +39,7 @@ pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Resul
         node_addresses: arguments.store.cluster.resolve_endpoints()?,
         group_count: arguments.groups,
         retention: arguments.retention.apply_to(RetentionPolicy::default()),
+        leader_rack: arguments.leader_rack,
         is_for_restore: arguments.for_restore,
         node_start_timeout: arguments.node_timeout,
     };
