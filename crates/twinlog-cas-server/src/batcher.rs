@@ -98,13 +98,13 @@ async fn execute_batches<F: Future<Output = Reply>>(
 }
 
 fn send_replies(callers: Vec<(usize, oneshot::Sender<Reply>)>, reply: Reply) {
-    let Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term }) = reply else {
+    let Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term, service_time_us }) = reply else {
         return callers.into_iter().for_each(|(_, caller)| drop(caller.send(reply.clone())));
     };
     let mut remaining_outcomes = outcomes.into_iter();
     for (operation_count, caller) in callers {
         let outcomes = limit_reply_size(remaining_outcomes.by_ref().take(operation_count));
-        drop(caller.send(Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term })));
+        drop(caller.send(Reply::Outcomes(WitnessOutcomes { outcomes, unix_ms, free_bytes, term, service_time_us })));
     }
 }
 

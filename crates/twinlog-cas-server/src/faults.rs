@@ -18,10 +18,10 @@ const TIMER_TOLERANCE: Duration = Duration::from_millis(5);
 /// Replies beyond this many delayed ones are lost.
 const MAX_DELAYED_REPLIES: usize = 1 << 18;
 
-/// Returns the number of operations on registers, or 1 for a call on a node's record alone.
+/// Returns the number of operations on registers, or of those on node records if that is higher.
 pub fn count_affected_operations(request: &WitnessOperations) -> usize {
-    let has_record = request.operations.iter().any(|operation| is_record_path(&operation.key));
-    request.operations.iter().filter(|operation| operation.is_register).count().max(has_record.into())
+    let record_count = request.operations.iter().filter(|operation| is_record_path(&operation.key)).count();
+    request.operations.iter().filter(|operation| operation.is_register).count().max(record_count)
 }
 
 /// Queues operations on registers and records above `ops_per_s`, in the order of arrival.
@@ -36,9 +36,13 @@ impl RateLimiter {
         Self { faults: injector.subscribe(), last_admission: Mutex::new(Instant::now()) }
     }
 
+    pub fn is_active(&self) -> bool {
+        self.faults.borrow().witness.ops_per_s.is_some()
+    }
+
     pub async fn wait_for_capacity(&self, request: &WitnessOperations) {
-        let operation_count = count_affected_operations(request);
-        if operation_count == 0 || self.faults.borrow().witness.ops_per_s.is_none() {
+        let operation_count = if self.is_active() { count_affected_operations(request) } else { 0 };
+        if operation_count == 0 {
             return;
         }
         let mut last_admission = self.last_admission.lock().await;

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, TryFutureExt, future::select_ok};
+use futures::FutureExt;
 use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
@@ -17,30 +17,29 @@ use prometheus_client::{
 use prost::Message;
 use tokio::{
     sync::{Semaphore, SetOnce, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use twinlog_net::{ConnectionInfo, Permission, Role};
 use twinlog_proto::v1::{
-    WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_operation, witness_reply::Kind as Reply,
-    witness_request::Kind as Request,
+    WitnessOperations, WitnessQuorumRead, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
+    witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
-use twinlog_witness::{
-    ProbeConfig,
-    cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION},
-};
+use twinlog_witness::cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 
 use crate::{
     connection::{MAX_CONTROL_FRAME_BYTES, Service},
     executor::{Executor, MAJORITY_TIMEOUT},
     faults::{ReplyClass, ReplyQueue, ReplySender, count_affected_operations},
     format::{decode_extended, encode_extended},
-    key_value::{MAX_REQUEST_BYTES, validate_request},
-    monitoring::register_probe_metrics,
+    key_value::{MAX_REQUEST_BYTES, is_read_only, validate_request},
+    monitoring::register_read_metrics,
     peer_monitor::PeerMonitor,
-    probes::ProbeConfirmer,
+    probes::confirm_probes,
     raft::Peers,
     raft_types::PeerMessage,
+    record_reads::{answer_reads, is_record_read},
+    request_batcher::{BatchedRequest, RequestBatcher},
     watchdog::SuspensionReason,
 };
 
@@ -48,6 +47,8 @@ use crate::{
 const REQUEST_BUDGET_BYTES: usize = 128 << 20;
 /// What a request costs beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 2048;
+/// Enough for the most reads of a request, with the longest prefix.
+const MAX_RELAY_FRAME_BYTES: usize = 256 << 10;
 /// A process reports that it is ready while it has had contact with a majority this recently.
 const READINESS_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long a request waits for this process's Raft member to start.
@@ -56,7 +57,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Frontend {
     index: u64,
     pub monitor: PeerMonitor,
-    probe_confirmer: ProbeConfirmer,
+    probes: RequestBatcher<()>,
+    record_reads: RequestBatcher<WitnessOperations>,
     /// Set once the Raft member runs. Until then the process must already report its log position.
     pub executor: SetOnce<Executor>,
     pub suspension_reason: watch::Sender<Option<SuspensionReason>>,
@@ -67,14 +69,16 @@ pub struct Frontend {
     read_count: AtomicU64,
     cas_count: AtomicU64,
     probe_count: AtomicU64,
+    record_read_count: AtomicU64,
 }
 
 impl Frontend {
-    pub fn new(index: u64, monitor: PeerMonitor, reply_sender: ReplySender, probe_capacity: u32) -> Self {
+    pub fn new(index: u64, monitor: PeerMonitor, reply_sender: ReplySender) -> Self {
         Self {
             index,
             monitor,
-            probe_confirmer: ProbeConfirmer::new(ProbeConfig::default(), 1, probe_capacity),
+            probes: RequestBatcher::new(Duration::ZERO),
+            record_reads: RequestBatcher::new(Duration::ZERO),
             executor: SetOnce::new(),
             suspension_reason: watch::Sender::default(),
             stopped: CancellationToken::new(),
@@ -83,27 +87,60 @@ impl Frontend {
             read_count: AtomicU64::new(0),
             cas_count: AtomicU64::new(0),
             probe_count: AtomicU64::new(0),
+            record_read_count: AtomicU64::new(0),
         }
     }
 
     async fn execute_request(&self, request: Request) -> Reply {
         let result = async {
             Ok(match request {
-                Request::Execute(operations) => match self.wait_for_executor().await?.execute_request(operations).await
-                {
-                    Reply::NotLeader(_) => Reply::Unavailable(self.describe_unavailability()),
-                    reply => reply,
-                },
+                Request::Execute(operations) => {
+                    self.explain_missing_leader(self.wait_for_executor().await?.execute_request(operations).await)
+                }
                 Request::ExecuteAsLeader(operations) => {
                     self.wait_for_executor().await?.execute_as_leader(operations).await
                 }
                 Request::Replicate(message) => self.handle_peer_message(&message).await?,
-                Request::Probe(_) | Request::ProbeProcess(_) | Request::GetStatus(_) | Request::Ping(_) => {
-                    unreachable!("answered without a task")
-                }
+                Request::Probe(_)
+                | Request::GetStatus(_)
+                | Request::GetRelayStatus(_)
+                | Request::Ping(_)
+                | Request::QuorumRead(_) => unreachable!("answered without a task"),
             })
         };
         result.await.unwrap_or_else(|error: std::io::Error| Reply::Unavailable(error.to_string()))
+    }
+
+    fn explain_missing_leader(&self, reply: Reply) -> Reply {
+        if matches!(reply, Reply::NotLeader(_)) { Reply::Unavailable(self.describe_unavailability()) } else { reply }
+    }
+
+    fn answer_quorum_read(&self, read: WitnessQuorumRead) -> Reply {
+        let sender_check = self.monitor.check_sender(read.sender_index, read.sender_boot_id);
+        match (self.executor.get(), sender_check) {
+            (Some(executor), Ok(())) => executor.answer_quorum_read(read),
+            _ => Reply::NotLeader(Default::default()),
+        }
+    }
+
+    /// The injected rate limit is a queue of single requests at the leader, so it turns the batches off, and its
+    /// delay is no service time.
+    fn can_batch_reads(&self) -> bool {
+        self.executor.get().is_some_and(|executor| !executor.rate_limiter.is_active())
+    }
+
+    /// Answers the reads of node records, for ever.
+    pub async fn answer_record_reads(self: Arc<Self>) -> Infallible {
+        let answer_batch = |reads| {
+            let frontend = self.clone();
+            async move {
+                let read_keys = async |request| {
+                    frontend.explain_missing_leader(frontend.executor.wait().await.execute_shared_read(request).await)
+                };
+                answer_reads(reads, &frontend.reply_sender, read_keys).await;
+            }
+        };
+        self.record_reads.answer_batches(answer_batch).await
     }
 
     async fn handle_peer_message(&self, bytes: &[u8]) -> std::io::Result<Reply> {
@@ -143,11 +180,14 @@ impl Frontend {
 
     /// Answers the accepted probes, for ever.
     pub async fn answer_probes(self: Arc<Self>, peers: Peers) -> Infallible {
-        let ping_peers = || {
-            let pings = peers.list_other_peers(self.index).map(|peer| Box::pin(peer.send_ping()));
-            select_ok(pings).map_ok(|_| None)
+        let answer_batch = |probes: Vec<BatchedRequest<()>>| {
+            let (frontend, peers) = (self.clone(), peers.clone());
+            async move {
+                let reply = confirm_probes(&peers, frontend.index).await;
+                probes.iter().for_each(|probe| probe.send_reply(&frontend.reply_sender, reply.clone()));
+            }
         };
-        self.probe_confirmer.answer_probes(&self.reply_sender, Some(self.index), ping_peers).await
+        self.probes.answer_batches(answer_batch).await
     }
 
     /// Returns why this process cannot serve, even if it is in contact with a majority.
@@ -199,11 +239,26 @@ impl Service for Frontend {
             |class, kind| self.reply_sender.send_reply(class, replies, WitnessReply { id, kind: Some(kind) });
         let (class, permit, request) = match check_request(info, request) {
             Err(reason) => return send_reply(ReplyClass::Client, Reply::Refused(reason)),
-            Ok(Request::Probe(_) | Request::ProbeProcess(_)) => {
-                if let Err(reason) = self.admit_probe().and_then(|()| self.probe_confirmer.add_probe(id, replies)) {
+            Ok(Request::Probe(_)) => {
+                let queue_probe = |()| self.probes.add_request((id, ReplyClass::Client, replies), 1, ());
+                if let Err(reason) = self.admit_probe().and_then(queue_probe) {
                     send_reply(ReplyClass::Client, Reply::Unavailable(reason));
                 }
                 return;
+            }
+            Ok(Request::Execute(read)) if is_record_read(&read) && self.can_batch_reads() => {
+                self.record_read_count.fetch_add(1, Ordering::Relaxed);
+                let class = self.count_operations(&read);
+                if let Err(reason) = self.record_reads.add_request((id, class, replies), read.operations.len(), read) {
+                    send_reply(class, Reply::Unavailable(reason));
+                }
+                return;
+            }
+            Ok(Request::QuorumRead(read)) => return send_reply(ReplyClass::Internal, self.answer_quorum_read(read)),
+            Ok(Request::GetRelayStatus(_)) => {
+                let reason =
+                    "this is a process of the CAS service: list it in witness.endpoints, not in witness.relays";
+                return send_reply(ReplyClass::Client, Reply::Refused(reason.into()));
             }
             Ok(Request::GetStatus(_)) => return send_reply(ReplyClass::Client, Reply::Status(self.get_status())),
             Ok(Request::Ping(_)) => {
@@ -226,10 +281,13 @@ impl Service for Frontend {
                 (class, Some(permit), request)
             }
         };
-        let (frontend, replies) = (self.clone(), replies.clone());
+        let (frontend, replies, arrival_time) = (self.clone(), replies.clone(), Instant::now());
         let is_execution = permit.is_some();
         let mut task = Box::pin(async move {
-            let kind = frontend.stopped.run_until_cancelled(frontend.execute_request(request)).await;
+            let mut kind = frontend.stopped.run_until_cancelled(frontend.execute_request(request)).await;
+            if let (Some(Reply::Outcomes(reply)), true) = (&mut kind, frontend.can_batch_reads()) {
+                reply.service_time_us = Some(arrival_time.elapsed().as_micros() as u32);
+            }
             frontend.reply_sender.send_reply(class, &replies, WitnessReply { id, kind });
             drop(permit);
         });
@@ -245,6 +303,8 @@ impl Service for Frontend {
         } else if info.check_permission(Permission::UseWitness).is_ok() {
             // The margin lets a slightly oversized request get a refusal that names the limit.
             2 * MAX_REQUEST_BYTES
+        } else if info.role == Some(Role::Relay) {
+            MAX_RELAY_FRAME_BYTES
         } else {
             MAX_CONTROL_FRAME_BYTES
         }
@@ -280,10 +340,12 @@ impl Service for Frontend {
         for (name, help, value) in [
             ("reads", "Register reads that clients have sent to this process", status.read_count),
             ("writes", "Register writes that clients have sent to this process", status.cas_count),
+            ("probes", "Probes that clients have sent to this process", status.probe_count),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }
-        register_probe_metrics(&mut registry, status.probe_count, &self.probe_confirmer);
+        let read_count = self.record_read_count.load(Ordering::Relaxed);
+        register_read_metrics(&mut registry, read_count, self.record_reads.get_batch_count());
         registry
     }
 }
@@ -294,16 +356,24 @@ pub fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<R
         return Err(format!("protocol_version is {}, expected {PROTOCOL_VERSION}", request.protocol_version));
     }
     let request = request.kind.ok_or("the request has no kind")?;
-    let permission = match request {
-        Request::Probe(_) | Request::ProbeProcess(_) | Request::GetStatus(_) if info.role == Some(Role::Relay) => {
-            return Ok(request);
+    let is_relay = info.role == Some(Role::Relay);
+    let permission = match &request {
+        Request::Probe(_) | Request::GetStatus(_) if is_relay => None,
+        Request::Execute(operations) if is_relay && is_record_read(operations) => None,
+        Request::Probe(_) | Request::GetStatus(_) | Request::GetRelayStatus(_) | Request::Execute(_) => {
+            Some(Permission::UseWitness)
         }
-        Request::Probe(_) | Request::ProbeProcess(_) | Request::GetStatus(_) | Request::Execute(_) => {
-            Permission::UseWitness
+        Request::Ping(_) | Request::ExecuteAsLeader(_) | Request::Replicate(_) | Request::QuorumRead(_) => {
+            Some(Permission::ReplicateWitness)
         }
-        Request::Ping(_) | Request::ExecuteAsLeader(_) | Request::Replicate(_) => Permission::ReplicateWitness,
     };
-    info.check_permission(permission).map_err(|error| error.to_string())?;
+    permission.map_or(Ok(()), |permission| info.check_permission(permission)).map_err(|error| error.to_string())?;
+    if let Request::QuorumRead(WitnessQuorumRead { operations: Some(operations), .. }) = &request {
+        validate_request(operations)?;
+        if !is_read_only(operations) {
+            return Err("a quorum_read contains a write".into());
+        }
+    }
     if let Request::Execute(operations) | Request::ExecuteAsLeader(operations) = &request {
         validate_request(operations)?;
         let count_writes = || {

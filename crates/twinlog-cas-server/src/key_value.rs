@@ -9,7 +9,7 @@ use twinlog_proto::v1::{
 };
 use twinlog_witness::cas::{MAX_FRAME_BYTES, compute_version};
 
-const MAX_OPERATIONS: usize = 1024;
+pub const MAX_OPERATIONS: usize = 1024;
 const MAX_KEY_BYTES: usize = 512;
 /// The limit of an encoded request, and of the values in a reply.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
@@ -74,6 +74,7 @@ impl KeyValueMap {
             outcomes: outcomes.collect(),
             unix_ms: None,
             term: None,
+            service_time_us: None,
             free_bytes: Some(MAX_STORE_BYTES.saturating_sub(self.stored_bytes) as u64),
         }
     }

@@ -4,7 +4,9 @@
 //! A request passes from `frontend` (connections, permissions, counters) through `executor`
 //! (forwarding to the leader), `batcher` and `raft` to `key_value` (the operations). `admission` decides
 //! when a process may take part in Raft, from its `marker` and the reports of `peer_monitor`.
-//! `relay` is a separate kind of process that shares the protocol and `probes`.
+//!
+//! Reads of node records take a shorter path: `request_batcher`, `record_reads` and `quorum_read`. `relay` is a separate
+//! kind of process that shares the protocol and the first two.
 
 mod admission;
 mod batcher;
@@ -21,15 +23,18 @@ mod marker;
 mod monitoring;
 mod peer_monitor;
 mod probes;
+mod quorum_read;
 mod raft;
 mod raft_types;
+mod record_reads;
 mod relay;
+mod request_batcher;
 mod server;
 mod watchdog;
 
 pub use config::{DEFAULT_MARKER_DIRECTORY, ServerConfig, ServerError};
 pub use local::LocalService;
 pub use raft::replay_wal_bytes;
-pub use relay::{DEFAULT_RELAY_CAPACITY, Relay};
+pub use relay::Relay;
 pub use server::CasServer;
 pub use twinlog_witness::cas::PROCESS_COUNT;

@@ -17,7 +17,7 @@ use prometheus_client::{
 use tokio::time::sleep;
 use twinlog_net::{Listener, Network, create_grpc_server};
 
-use crate::{ServerError, connection::Service, probes::ProbeConfirmer};
+use crate::{ServerError, connection::Service};
 
 /// A problem is logged once it has lasted this long, so that an election logs none.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,10 +60,9 @@ async fn serve_metrics<S: Service>(
     Ok(([(CONTENT_TYPE, CONTENT_TYPE_VALUE)], text))
 }
 
-pub fn register_probe_metrics(registry: &mut Registry, probe_count: u64, confirmer: &ProbeConfirmer) {
-    registry.register("probes", "Probes that clients have sent to this process", ConstCounter::new(probe_count));
-    let spacing = ConstGauge::new(confirmer.get_requested_spacing().as_secs_f64());
-    registry.register("probe_spacing_seconds", "The spacing that replies ask for, 0 below probe_capacity", spacing);
+pub fn register_read_metrics(registry: &mut Registry, read_count: u64, batch_count: u64) {
+    registry.register("record_reads", "Requests that only read node records", ConstCounter::new(read_count));
+    registry.register("record_read_batches", "The batches that have answered them", ConstCounter::new(batch_count));
 }
 
 /// Logs why the process is not ready whenever that changes, and when it is ready again.

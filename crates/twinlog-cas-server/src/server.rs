@@ -18,9 +18,6 @@ use crate::{
     watchdog::run_watchdog,
 };
 
-/// The probes per second above which a process asks for a spacing.
-const DEFAULT_PROBE_CAPACITY: u32 = 75_000;
-
 /// One process of the service, with its data directory locked.
 pub struct CasServer {
     index: u64,
@@ -31,7 +28,6 @@ pub struct CasServer {
     directory: DirectoryState,
     is_attested: bool,
     monitoring_listener: Option<Listener>,
-    probe_capacity: u32,
 }
 
 impl CasServer {
@@ -50,7 +46,6 @@ impl CasServer {
             directory,
             is_attested: false,
             monitoring_listener: None,
-            probe_capacity: DEFAULT_PROBE_CAPACITY,
         })
     }
 
@@ -76,11 +71,6 @@ impl CasServer {
         self.monitoring_listener = listener;
     }
 
-    /// Sets the probes per second above which this process asks for a spacing.
-    pub fn set_probe_capacity(&mut self, probe_capacity: u32) {
-        self.probe_capacity = probe_capacity;
-    }
-
     /// Serves the connections of `listener` until `shutdown` completes or the disk fails.
     pub async fn serve(mut self, listener: Listener, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
         let reply_sender = ReplySender::new(self.network.get_faults())?;
@@ -91,9 +81,10 @@ impl CasServer {
             self.log_store.clone(),
             self.peers.clone(),
         );
-        let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender, self.probe_capacity));
-        // A task runs on a worker thread, and so saves each probe the wake-ups of the caller's thread.
+        let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender));
+        // A task runs on a worker thread, and so saves each batch the wake-ups of the caller's thread.
         let probe_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_probes(self.peers.clone())));
+        let read_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_record_reads()));
         let monitoring = serve_monitoring(self.monitoring_listener.take(), frontend.clone());
         let result = tokio::select! {
             Err(error) = monitoring => Err(error),
@@ -101,6 +92,7 @@ impl CasServer {
             Err(error) = self.run_member(&frontend) => Err(error),
             never = frontend.monitor.run() => match never {},
             Err(error) = probe_task => Err(ServerError::Stopped(error.to_string())),
+            Err(error) = read_task => Err(ServerError::Stopped(error.to_string())),
             never = log_problems(&*frontend) => match never {},
             () = shutdown => Ok(()),
         };

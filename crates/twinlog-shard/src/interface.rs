@@ -96,8 +96,6 @@ pub enum Input {
     },
     ProbeAnswered {
         probe_id: ProbeId,
-        /// The time that the reply asks for between two probes.
-        spacing: Option<Duration>,
     },
     ProbeFailed {
         probe_id: ProbeId,

@@ -1,4 +1,4 @@
-//! When the next probe may go to one destination: spacing, pipelining and retries.
+//! When the next probe may go to the store: spacing, pipelining and retries.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -19,13 +19,11 @@ const MAX_PIPELINED_PROBES: usize = 256;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProbeSequence(pub u64);
 
-/// The probes to the store, or those to the relays.
+/// The probes in flight.
 #[derive(Default)]
 pub(super) struct ProbeChannel {
-    /// The spacing that the latest reply asked for, if it did.
-    requested_spacing: Option<Duration>,
-    /// The spacing in all other cases.
-    default_spacing: Duration,
+    /// This node's share of the budget.
+    spacing: Duration,
     /// The unanswered probes in ascending order. A probe covers the sequences up to its own.
     probes_in_flight: VecDeque<(ProbeSequence, MonotonicTime)>,
     last_probe: Option<(ProbeSequence, MonotonicTime)>,
@@ -37,12 +35,8 @@ pub(super) struct ProbeChannel {
 }
 
 impl ProbeChannel {
-    pub fn set_default_spacing(&mut self, spacing: Duration) {
-        self.default_spacing = spacing;
-    }
-
-    pub fn set_requested_spacing(&mut self, spacing: Option<Duration>) {
-        self.requested_spacing = spacing;
+    pub fn set_spacing(&mut self, spacing: Duration) {
+        self.spacing = spacing;
     }
 
     pub fn get_round_trip(&self) -> Duration {
@@ -52,23 +46,14 @@ impl ProbeChannel {
     /// Returns when a probe is due if writes up to `requested_sequence` wait.
     pub fn get_send_time(&self, requested_sequence: ProbeSequence) -> MonotonicTime {
         let Some((_, last_send_time)) = self.last_probe else { return MonotonicTime::default() };
-        let spacing = self.requested_spacing.unwrap_or(self.default_spacing);
         if self.can_pipeline_probe(requested_sequence) {
             let burst_nanoseconds = (MIN_MEAN_SPACING * BURST_PROBE_COUNT).as_nanos() as u64;
             let paced_time = MonotonicTime(self.paced_until.0.saturating_sub(burst_nanoseconds));
-            return paced_time.max(last_send_time + spacing);
+            return paced_time.max(last_send_time + self.spacing);
         }
         let base_interval = (self.get_round_trip() * 2).max(MIN_RETRY_INTERVAL);
         let retry_interval = base_interval * (1 << self.failure_count.saturating_sub(1).min(8));
-        last_send_time + retry_interval.min(MAX_RETRY_INTERVAL).max(spacing)
-    }
-
-    /// Returns from when the destination counts as failed, if its probes stay unanswered for `timeout`.
-    pub fn get_failure_time(&self, timeout: Duration) -> Option<MonotonicTime> {
-        match self.failure_count {
-            0 => self.probes_in_flight.front().map(|(_, send_time)| *send_time + timeout),
-            _ => Some(MonotonicTime::default()),
-        }
+        last_send_time + retry_interval.min(MAX_RETRY_INTERVAL).max(self.spacing)
     }
 
     pub fn record_probe(&mut self, now: MonotonicTime, sequence: ProbeSequence, requested_sequence: ProbeSequence) {
@@ -98,7 +83,7 @@ impl ProbeChannel {
         is_answered
     }
 
-    /// Returns whether the next probe is a new one to a responsive destination, and not a retry.
+    /// Returns whether the next probe is a new one to a responsive store, and not a retry.
     fn can_pipeline_probe(&self, requested_sequence: ProbeSequence) -> bool {
         let is_responsive = self.failure_count == 0 && self.probes_in_flight.len() < MAX_PIPELINED_PROBES;
         let has_uncovered_write = self.last_probe.is_none_or(|(sequence, _)| sequence < requested_sequence);

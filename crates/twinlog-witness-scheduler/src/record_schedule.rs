@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::RecordCallLimits;
+use twinlog_consensus::{ProcessId, RecordCallLimits, RecordConfig, StoreId};
 
 /// The most probes, and the most campaign reads, that all nodes together have in the queue of a slow store.
 const SLOW_CALL_BUDGET: usize = 64;
+/// A queue in the store may space the probes of all nodes down to this rate per second, or to a lower budget.
+const MIN_PROBE_RATE: u32 = 25_000;
 
 /// How often a node writes its record. The default is that of the CAS service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,17 +58,21 @@ impl RecordSchedule {
         (SLOW_CALL_BUDGET / node_count.max(1)).max(1) as u32
     }
 
-    /// Returns the minimum spacing of the calls that only read.
-    pub fn get_probe_spacing(self, node_count: usize) -> Duration {
-        if self.is_budget_strict { self.get_budget_spacing(node_count) } else { Duration::ZERO }
-    }
-
-    /// Returns the limits of such a node. Only format version 5 `allows_deferral`.
-    pub fn get_call_limits(self, node_count: usize, allows_deferral: bool) -> RecordCallLimits {
-        RecordCallLimits {
-            max_probe_spacing: self.get_budget_spacing(node_count),
-            max_slow_probes: if self.is_budget_strict { 1 } else { Self::get_slow_call_limit(node_count) },
-            may_defer_writes: allows_deferral && self.can_defer_writes,
+    /// Returns the settings of the guard of such a node.
+    pub fn create_config(self, process_id: ProcessId, store_id: StoreId, node_count: usize) -> RecordConfig {
+        let budget_spacing = self.get_budget_spacing(node_count);
+        RecordConfig {
+            process_id,
+            store_id,
+            period: self.get_period(node_count),
+            call_spacing: self.get_call_spacing(node_count),
+            probe_spacing: if self.is_budget_strict { budget_spacing } else { Duration::ZERO },
+            contact_grace: self.contact_grace,
+            limits: RecordCallLimits {
+                max_probe_spacing: budget_spacing.max(Duration::from_secs(node_count as u64) / MIN_PROBE_RATE),
+                max_slow_probes: if self.is_budget_strict { 1 } else { Self::get_slow_call_limit(node_count) },
+                may_defer_writes: self.can_defer_writes,
+            },
         }
     }
 

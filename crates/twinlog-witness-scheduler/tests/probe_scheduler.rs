@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::MonotonicTime;
-use twinlog_witness_scheduler::{ProbeConfig, ProbeQueue, ProbeRoute, ProbeScheduler, ProbeSequence};
+use twinlog_witness_scheduler::{ProbeConfig, ProbeScheduler, ProbeSequence};
 
 fn convert_milliseconds(milliseconds: u64) -> MonotonicTime {
     MonotonicTime(milliseconds * 1_000_000)
@@ -113,63 +113,4 @@ fn distant_store_costs_little_more_than_one_round_trip() {
 #[test]
 fn every_write_is_released_although_most_probes_are_lost() {
     assert!(run_writes(ProbeConfig::default(), 8, Duration::from_millis(5), 0.7).probe_count > 0);
-}
-
-#[test]
-fn spacing_of_a_reply_replaces_the_budget() {
-    for (spacing_ms, expected_ms) in [(None, 6), (Some(0), 0), (Some(20), 20)] {
-        let (mut scheduler, now) = (ProbeScheduler::new(ProbeConfig::default(), 600), convert_milliseconds(0));
-        start_write(&mut scheduler);
-        let id = scheduler.poll_probe(now).unwrap();
-        scheduler.set_requested_spacing(id.route, spacing_ms.map(Duration::from_millis));
-        scheduler.complete_probe(now, id, true);
-        start_write(&mut scheduler);
-        assert_eq!(scheduler.get_next_deadline(), Some(convert_milliseconds(expected_ms)));
-    }
-}
-
-#[test]
-fn fallback_from_silent_relays_stays_within_the_budget_of_the_store() {
-    let config = ProbeConfig { probe_budget: 5000, has_relays: true };
-    let (mut scheduler, mut store_probe_times_ms) = (ProbeScheduler::new(config, 600), Vec::new());
-    for time_ms in 0..400 {
-        let now = convert_milliseconds(time_ms);
-        start_write(&mut scheduler);
-        while let Some(id) = scheduler.poll_probe(now) {
-            if id.route == ProbeRoute::Store {
-                store_probe_times_ms.push(time_ms);
-                scheduler.complete_probe(now, id, true);
-            }
-        }
-    }
-    assert_eq!(store_probe_times_ms, [30, 150, 270, 390]);
-}
-
-#[test]
-fn queue_answers_only_the_probes_that_arrived_before_its_own() {
-    let mut queue = ProbeQueue::new(ProbeConfig::default(), 1, 1000);
-    queue.add_probe(convert_milliseconds(0), "first");
-    let first_id = queue.poll_upstream_probe(convert_milliseconds(0)).unwrap();
-    queue.add_probe(convert_milliseconds(0), "second");
-    queue.poll_upstream_probe(convert_milliseconds(1)).expect("upstream probes overlap");
-    assert_eq!(queue.handle_reply(convert_milliseconds(2), first_id, None), ["first"]);
-    assert!(queue.remove_expired_probes(convert_milliseconds(999)).is_empty());
-    assert_eq!(queue.remove_expired_probes(convert_milliseconds(1000)), ["second"]);
-    assert_eq!(queue.get_next_deadline(), None);
-}
-
-#[test]
-fn queue_asks_for_a_spacing_only_above_its_capacity() {
-    let mut queue = ProbeQueue::new(ProbeConfig::default(), 1, 50_000);
-    let mut now = convert_milliseconds(0);
-    for (node_count, expected_ms) in [(40, 0.0), (600, 12.0), (2000, 40.0), (40, 0.0)] {
-        let end_time = now + Duration::from_secs(1);
-        while now < end_time {
-            // Each node has a write per millisecond, and obeys the spacing.
-            now = now + queue.get_requested_spacing().max(Duration::from_millis(1)) / node_count;
-            queue.add_probe(now, ());
-        }
-        let spacing_ms = queue.get_requested_spacing().as_secs_f64() * 1e3;
-        assert!((spacing_ms - expected_ms).abs() <= expected_ms / 20.0, "{node_count} nodes: {spacing_ms} ms");
-    }
 }

@@ -36,7 +36,7 @@ pub struct WitnessConfig {
     pub endpoints: Vec<String>,
     /// The prefix of every key. Clusters that share a store need distinct prefixes.
     pub prefix: String,
-    /// `HOST:PORT` of each `twinlog witness-relay`. Probes go to the store only while no relay answers.
+    /// `HOST:PORT` of each `twinlog witness-relay`. They batch the reads of node records for which solo leaders wait. `s3` ignores them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
     /// The most calls on node records per second from the whole cluster for which solo leaders wait (R9), and the most
@@ -228,7 +228,12 @@ impl WitnessConfig {
             // Amazon S3 allows 3,500 writes and 5,500 reads per second and prefix, and a call has up to two reads.
             Backend::S3 => 2500,
         };
-        ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget), has_relays: !self.relays.is_empty() }
+        ProbeConfig { probe_budget: self.probe_budget.unwrap_or(default_budget) }
+    }
+
+    /// Returns the least time between two reads of a relay, so that all `relays` together keep to the store's budget.
+    pub fn get_relay_spacing(&self) -> Duration {
+        Duration::from_secs(self.relays.len() as u64) / self.get_probe_config().probe_budget.max(1)
     }
 }
 

@@ -8,20 +8,35 @@ use crate::{
     Backend, Store, Witness, WitnessConfig, WitnessError,
     backend::{cas::CasStore, etcd::EtcdStore, s3::S3Store},
     config::Credentials,
-    relay_client::RelayClient,
+    witness::RelayClient,
 };
 
 impl WitnessConfig {
     /// Validates the settings and creates a client. It connects on first use, so this succeeds
     /// while the store is down. Needs a Tokio runtime.
     pub fn connect(&self, network: &Network) -> Result<Witness, WitnessError> {
+        let (witness, relays) = (self.connect_to(network, &self.endpoints)?, RelayClient::new(network, self));
+        Ok(witness.with_relays(relays.map(Arc::new)))
+    }
+
+    /// Creates one client for each of `endpoints`, which calls only that process of the store. For a relay.
+    pub fn connect_to_each_endpoint(&self, network: &Network) -> Result<Vec<Witness>, WitnessError> {
+        self.validate()?;
+        if self.backend == Backend::S3 {
+            return Err(WitnessError::InvalidConfig(
+                "the s3 backend has no relays, because each key is a request".into(),
+            ));
+        }
+        self.endpoints.chunks(1).map(|endpoints| self.connect_to(network, endpoints)).collect()
+    }
+
+    fn connect_to(&self, network: &Network, endpoints: &[String]) -> Result<Witness, WitnessError> {
         self.validate()?;
         let store_network = self
             .create_store_network()
             .map_err(|error| WitnessError::InvalidConfig(format!("witness.tls: {error}")))?;
-        let store = self.create_store(network, &store_network).map_err(WitnessError::InvalidConfig)?;
-        let relays = RelayClient::new(network, &self.relays).map(Arc::new);
-        Ok(Witness::new(store).with_relays(relays).with_store_network(store_network))
+        let store = self.create_store(network, &store_network, endpoints).map_err(WitnessError::InvalidConfig)?;
+        Ok(Witness::new(store).with_store_network(store_network))
     }
 
     /// Loads the certificates of `tls`, and warns before they expire.
@@ -34,12 +49,19 @@ impl WitnessConfig {
         Ok(if is_file { Network::new(&self.tls).unwrap_or_default() } else { Network::default() })
     }
 
-    fn create_store(&self, network: &Network, store_network: &Network) -> Result<Arc<dyn Store>, String> {
+    fn create_store(
+        &self,
+        network: &Network,
+        store_network: &Network,
+        endpoints: &[String],
+    ) -> Result<Arc<dyn Store>, String> {
         let credentials = self.load_credentials()?;
         let faults = network.get_faults().clone();
         Ok(match self.backend {
-            Backend::Cas => Arc::new(CasStore::new(network, self)),
-            Backend::Etcd => Arc::new(EtcdStore::new(store_network.clone().with_faults(faults), self, credentials)),
+            Backend::Cas => Arc::new(CasStore::new(network, self, endpoints)),
+            Backend::Etcd => {
+                Arc::new(EtcdStore::new(store_network.clone().with_faults(faults), self, endpoints, credentials))
+            }
             Backend::S3 => Arc::new(S3Store::new(self, credentials, faults)?),
         })
     }

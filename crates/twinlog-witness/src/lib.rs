@@ -10,7 +10,6 @@ mod codec;
 mod config;
 mod connect;
 mod error;
-mod relay_client;
 mod store;
 mod store_clock;
 mod takeover_claim;
@@ -23,7 +22,10 @@ pub use backend::{
 };
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use error::WitnessError;
-pub use store::{Key, Operation, Outcome, Store, StoreError, StoredValue, UNKNOWN_TERM, ValueVersion, is_record_path};
+pub use store::{
+    Key, Operation, Outcome, Store, StoreError, StoredValue, UNKNOWN_TERM, ValueVersion, is_identity_path,
+    is_record_path,
+};
 pub use twinlog_proto::v1::WitnessStatus as ProcessStatus;
 pub use twinlog_witness_scheduler::*;
 pub use witness::{DirectoryRecord, MetadataSummary, StoredMetadata, Witness};

@@ -47,9 +47,18 @@ impl fmt::Display for Key {
 
 /// Returns whether `path`, which starts with a cluster's prefix, is that of a node's record.
 pub fn is_record_path(path: &str) -> bool {
+    path.rsplit_once('/').is_some_and(|(directory, _)| has_store_id_below(directory, "records"))
+}
+
+/// Returns whether `path` is that of a store's identity.
+pub fn is_identity_path(path: &str) -> bool {
+    has_store_id_below(path, "identity")
+}
+
+fn has_store_id_below(path: &str, directory: &str) -> bool {
     let mut segments = path.rsplit('/');
-    segments.nth(1).is_some_and(|store_id| u64::from_str_radix(store_id, 16).is_ok())
-        && segments.next() == Some("records")
+    segments.next().is_some_and(|store_id| u64::from_str_radix(store_id, 16).is_ok())
+        && segments.next() == Some(directory)
 }
 
 /// The store's token for a value. It derives from the value's bytes and not from a counter, so it
@@ -154,18 +163,18 @@ pub trait Store: Send + Sync {
     /// operations are not atomic as a whole.
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError>;
 
-    /// Does the same for writes for which nothing waits. Only for a cluster of format version 5 or later.
-    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.execute(operations).await
+    /// Does the same for a call on a node's record, and also returns its [`twinlog_consensus::RecordReading::service_time`].
+    /// The store may delay a write that `is_deferrable`.
+    async fn execute_record_call(
+        &self,
+        operations: Vec<(Key, Operation)>,
+        _is_deferrable: bool,
+    ) -> Result<(Vec<Outcome>, Duration), StoreError> {
+        Ok((self.execute(operations).await?, Duration::ZERO))
     }
 
     /// Sends the store's cheapest request, and succeeds only when the store answers that request.
     async fn probe(&self) -> Result<(), StoreError>;
-
-    /// Returns the spacing that the latest reply to a probe has asked for, if this kind of store does so.
-    fn get_probe_spacing(&self) -> Option<Duration> {
-        None
-    }
 
     /// Returns the latest time that the store's wall clock can show now, if a reply has contained a time.
     fn get_time(&self) -> Option<std::time::SystemTime> {

@@ -13,7 +13,7 @@ use twinlog_shard::{ConnectionKind, Input, MAX_FRAME_BYTES, Output, Shard, Shard
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
-use twinlog_witness::{ProbeConfig, SchedulerConfig};
+use twinlog_witness::SchedulerConfig;
 
 use crate::{
     Fault, Simulation, Target, Violation,
@@ -229,7 +229,7 @@ impl Simulation {
                 min_claim_timeout: self.config.min_claim_timeout,
                 ..witness.get_scheduler_config()
             },
-            probe_config: ProbeConfig { has_relays: self.config.relay_count > 0, ..witness.get_probe_config() },
+            probe_config: witness.get_probe_config(),
             record_schedule: witness.get_record_schedule(),
             process_id,
             random_seed: self.random.random(),

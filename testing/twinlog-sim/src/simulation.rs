@@ -21,7 +21,6 @@ use crate::{
     machines::Machines,
     node::Node,
     operator::Operator,
-    relay::Relay,
     store::Store,
     violation::{require, violation},
 };
@@ -130,7 +129,7 @@ impl Simulation {
             digest: Xxh3::new(),
             config,
         };
-        simulation.store.relays = (0..simulation.config.relay_count).map(|_| Relay::new(0)).collect();
+        simulation.start_relays();
         simulation.initialize_cluster()?;
         for (node_id, capacity_bytes) in (0..).zip(simulation.config.disk_capacities.clone()) {
             simulation.set_disk_capacity(node_id, capacity_bytes);

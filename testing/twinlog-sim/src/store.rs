@@ -8,15 +8,13 @@ use twinlog_consensus::{
     RegisterVersion, ReplicationSet, VersionedRegister,
 };
 use twinlog_shard::Input;
-use twinlog_witness::{
-    BatchResult, ProbeId, ProbeRoute, RegisterBatch, TakeoverClaim, TakeoverReading, TakeoverRequest,
-};
+use twinlog_witness::{BatchResult, ProbeId, RegisterBatch, TakeoverClaim, TakeoverReading, TakeoverRequest};
 
 use crate::{
     Fault, Simulation, Target,
     event::{Event, ProcessKey},
     records::RecordTable,
-    relay::Relay,
+    relay::{Relay, RelayClient},
     store_capacity::StoreWork,
 };
 
@@ -43,6 +41,8 @@ impl StoreContents {
 pub(crate) struct Store {
     pub contents: StoreContents,
     pub relays: Vec<Relay>,
+    /// By node ID and start count.
+    pub relay_clients: std::collections::BTreeMap<(u32, u32), RelayClient>,
     pub backup: Option<StoreContents>,
     /// For each group, the fences that were sent, each with its node and the version that it expects.
     sent_fences: Vec<Vec<(NodeId, RegisterVersion)>>,
@@ -175,8 +175,8 @@ impl Simulation {
     }
 
     pub(crate) fn send_store_call(&mut self, process: ProcessKey, call: StoreCall) {
-        if let StoreCall::Probe(probe_id @ ProbeId { route: ProbeRoute::Relay, .. }) = call {
-            return self.send_relay_probe(process, probe_id);
+        if self.try_relay_call(process, &call) {
+            return;
         }
         let host = Target::Node(process.node_id);
         if let StoreCall::Batch(batch, _) = &call {
@@ -253,17 +253,26 @@ impl Simulation {
         }
     }
 
+    /// Returns the delay and the probability of loss of a reply on registers or records.
+    pub(crate) fn find_reply_fault(&self) -> Option<(Duration, f64)> {
+        self.faults.values().find_map(|fault| match fault {
+            Fault::WitnessDelay { delay, reply_loss } => Some((*delay, *reply_loss)),
+            _ => None,
+        })
+    }
+
     pub(crate) fn execute_store_request(&mut self, request: StoreRequest) {
         let StoreRequest { process, request_time, loss_count, call } = request;
         if loss_count != self.store.loss_count {
             return self.deliver_input(process, call.create_failure());
         }
         let (host, mut reply_delay) = (Target::Node(process.node_id), Duration::ZERO);
-        let reply_fault = self.faults.values().find_map(|fault| match fault {
-            Fault::WitnessDelay { delay, reply_loss } if call.count_operations() > 0 => Some((*delay, *reply_loss)),
-            _ => None,
-        });
+        let reply_fault = self.find_reply_fault().filter(|_| call.count_operations() > 0);
+        let service_time = self.get_reported_service_time(call.has_write());
         let mut input = self.execute_store_call(call);
+        if let Input::RecordCallCompleted { reading: Some(reading), .. } = &mut input {
+            reading.service_time = service_time;
+        }
         self.apply_proxy_fault(&mut input);
         if let Some((delay, reply_loss)) = reply_fault {
             if self.random.random_bool(reply_loss) {
@@ -284,7 +293,7 @@ impl Simulation {
         match call {
             StoreCall::Probe(probe_id) => {
                 self.statistics.add_count("witness_probes", 1);
-                Input::ProbeAnswered { probe_id, spacing: None }
+                Input::ProbeAnswered { probe_id }
             }
             StoreCall::Batch(RegisterBatch { id, calls }, call_id) => {
                 let execute_call = |(group_id, request): (twinlog_consensus::GroupId, _)| {
@@ -354,6 +363,14 @@ impl Simulation {
     }
 
     pub(crate) fn deliver_store_reply(&mut self, process: ProcessKey, request_time: Duration, input: Input) {
+        if let Input::RecordCallCompleted { call_id, reading: Some(reading) } = &input {
+            self.record_direct_reading(process, request_time, call_id.key, reading);
+        }
+        self.deliver_contact(process, request_time, input);
+    }
+
+    /// Delivers an `input` which proves that the store has answered a request of `request_time` or later.
+    pub(crate) fn deliver_contact(&mut self, process: ProcessKey, request_time: Duration, input: Input) {
         if let Some(running) = self.find_process(process) {
             running.contact.witness_request_time = running.contact.witness_request_time.max(request_time);
             self.deliver_input(process, input);

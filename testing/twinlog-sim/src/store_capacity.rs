@@ -10,10 +10,12 @@ pub(crate) struct StoreCosts {
     pub request: Duration,
     pub key_read: Duration,
     pub key_write: Duration,
+    /// Whether a reply names the time that its request has taken after the queue.
+    pub reports_service_time: bool,
 }
 
 impl StoreCosts {
-    pub const CAS_SERVICE: Self = Self::from_micros(31, 1, 5);
+    pub const CAS_SERVICE: Self = Self { reports_service_time: true, ..Self::from_micros(31, 1, 5) };
     pub const ETCD: Self = Self::from_micros(54, 4, 70);
 
     const fn from_micros(request: u64, key_read: u64, key_write: u64) -> Self {
@@ -21,6 +23,7 @@ impl StoreCosts {
             request: Duration::from_micros(request),
             key_read: Duration::from_micros(key_read),
             key_write: Duration::from_micros(key_write),
+            reports_service_time: false,
         }
     }
 }
@@ -69,13 +72,23 @@ impl Simulation {
     /// After the queue, the request waits for a round trip between the store's processes, and a write also for a flush.
     pub(crate) fn reserve_store_capacity(&mut self, node_id: Option<u32>, work: StoreWork) -> Option<Duration> {
         let queue = &mut self.machines.as_mut()?.store_queue;
-        let StoreCosts { request, key_read, key_write } = queue.costs;
+        let StoreCosts { request, key_read, key_write, .. } = queue.costs;
         let cost = (request + key_read * work.key_read_count + key_write * work.key_write_count) * queue.slowdown;
         queue.busy_until = queue.busy_until.max(self.now) + cost;
         queue.busy_time += cost;
         let service_end_time = queue.busy_until;
         self.add_store_count(node_id, "requests", 1);
-        let flush_latency = if work.key_write_count > 0 { self.config.disk_latency } else { Duration::ZERO };
-        Some(service_end_time + self.config.network_latency * 2 + flush_latency)
+        Some(service_end_time + self.get_service_time(work.key_write_count > 0))
+    }
+
+    fn get_service_time(&self, has_write: bool) -> Duration {
+        self.config.network_latency * 2 + if has_write { self.config.disk_latency } else { Duration::ZERO }
+    }
+
+    /// Returns the [`twinlog_consensus::RecordReading::service_time`] of a reply of the store.
+    pub(crate) fn get_reported_service_time(&self, has_write: bool) -> Duration {
+        let is_reported =
+            self.machines.as_ref().is_some_and(|machines| machines.store_queue.costs.reports_service_time);
+        if is_reported { self.get_service_time(has_write) } else { Duration::ZERO }
     }
 }

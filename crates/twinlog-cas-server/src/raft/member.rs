@@ -5,14 +5,18 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use openraft::{Config, Instant, Raft, SnapshotPolicy, async_runtime::WatchReceiver, raft::VoteRequest};
 use tokio::time::sleep;
-use twinlog_proto::v1::{WitnessOperations, witness_reply::Kind as Reply};
+use twinlog_proto::v1::{WitnessOperations, WitnessOutcomes, witness_reply::Kind as Reply};
 
-use super::{LogStore, Peers, operations::BatchExecutor, state_machine::StateMachine};
+use super::{
+    LogStore, Peers,
+    operations::{BatchExecutor, create_reply},
+    state_machine::StateMachine,
+};
 use crate::{
     batcher::Batcher,
     format::encode,
     key_value::is_read_only,
-    raft_types::{LogId, MessageBody, TypeConfig},
+    raft_types::{LeaderId, LogId, MessageBody, TypeConfig},
 };
 
 /// How often the member checks its state. A wake-up at each change of it would cost more than most requests.
@@ -53,6 +57,25 @@ impl Member {
     /// Executes `request` if this process leads. The reply `NotLeader` means that it was not applied.
     pub async fn execute_request(&self, request: WitnessOperations) -> Reply {
         if is_read_only(&request) { &self.reads } else { &self.writes }.execute_request(request).await
+    }
+
+    /// Returns the latest leader or candidate that this process has accepted. The log store has it before any reply grants
+    /// a vote, whereas Raft's metrics can follow that reply.
+    pub fn get_voted_leader(&self) -> Option<LeaderId> {
+        Some(self.log_store.get_position().vote?.leader_id)
+    }
+
+    /// Answers reads from the applied state, if this process is `leader_id` and has applied an entry of its own, which
+    /// follows all entries of earlier leaders. The caller must have the confirmation of a second process.
+    ///
+    /// After a restart, the vote and the snapshot can both name this process although that state is old. It then leads
+    /// only in a new term, so it must have had contact with a majority as the leader, within `max_age`.
+    pub fn read_as_leader(&self, leader_id: LeaderId, max_age: Duration, request: WitnessOperations) -> Option<Reply> {
+        if self.get_leader(max_age) != Some(self.index) || self.get_voted_leader() != Some(leader_id) {
+            return None;
+        }
+        let outcomes = self.state_machine.read_values_of_leader(leader_id, request)?;
+        Some(create_reply(WitnessOutcomes { term: Some(leader_id.term), ..outcomes }))
     }
 
     /// Returns the log that this process must still receive before it is a full copy of the store.

@@ -18,13 +18,13 @@ use openraft::{
 };
 use tokio::time::timeout;
 use twinlog_net::{Connection, Network};
-use twinlog_proto::v1::{WitnessEmpty, witness_reply, witness_request};
+use twinlog_proto::v1::{WitnessEmpty, WitnessOperations, WitnessQuorumRead, witness_reply, witness_request};
 use twinlog_witness::cas::{HealthCheck, Session, get_transfer_timeout};
 
 use crate::{
     admission::ProcessReport,
     format::{Versioned, decode, decode_extended, encode_extended},
-    raft_types::{MessageBody, PeerMessage, Snapshot, TypeConfig, Vote},
+    raft_types::{LeaderId, MessageBody, PeerMessage, Snapshot, TypeConfig, Vote},
 };
 
 /// Sessions replace silent connections, so this ends only the calls to a process that is stuck.
@@ -41,7 +41,7 @@ pub struct Peer {
     replication_session: Arc<Session>,
     /// Forwarded requests have their own connection, so that they do not delay heartbeats.
     pub forwarding_session: Arc<Session>,
-    /// Carries pings and reports, which must not queue behind a snapshot.
+    /// Carries pings, reports and reads of node records, which must not queue behind a snapshot.
     control_session: Arc<Session>,
 }
 
@@ -65,6 +65,26 @@ impl Peer {
     pub async fn send_ping(&self) -> io::Result<()> {
         let reply = self.control_session.send_request(witness_request::Kind::Ping(WitnessEmpty {})).await;
         reply.map(drop).map_err(io::Error::other)
+    }
+
+    /// Succeeds with the process's outcomes if it accepts `leader_id` too.
+    pub async fn request_quorum_read(
+        &self,
+        sender_index: u64,
+        leader_id: LeaderId,
+        operations: WitnessOperations,
+    ) -> io::Result<witness_reply::Kind> {
+        let request = witness_request::Kind::QuorumRead(WitnessQuorumRead {
+            sender_index,
+            sender_boot_id: self.own_boot_id,
+            term: leader_id.term,
+            leader_index: leader_id.node_id,
+            operations: Some(operations),
+        });
+        match self.control_session.send_request(request).await.map_err(io::Error::other)? {
+            reply @ witness_reply::Kind::Outcomes(_) => Ok(reply),
+            _ => Err(io::Error::other("the process has another leader")),
+        }
     }
 
     async fn send_message(&self, session: &Session, body: MessageBody) -> io::Result<Bytes> {

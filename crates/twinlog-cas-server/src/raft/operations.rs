@@ -53,7 +53,7 @@ impl BatchExecutor {
     }
 }
 
-fn create_reply(outcomes: WitnessOutcomes) -> Reply {
+pub(super) fn create_reply(outcomes: WitnessOutcomes) -> Reply {
     let unix_ms = UNIX_EPOCH.elapsed().ok().map(|elapsed| elapsed.as_millis() as u64);
     Reply::Outcomes(WitnessOutcomes { unix_ms, ..outcomes })
 }

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     format::{decode, encode},
     key_value::KeyValueMap,
-    raft_types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig},
+    raft_types::{Entry, LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig},
 };
 
 /// Exists once each process may use the newest storage format. Keys of clients have a `/`.
@@ -90,6 +90,13 @@ impl StateMachine {
     pub fn read_values(&self, request: WitnessOperations) -> WitnessOutcomes {
         debug_assert!(crate::key_value::is_read_only(&request));
         lock(&self.applied).map.apply_request(request)
+    }
+
+    /// Does the same, unless the last applied entry is not one of `leader_id`.
+    pub fn read_values_of_leader(&self, leader_id: LeaderId, request: WitnessOperations) -> Option<WitnessOutcomes> {
+        debug_assert!(crate::key_value::is_read_only(&request));
+        let mut applied = lock(&self.applied);
+        (*applied.last_log_id?.committed_leader_id() == leader_id).then(|| applied.map.apply_request(request))
     }
 
     /// Returns the operation that lets all processes switch their storage format, unless it has been applied.

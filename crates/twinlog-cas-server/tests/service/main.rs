@@ -2,6 +2,7 @@
 
 mod admission;
 mod partial_failures;
+mod record_reads;
 
 use std::{sync::Arc, time::Duration};
 
@@ -232,7 +233,7 @@ async fn first_deferrable_write_switches_the_storage_format_of_every_process() {
     test.service.stop_server(2).await.unwrap();
     assert!(!wal_paths.iter().any(|path| path.exists()));
     let delete_key = || vec![(Key::Named("filler".into()), Operation::Delete)];
-    wait_until("the write succeeds", async || store.execute_deferrable(delete_key()).await.is_ok()).await;
+    wait_until("the write succeeds", async || store.execute_record_call(delete_key(), true).await.is_ok()).await;
     write_past_snapshot(&store).await;
     test.service.start_server(2).await.unwrap();
     wait_until("every process has a WAL", async || wal_paths.iter().all(|path| path.exists())).await;

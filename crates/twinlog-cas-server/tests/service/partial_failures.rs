@@ -5,11 +5,8 @@ use tokio::{
     net::TcpListener,
 };
 use tokio_util::task::AbortOnDropHandle;
-use twinlog_cas_server::{DEFAULT_RELAY_CAPACITY, Relay};
-use twinlog_witness::ProbeRoute;
 
 use super::*;
-use crate::admission::listen_on_free_port;
 
 async fn wait_for_problem(test: &TestService, index: usize, expected_text: &str) {
     wait_until(expected_text, async || test.get_status(index).await.problem.contains(expected_text)).await;
@@ -53,17 +50,12 @@ async fn client_leaves_a_follower_that_cannot_forward() {
 #[tokio::test]
 async fn relay_answers_no_probe_once_the_processes_are_cut_from_each_other() {
     let test = TestService::start().await;
-    let (listener, address) = listen_on_free_port().await;
-    let config =
-        WitnessConfig { endpoints: test.service.get_addresses(), relays: vec![address], ..WitnessConfig::default() };
-    let relay = Relay::new(&config, &Network::default(), DEFAULT_RELAY_CAPACITY).unwrap();
-    let _task = AbortOnDropHandle::new(tokio::spawn(relay.serve(listener, None, std::future::pending())));
-    let witness = config.connect(&Network::default()).unwrap();
-    wait_until("the relay answers", async || witness.send_probe(ProbeRoute::Relay).await.is_ok()).await;
+    let reader = record_reads::RecordReader::start_relay(&test).await;
+    wait_until("the relay answers", async || reader.read_counter(0).await.is_some()).await;
     for injector in &test.injectors {
         injector.set_faults(create_cut(test.service.get_addresses()));
     }
-    assert!(witness.send_probe(ProbeRoute::Relay).await.is_err());
+    assert_eq!(reader.read_counter(0).await, None);
 }
 
 /// Copies 8 Mbit/s.

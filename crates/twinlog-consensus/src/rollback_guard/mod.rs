@@ -77,6 +77,13 @@ pub struct CounterCallId {
     is_deferrable: bool,
 }
 
+impl CounterCallId {
+    /// Returns whether the call is a read that overlaps others. Only such a read may pass through a relay.
+    pub fn is_probe(&self) -> bool {
+        self.is_probe
+    }
+}
+
 /// A call on a record. Each is answered with a [`RecordReading`], or fails.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RecordRequest {
@@ -120,6 +127,8 @@ pub struct RecordReading {
     pub stored: Option<VersionedRecord>,
     /// `None` if the store is empty, is another store, or was revoked. Each forced recovery changes it (R12).
     pub identity_version: Option<RegisterVersion>,
+    /// The time from the arrival of the call at a relay or a process of the store until its reply, or zero if that is unknown.
+    pub service_time: Duration,
 }
 
 /// How the node must treat the register replies that came with a reading.

@@ -174,7 +174,7 @@ impl EventLoop {
                 let (witness, metadata) = (self.io.witness.clone(), self.io.metadata.clone());
                 self.spawn_for_input(async move {
                     let is_write = request.find_written_record().is_some();
-                    let reading = witness.execute_record_call(call_id.key, request).await;
+                    let reading = witness.execute_guard_call(call_id, request).await;
                     // The status must not contradict this write until the next poll.
                     let has_store_error = metadata.get_store_error().is_some();
                     let contradicts_status = is_write && reading.is_some() == has_store_error;
@@ -196,8 +196,8 @@ impl EventLoop {
             Output::Probe(probe_id) => {
                 let witness = self.io.witness.clone();
                 self.spawn_for_input(async move {
-                    match witness.send_probe(probe_id.route).await {
-                        Ok(spacing) => Input::ProbeAnswered { probe_id, spacing },
+                    match witness.probe().await {
+                        Ok(()) => Input::ProbeAnswered { probe_id },
                         Err(_) => Input::ProbeFailed { probe_id },
                     }
                 });

@@ -12,6 +12,7 @@ use super::handshake::Hello;
 pub(crate) type PeerEventSender = Arc<dyn Fn(PeerEvent) + Send + Sync>;
 
 /// A report from one of the transport's tasks.
+#[expect(clippy::large_enum_variant, reason = "nearly every event is an input, which a box would allocate")]
 pub(crate) enum PeerEvent {
     /// Goes to the shard unchanged.
     Input(Input),

@@ -8,7 +8,7 @@ use twinlog_witness_scheduler::ProbeSequence;
 use super::ShardContext;
 use crate::interface::{Output, UnreadyReason};
 
-/// Calls on the record that fail for this long make a node without peers unready, even if a relay answers its probes.
+/// Calls on the record that fail for this long make a node without peers unready, even if the store answers its probes.
 const RECORD_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The readiness of the node, as of the last tick.

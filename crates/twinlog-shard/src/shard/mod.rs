@@ -101,9 +101,7 @@ impl Shard {
                 let contact = if has_appended { ClientContact::Writer } else { ClientContact::Reader };
                 self.context.failure_monitor.record_client_contact(now.monotonic, contact)
             }
-            Input::ProbeAnswered { probe_id, spacing } => {
-                self.context.witness.handle_probe_reply(now.monotonic, probe_id, spacing)
-            }
+            Input::ProbeAnswered { probe_id } => self.context.witness.handle_probe_reply(now.monotonic, probe_id),
             Input::ProbeFailed { probe_id } => self.context.witness.handle_probe_failure(now.monotonic, probe_id),
             Input::Metadata(metadata) => self.handle_metadata(metadata),
             Input::Admin { request_id, request } => self.handle_admin_request(request_id, request),

@@ -179,9 +179,7 @@ impl WitnessDriver {
         self.registers.complete_batch(io.now.monotonic, result);
     }
 
-    /// `spacing` is the time that the reply asks for between two probes.
-    pub fn handle_probe_reply(&mut self, now: MonotonicTime, probe_id: ProbeId, spacing: Option<Duration>) {
-        self.probes.set_requested_spacing(probe_id.route, spacing);
+    pub fn handle_probe_reply(&mut self, now: MonotonicTime, probe_id: ProbeId) {
         self.rollback.get_guard_mut().handle_store_contact(now);
         self.probes.complete_probe(now, probe_id, true);
     }

@@ -10,7 +10,6 @@ use twinlog_consensus::{
     RecordOutput, RecordReading, RecordRequest, RecordState, RegisterTrust, RegisterVersion, RollbackGuard, StoreId,
     StoreLoss,
 };
-use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_storage::{DiskStatus, RecoveredReplica, WriteSequence};
 use twinlog_witness_scheduler::RecordSchedule;
@@ -271,16 +270,7 @@ impl RollbackDriver {
 }
 
 fn create_config(process_id: ProcessId, schedule: RecordSchedule, metadata: &ClusterMetadata) -> RecordConfig {
-    let node_count = metadata.nodes.len();
-    RecordConfig {
-        process_id,
-        store_id: StoreId(metadata.store_id),
-        period: schedule.get_period(node_count),
-        call_spacing: schedule.get_call_spacing(node_count),
-        probe_spacing: schedule.get_probe_spacing(node_count),
-        contact_grace: schedule.contact_grace,
-        limits: schedule.get_call_limits(node_count, metadata.allows_format_version(ClusterVersion::V5)),
-    }
+    schedule.create_config(process_id, StoreId(metadata.store_id), metadata.nodes.len())
 }
 
 fn encode_state(state: &RecordState) -> Bytes {

@@ -345,9 +345,7 @@ async fn call_witness(witness: &Witness, output: Output) -> Option<Input> {
         Output::TakeoverCall { sent_at, request } => {
             Input::TakeoverCallCompleted { sent_at, reading: witness.execute_takeover_call(request).await }
         }
-        Output::Probe(probe_id) => {
-            Input::ProbeAnswered { probe_id, spacing: witness.send_probe(probe_id.route).await.ok()? }
-        }
+        Output::Probe(probe_id) => witness.probe().await.ok().map(|()| Input::ProbeAnswered { probe_id })?,
         _ => return None,
     })
 }

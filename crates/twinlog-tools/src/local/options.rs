@@ -29,8 +29,9 @@ pub struct ClusterSetup {
     /// Reject all calls of clients until `twinlog backup restore` has filled the cluster
     #[arg(long)]
     pub for_restore: bool,
-    /// The number of relays through which the nodes probe the witness
+    /// The number of relays that batch the nodes' reads of the witness. With etcd the default is 2
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=i64::from(MAX_RELAY_COUNT)))]
+    #[arg(default_value_if("witness_backend", "etcd", "2"))]
     pub witness_relays: u32,
     /// An external store that replaces the three witness processes.
     #[command(flatten)]

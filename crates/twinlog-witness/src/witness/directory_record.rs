@@ -57,7 +57,7 @@ impl Witness {
     /// `register_permission`.
     pub fn delay_requests_until(&self, permission: Arc<SetOnce<()>>, register_permission: Arc<SetOnce<()>>) -> Self {
         Self::new(Arc::new(DelayedStore { store: self.get_store().clone(), permission, register_permission }))
-            .with_relays(self.get_relays())
+            .with_relays(self.get_relays().cloned())
     }
 }
 
@@ -88,9 +88,13 @@ impl Store for DelayedStore {
         self.store.execute(operations).await
     }
 
-    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
+    async fn execute_record_call(
+        &self,
+        operations: Vec<(Key, Operation)>,
+        is_deferrable: bool,
+    ) -> Result<(Vec<Outcome>, Duration), StoreError> {
         self.wait_for_permission(&operations).await;
-        self.store.execute_deferrable(operations).await
+        self.store.execute_record_call(operations, is_deferrable).await
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
@@ -107,10 +111,6 @@ impl Store for DelayedStore {
 
     fn find_capacity_problem(&self) -> Option<String> {
         self.store.find_capacity_problem()
-    }
-
-    fn get_probe_spacing(&self) -> Option<Duration> {
-        self.store.get_probe_spacing()
     }
 
     async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {

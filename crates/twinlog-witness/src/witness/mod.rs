@@ -6,7 +6,9 @@ mod identity_anchor;
 mod metadata;
 mod node_record;
 mod race_check;
+mod record_operations;
 mod register_chain;
+mod relay_client;
 mod write_check;
 
 use std::{
@@ -24,20 +26,17 @@ use twinlog_consensus::{
 };
 use twinlog_net::Network;
 
+use self::record_operations::{convert_record_outcomes, list_record_operations};
+pub(crate) use self::relay_client::RelayClient;
+use self::write_check::ObservedStore;
 pub use self::{
     directory_record::DirectoryRecord,
     metadata::{MetadataSummary, StoredMetadata},
 };
-use self::{
-    node_record::{convert_record_outcomes, list_record_operations},
-    write_check::ObservedStore,
-};
 use crate::{
-    BatchResult, Key, Operation, Outcome, ProbeRoute, RegisterBatch, Store, StoreError, StoredValue, ValueVersion,
-    WitnessError,
+    BatchResult, Key, Operation, Outcome, RegisterBatch, Store, StoreError, StoredValue, ValueVersion, WitnessError,
     backend::{create_timeout_error, limit_probe_duration},
     codec::{decode_value, encode_bound_value, encode_value},
-    relay_client::RelayClient,
 };
 
 /// Bounds the memory that unanswered batches hold. The scheduler gives up on a batch earlier.
@@ -84,8 +83,8 @@ impl Witness {
         expiry_times.into_iter().filter(|time| *time > 0).min().unwrap_or(0)
     }
 
-    pub(crate) fn get_relays(&self) -> Option<Arc<RelayClient>> {
-        self.relays.clone()
+    pub(crate) fn get_relays(&self) -> Option<&Arc<RelayClient>> {
+        self.relays.as_ref()
     }
 
     pub(crate) fn get_observed_store(&self) -> &ObservedStore {
@@ -113,7 +112,7 @@ impl Witness {
     }
 
     /// Fails unless the store meets what this release requires of it: both checks above, and [`Store::check_release`].
-    /// Values are opaque to the CAS service and never reach a relay, so their format requires no release of either.
+    /// Values are opaque to the CAS service and to relays, so their format requires no release of either.
     pub async fn check_before_finalization(&self) -> Result<(), WitnessError> {
         self.check_prefix().await?;
         self.check_durability().await?;
@@ -157,18 +156,15 @@ impl Witness {
         limit_probe_duration(self.store.probe()).await
     }
 
-    /// Sends one probe on `route`, and returns the spacing that its reply asks for.
-    pub async fn send_probe(&self, route: ProbeRoute) -> Result<Option<Duration>, StoreError> {
-        match (route, &self.relays) {
-            (ProbeRoute::Relay, Some(relays)) => relays.send_probe().await,
-            _ => self.probe().await.map(|()| self.store.get_probe_spacing()),
-        }
+    /// Returns whether the probes of the node's record go to a relay now.
+    pub fn is_relay_in_use(&self) -> bool {
+        self.relays.as_ref().is_some_and(|relays| relays.is_in_use())
     }
 
     /// Keeps a connection to one of the relays open, for ever. Returns at once if there are none.
     pub async fn maintain_relay_connection(self) {
         if let Some(relays) = self.relays {
-            relays.maintain_connection().await;
+            relays.maintain_connection(&*self.store).await;
         }
     }
 
@@ -304,7 +300,8 @@ impl Witness {
         Ok(self.read_identity(store_id).await?.is_some())
     }
 
-    pub(crate) async fn create_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), StoreError> {
+    /// Creates the key of each of `store_ids` that is absent. Only operator commands may do that.
+    pub async fn create_identities(&self, store_ids: impl Iterator<Item = StoreId>) -> Result<(), StoreError> {
         let operations = store_ids
             .collect::<BTreeSet<_>>()
             .into_iter()

@@ -37,15 +37,11 @@ impl ObservedStore {
         Self { store, results: Mutex::default() }
     }
 
-    async fn execute_observed(
+    fn observe_result(
         &self,
-        operations: Vec<(Key, Operation)>,
-        is_deferrable: bool,
+        has_write: bool,
+        result: Result<Vec<Outcome>, StoreError>,
     ) -> Result<Vec<Outcome>, StoreError> {
-        let has_write = operations.iter().any(|(_, operation)| operation.find_written_value().is_some());
-        let result =
-            if is_deferrable { self.store.execute_deferrable(operations) } else { self.store.execute(operations) }
-                .await;
         let mut results = self.lock_results();
         results.error = find_error(&result).cloned();
         if has_write && results.error.is_some() {
@@ -61,6 +57,10 @@ impl ObservedStore {
     }
 }
 
+fn has_write(operations: &[(Key, Operation)]) -> bool {
+    operations.iter().any(|(_, operation)| operation.find_written_value().is_some())
+}
+
 fn find_error(result: &Result<Vec<Outcome>, StoreError>) -> Option<&StoreError> {
     match result {
         Ok(outcomes) => {
@@ -74,11 +74,18 @@ fn find_error(result: &Result<Vec<Outcome>, StoreError>) -> Option<&StoreError> 
 #[async_trait]
 impl Store for ObservedStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.execute_observed(operations, false).await
+        self.observe_result(has_write(&operations), self.store.execute(operations).await)
     }
 
-    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.execute_observed(operations, true).await
+    async fn execute_record_call(
+        &self,
+        operations: Vec<(Key, Operation)>,
+        is_deferrable: bool,
+    ) -> Result<(Vec<Outcome>, Duration), StoreError> {
+        let has_write = has_write(&operations);
+        let result = self.store.execute_record_call(operations, is_deferrable).await;
+        let service_time = result.as_ref().map_or(Duration::ZERO, |(_, service_time)| *service_time);
+        Ok((self.observe_result(has_write, result.map(|(outcomes, _)| outcomes))?, service_time))
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
@@ -91,10 +98,6 @@ impl Store for ObservedStore {
 
     async fn load_time(&self) {
         self.store.load_time().await
-    }
-
-    fn get_probe_spacing(&self) -> Option<Duration> {
-        self.store.get_probe_spacing()
     }
 
     async fn compact_history(&self, min_age: Duration) -> Result<(), StoreError> {

@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use twinlog_consensus::{
-    BootId, GroupId, NodeId, NodeRecord, RecordKey, RecordRequest, RecordStamp, RegisterReply, RegisterRequest,
-    RegisterVersion, ReplicaId, StorageId,
+    BootId, GroupId, NodeId, NodeRecord, RecordKey, RecordReading, RecordRequest, RecordStamp, RegisterReply,
+    RegisterRequest, RegisterVersion, ReplicaId, StorageId,
 };
 use twinlog_witness::{Backend, BatchId, Key, MemoryStore, Operation, Outcome, RegisterBatch, Witness, WitnessConfig};
 
 use crate::conformance::STORE_ID;
 
-fn create_write(expected_version: Option<RegisterVersion>, counter: u64) -> RecordRequest {
+pub fn create_write(expected_version: Option<RegisterVersion>, counter: u64) -> RecordRequest {
     let record = NodeRecord {
         stamp: RecordStamp { counter, nonce: 1 },
         previous_counter: counter - 1,
@@ -25,7 +25,9 @@ fn create_write(expected_version: Option<RegisterVersion>, counter: u64) -> Reco
 /// Needs the identity `STORE_ID` and the register of group 0, and deletes that identity.
 pub async fn check_record_calls(witness: &Witness) {
     let key = RecordKey { store_id: STORE_ID, replica_id: ReplicaId { node_id: NodeId(4), storage_id: StorageId(5) } };
-    let execute_call = async |request| witness.execute_record_call(key, request).await;
+    let execute_call = async |request| {
+        Some(RecordReading { service_time: Duration::ZERO, ..witness.execute_record_call(key, request).await? })
+    };
     let initial = execute_call(RecordRequest::Read).await.unwrap();
     assert!(initial.identity_version.is_some() && initial.stored.is_none());
 

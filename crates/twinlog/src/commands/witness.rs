@@ -1,6 +1,6 @@
 //! `twinlog witness`.
 
-use std::{num::NonZeroU32, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use serde::Deserialize;
@@ -43,9 +43,6 @@ pub struct Arguments {
     /// Serve /metrics, /healthz and /readyz on this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
-    /// Above this many probes per second, ask the nodes to space theirs [default: 75000]
-    #[arg(long, value_name = "N")]
-    probe_capacity: Option<NonZeroU32>,
     /// For tests: JSON file of injected faults, read at the start and on SIGUSR1
     #[arg(long, value_name = "FILE")]
     fault_file: Option<PathBuf>,
@@ -75,9 +72,7 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
     let network = Network::new(&flags.tls.merge_with(file.tls))?.with_insecure(flags.insecure || file.insecure);
     network.check_own_role(Role::Witness)?;
 
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKER_THREADS);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-    runtime.block_on(async {
+    create_runtime()?.block_on(async {
         let termination = listen_for_server_signals()?;
         let network = network.with_faults(FaultInjector::from_file(flags.fault_file.or(file.fault_file).as_deref())?);
         let listener = network.listen(&listen_address, ConnectionLimits::default()).await?;
@@ -88,11 +83,13 @@ pub fn run(flags: Arguments) -> anyhow::Result<()> {
         server.set_monitoring_listener(
             listen_for_monitoring(&network, flags.metrics_address.or(file.metrics_address)).await?,
         );
-        if let Some(probe_capacity) = flags.probe_capacity.or(file.probe_capacity) {
-            server.set_probe_capacity(probe_capacity.get());
-        }
         Ok(server.serve(listener, termination).await?)
     })
+}
+
+pub(super) fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKER_THREADS);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
 pub(super) async fn listen_for_monitoring(

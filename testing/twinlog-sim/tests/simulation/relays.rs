@@ -1,4 +1,4 @@
-//! Relays that are dead, slow or cut off from the store. No acknowledgement depends on one (R9).
+//! Relays that are dead, slow or cut off from the store. They may cost only time (T2).
 
 use twinlog_proto::v1::{ErrorCode, GetRequest, call::Request, call_reply::Result as CallResult};
 use twinlog_shard::UnreadyReason;
@@ -28,7 +28,16 @@ fn assert_acknowledges_without_delay(simulation: &mut Simulation) -> TestResult 
     let start_time = simulation.get_time();
     assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));
     assert!(simulation.get_time() - start_time < SECOND / 10);
+    let start_time = simulation.get_time();
+    assert!(read_on_node(simulation)?);
+    assert!(simulation.get_time() - start_time < SECOND / 10);
     Ok(())
+}
+
+/// Returns whether A answers a read, which waits for a probe.
+fn read_on_node(simulation: &mut Simulation) -> Result<bool, twinlog_sim::Violation> {
+    let request = Request::Get(GetRequest { group: Some(0), ..GetRequest::new(["key-0"]) });
+    Ok(matches!(simulation.call_node(NODE_A, 0, request)?, Some(CallResult::Get(_))))
 }
 
 #[test]
@@ -48,6 +57,7 @@ fn relay_without_the_store_lets_no_write_be_acknowledged() -> TestResult {
     run_relay_script(|simulation| {
         let cuts = [Target::AllNodes, Target::Relay(0)].map(|from| Fault::Cut { from, to: Target::Store });
         let fault_ids = cuts.map(|cut| simulation.start_fault(cut));
+        assert!(!read_on_node(simulation)?);
         assert!(append_on_node(simulation, NODE_A)?.is_err());
         fault_ids.into_iter().for_each(|fault_id| simulation.end_fault(fault_id));
         assert_acknowledges_without_delay(simulation)
@@ -57,40 +67,53 @@ fn relay_without_the_store_lets_no_write_be_acknowledged() -> TestResult {
 #[test]
 fn node_that_reaches_only_its_relay_serves_nothing() -> TestResult {
     run_relay_script(|simulation| {
-        let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
         simulation.take_statistics();
+        assert!(read_on_node(simulation)?);
+        let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
         assert_refuses_service(simulation, NODE_A)?;
-        assert!(simulation.take_statistics().get_count("relayed_probes") > 0);
+        assert!(simulation.take_statistics().get_count("relayed_reads") > 0);
         simulation.end_fault(cut);
         assert_acknowledges_without_delay(simulation)
     })
 }
 
-/// Returns the probes of one second to the relay, and to the store.
-fn count_probes(simulation: &mut Simulation) -> Result<[u64; 2], twinlog_sim::Violation> {
+/// Makes 50 reads, which must succeed, and returns how many record calls the relay and the store have answered.
+fn count_record_calls(simulation: &mut Simulation) -> Result<[u64; 2], twinlog_sim::Violation> {
     simulation.run_for(SECOND * 2)?;
     simulation.take_statistics();
-    simulation.run_for(SECOND)?;
+    for _ in 0..50 {
+        assert!(read_on_node(simulation)?);
+    }
     let statistics = simulation.take_statistics();
-    Ok(["relayed_probes", "witness_probes"].map(|name| statistics.get_count(name)))
+    Ok(["relayed_reads", "witness_record_calls"].map(|name| statistics.get_count(name)))
+}
+
+#[test]
+fn busy_node_stops_reading_through_its_relay_once_it_cannot_write_its_record() -> TestResult {
+    run_relay_script(|simulation| {
+        let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
+        // The period, and the silence after which a node uses no relay.
+        let deadline = simulation.get_time() + SECOND * 8 / 5;
+        while read_on_node(simulation)? {
+            assert!(simulation.get_time() < deadline);
+        }
+        simulation.end_fault(cut);
+        assert_acknowledges_without_delay(simulation)
+    })
 }
 
 #[test]
 fn node_probes_the_store_while_its_relay_fails() -> TestResult {
-    (0..8).try_for_each(|seed| {
-        let mut simulation = start_cluster(SimulationConfig { relay_count: 1, ..SimulationConfig::new(seed, 2, 1) })?;
-        // A node probes for as long as its fence is unanswered.
-        simulation.start_fault(Fault::WitnessDelay { delay: SECOND, reply_loss: 1.0 });
-        simulation.start_fault(Fault::Kill { node_id: NODE_B });
+    run_relay_script(|simulation| {
         for fault in RELAY_FAULTS {
             let fault_id = simulation.start_fault(fault);
-            let [_, direct_count] = count_probes(&mut simulation)?;
-            assert!(direct_count > 10, "{fault:?}: {direct_count} probes");
+            let [_, direct_count] = count_record_calls(simulation)?;
+            assert!(direct_count >= 50, "{fault:?}: {direct_count} calls");
             simulation.end_fault(fault_id);
-            let [relayed_count, direct_count] = count_probes(&mut simulation)?;
-            assert!(relayed_count > 5 * direct_count, "{fault:?}: {relayed_count} and {direct_count} probes");
+            let [relayed_count, direct_count] = count_record_calls(simulation)?;
+            assert!(relayed_count > 5 * direct_count, "{fault:?}: {relayed_count} and {direct_count} calls");
         }
-        simulation.finish().map(drop)
+        Ok(())
     })
 }
 

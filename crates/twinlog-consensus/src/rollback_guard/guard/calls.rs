@@ -69,7 +69,7 @@ impl RollbackGuard {
                 let deferral = if call_id.is_deferrable { RecordRequest::MAX_DEFERRAL } else { Duration::ZERO };
                 let latency = context.now.duration_since(call_id.sent_at).saturating_sub(deferral).min(MAX_ROUND_TRIP);
                 self.round_trip = latency.max(self.round_trip * 3 / 4);
-                self.update_typical_round_trip(context.now, latency, deferral);
+                self.update_typical_round_trip(context.now, call_id, latency, reading.service_time);
                 self.handle_reading(context, call_id, reading);
             }
             None if is_awaited => self.fail_call(context.now),

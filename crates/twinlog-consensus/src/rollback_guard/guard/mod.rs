@@ -3,12 +3,13 @@
 mod calls;
 mod confirmation;
 mod probes;
+mod transit;
 mod verdict;
 
 use std::{collections::VecDeque, time::Duration};
 
 pub use self::confirmation::WriteRequestId;
-use self::{confirmation::Requests, probes::SentProbe};
+use self::{confirmation::Requests, probes::SentProbe, transit::TransitEstimate};
 use crate::{
     CounterCallId, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordKey, RecordRequest, RecordStamp,
     RecordState, StoreLoss, VersionedRecord,
@@ -50,8 +51,7 @@ pub struct RollbackGuard {
     round_trip: Duration,
     /// Follows a lower latency at once, and a higher one slowly.
     typical_round_trip: Duration,
-    /// The latency without a queue in the store.
-    base_round_trip: Duration,
+    transit: TransitEstimate,
     requests: Requests,
     /// When the latest call was sent that has confirmed a write of this process.
     last_confirmed_at: Option<MonotonicTime>,
@@ -124,7 +124,7 @@ impl RollbackGuard {
             last_probe: SentProbe::default(),
             round_trip: Duration::ZERO,
             typical_round_trip: Duration::ZERO,
-            base_round_trip: Duration::ZERO,
+            transit: TransitEstimate::default(),
             requests: Requests::default(),
             last_confirmed_at: None,
             failure_count: 0,

@@ -11,9 +11,6 @@ use crate::{CounterCallId, MonotonicTime, RecordContext, RecordOutput, RecordReq
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(25);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_ROUNDS_IN_FLIGHT: u32 = 4;
-/// A round trip of up to this much above twice the lowest one shows no queue.
-const QUEUEING_TOLERANCE: Duration = Duration::from_millis(2);
-const SPACING_PER_QUEUEING_DELAY: u32 = 4;
 
 /// The latest probe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -37,13 +34,21 @@ impl RollbackGuard {
         }
     }
 
-    /// One slow reply must not reduce the rate of the probes. `latency` excludes the `deferral` that the store may have added.
-    pub(super) fn update_typical_round_trip(&mut self, now: MonotonicTime, latency: Duration, deferral: Duration) {
+    /// Accounts for a reply to `call_id`. `latency` excludes the deferral that the store may have added.
+    pub(super) fn update_typical_round_trip(
+        &mut self,
+        now: MonotonicTime,
+        call_id: CounterCallId,
+        latency: Duration,
+        service_time: Duration,
+    ) {
+        // One slow reply must not reduce the rate of the probes.
         self.typical_round_trip = latency.min((self.typical_round_trip * 7 + latency) / 8);
-        // While probes are sent, a higher latency can be their own queue.
-        let is_probing = now < self.last_probe.deadline + self.config.period;
-        let previous_base = if is_probing { self.base_round_trip } else { Duration::MAX };
-        self.base_round_trip = previous_base.min(latency + deferral);
+        let transit_time = now.duration_since(call_id.sent_at).saturating_sub(service_time);
+        self.transit.record_call(transit_time, now < self.last_probe.deadline + self.config.period);
+        if call_id.is_probe {
+            self.transit.record_probe(now, transit_time, self.config.limits.max_probe_spacing);
+        }
     }
 
     /// Returns the latency of the recent calls if the store is slow, and otherwise zero.
@@ -82,13 +87,8 @@ impl RollbackGuard {
         is_due.then(|| self.last_probe.sent_at + pacing.max(self.get_probe_spacing()))
     }
 
-    /// Returns a spacing that grows with the queueing delay in the store, so that the nodes that need probes share its
-    /// capacity, whatever that is.
     fn get_probe_spacing(&self) -> Duration {
-        let queueing_delay = self.typical_round_trip.saturating_sub(self.base_round_trip * 2 + QUEUEING_TOLERANCE);
-        (queueing_delay * SPACING_PER_QUEUEING_DELAY)
-            .min(self.config.limits.max_probe_spacing)
-            .max(self.config.probe_spacing)
+        self.transit.get_spacing().max(self.config.probe_spacing)
     }
 
     /// Returns the time until which a requested round is left to the probes.

@@ -22,7 +22,7 @@ use twinlog_proto::v1::{WitnessReply, WitnessRequest, witness_reply::Kind as Rep
 use super::framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, get_transfer_timeout, receive_messages, send_messages};
 use crate::StoreError;
 
-/// The reason for which a relay refuses any request but a probe.
+/// The reason for which a relay refuses any request but a read of node records.
 pub const RELAY_REFUSAL: &str = "this is a relay: list it in witness.relays, not in witness.endpoints";
 const SEND_QUEUE_MESSAGES: usize = 1024;
 /// A reply of which no byte arrives for this long has stalled. It allows for one retransmission by TCP.

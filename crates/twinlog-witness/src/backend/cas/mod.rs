@@ -16,7 +16,7 @@ pub use connection::RELAY_REFUSAL;
 pub use framing::{MAX_FRAME_BYTES, PROTOCOL_VERSION, get_transfer_timeout, receive_messages, send_messages};
 use futures::future::join_all;
 pub use session::{HealthCheck, Session};
-use tokio::{sync::watch, time::timeout};
+use tokio::time::timeout;
 use twinlog_net::{Network, ServerIdentity};
 use twinlog_proto::v1::{
     WitnessEmpty, WitnessOperation, WitnessOperations, WitnessOutcome, WitnessOutcomes, WitnessStatus,
@@ -61,13 +61,12 @@ pub(crate) struct CasStore {
     operation_session: Session,
     /// Probes have their own connection, so that they never queue behind operations (R9).
     probe_session: Session,
-    /// The spacing of the latest reply. `None` if the setting `probe_budget` replaces it.
-    probe_spacing: Option<watch::Sender<Option<Duration>>>,
 }
 
 impl CasStore {
-    pub fn new(network: &Network, config: &WitnessConfig) -> Self {
-        let create_session = || Session::new(network.clone(), config.endpoints.clone(), HealthCheck::Majority);
+    /// Sends its calls to one of `endpoints`, which are among those of `config`.
+    pub fn new(network: &Network, config: &WitnessConfig, endpoints: &[String]) -> Self {
+        let create_session = || Session::new(network.clone(), endpoints.to_vec(), HealthCheck::Majority);
         Self {
             prefix: config.prefix.clone(),
             network: network.clone(),
@@ -76,7 +75,6 @@ impl CasStore {
             free_bytes: AtomicU64::new(u64::MAX),
             operation_session: create_session(),
             probe_session: create_session(),
-            probe_spacing: config.probe_budget.is_none().then(watch::Sender::default),
         }
     }
 
@@ -84,18 +82,15 @@ impl CasStore {
         &self,
         operations: Vec<(Key, Operation)>,
         is_deferrable: bool,
-    ) -> Result<Vec<Outcome>, StoreError> {
+    ) -> Result<(Vec<Outcome>, Duration), StoreError> {
         self.probe_session.prepare_connection();
         let written_versions: Vec<_> =
             operations.iter().map(|(_, operation)| find_written_version(operation)).collect();
-        let operations = operations.into_iter().map(|operation| self.encode_operation(operation)).collect();
+        let operations = operations.into_iter().map(|operation| encode_operation(&self.prefix, operation)).collect();
         let reply = self.execute_request(WitnessOperations { operations, is_deferrable }).await?;
-        Ok(reply
-            .outcomes
-            .into_iter()
-            .zip(written_versions)
-            .map(|(outcome, version)| decode_outcome(outcome, version))
-            .collect())
+        let service_time = Duration::from_micros(reply.service_time_us().into());
+        let outcomes = reply.outcomes.into_iter().zip(written_versions);
+        Ok((outcomes.map(|(outcome, version)| decode_outcome(outcome, version)).collect(), service_time))
     }
 
     async fn execute_request(&self, request: WitnessOperations) -> Result<WitnessOutcomes, StoreError> {
@@ -115,43 +110,46 @@ impl CasStore {
         }
         Ok(reply)
     }
+}
 
-    fn encode_operation(&self, (key, operation): (Key, Operation)) -> WitnessOperation {
-        use witness_operation::Kind;
-        let (kind, value, expected_version) = match operation {
-            Operation::Read => (Kind::Read, None, None),
-            Operation::Create { value } => (Kind::Create, Some(value), None),
-            Operation::CompareAndSwap { expected_version, value } => {
-                (Kind::CompareAndSwap, Some(value), Some(expected_version.0))
-            }
-            Operation::Delete => (Kind::Delete, None, None),
-        };
-        WitnessOperation {
-            kind: kind.into(),
-            key: key.get_path(&self.prefix),
-            value: value.unwrap_or_default(),
-            expected_version: expected_version.unwrap_or_default(),
-            is_register: matches!(key, Key::Register(_)),
+pub(crate) fn encode_operation(prefix: &str, (key, operation): (Key, Operation)) -> WitnessOperation {
+    use witness_operation::Kind;
+    let (kind, value, expected_version) = match operation {
+        Operation::Read => (Kind::Read, None, None),
+        Operation::Create { value } => (Kind::Create, Some(value), None),
+        Operation::CompareAndSwap { expected_version, value } => {
+            (Kind::CompareAndSwap, Some(value), Some(expected_version.0))
         }
+        Operation::Delete => (Kind::Delete, None, None),
+    };
+    WitnessOperation {
+        kind: kind.into(),
+        key: key.get_path(prefix),
+        value: value.unwrap_or_default(),
+        expected_version: expected_version.unwrap_or_default(),
+        is_register: matches!(key, Key::Register(_)),
     }
 }
 
 #[async_trait]
 impl Store for CasStore {
     async fn execute(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.send_operations(operations, false).await
+        Ok(self.send_operations(operations, false).await?.0)
     }
 
-    async fn execute_deferrable(&self, operations: Vec<(Key, Operation)>) -> Result<Vec<Outcome>, StoreError> {
-        self.send_operations(operations, true).await
+    async fn execute_record_call(
+        &self,
+        operations: Vec<(Key, Operation)>,
+        is_deferrable: bool,
+    ) -> Result<(Vec<Outcome>, Duration), StoreError> {
+        self.send_operations(operations, is_deferrable).await
     }
 
     async fn probe(&self) -> Result<(), StoreError> {
-        let spacing = self.probe_session.send_probe().await?;
-        if let Some(probe_spacing) = &self.probe_spacing {
-            probe_spacing.send_replace(spacing);
+        match self.probe_session.send_request(witness_request::Kind::Probe(WitnessEmpty {})).await? {
+            witness_reply::Kind::Acknowledgement(_) => Ok(()),
+            _ => Err(StoreError::new_mismatch()),
         }
-        Ok(())
     }
 
     /// Every process must name its index, which releases before 0.4.0 do not. One that is down could return with such a release.
@@ -178,7 +176,7 @@ impl Store for CasStore {
 
     /// A restarted process leads only in a new term. One of release 0.5.0 names none.
     async fn read_term(&self) -> Result<Option<u64>, StoreError> {
-        let operations = vec![self.encode_operation((Key::Named("probe".into()), Operation::Read))];
+        let operations = vec![encode_operation(&self.prefix, (Key::Named("probe".into()), Operation::Read))];
         let reply = self.execute_request(WitnessOperations { operations, is_deferrable: false }).await?;
         Ok(Some(reply.term.unwrap_or(UNKNOWN_TERM)))
     }
@@ -192,10 +190,6 @@ impl Store for CasStore {
 
     fn get_time(&self) -> Option<SystemTime> {
         self.clock.get_time()
-    }
-
-    fn get_probe_spacing(&self) -> Option<Duration> {
-        *self.probe_spacing.as_ref()?.borrow()
     }
 }
 

@@ -19,8 +19,8 @@ pub enum HealthCheck {
     Majority,
     /// It answers. For the processes of the service, which establish the majority.
     Reachable,
-    /// It is a relay, and answers a probe.
-    Probe,
+    /// It is a relay, and reports contact with the store.
+    Relay,
 }
 
 /// Sends calls to one of several processes, and fails over when that process stops working.
@@ -45,16 +45,6 @@ impl Session {
     /// Sends a request at most once. The caller sets the timeout, because a reply can be lost.
     pub async fn send_request(&self, request: witness_request::Kind) -> Result<witness_reply::Kind, StoreError> {
         self.0.run_call(|connection| async move { connection.send_request(request).await }).await
-    }
-
-    /// Sends a probe, and returns the spacing that its reply asks for.
-    pub(crate) async fn send_probe(&self) -> Result<Option<Duration>, StoreError> {
-        match self.send_request(witness_request::Kind::Probe(WitnessEmpty {})).await? {
-            witness_reply::Kind::Acknowledgement(reply) => {
-                Ok(reply.probe_spacing_us.map(|spacing_us| Duration::from_micros(spacing_us.into())))
-            }
-            _ => Err(StoreError::new_mismatch()),
-        }
     }
 }
 
@@ -84,7 +74,7 @@ impl Connector for CasConnector {
 
     async fn open_connection(&self, address: &str, closed: CancellationToken) -> Result<Self::Connection, StoreError> {
         let identity =
-            if self.health_check == HealthCheck::Probe { ServerIdentity::Relay } else { ServerIdentity::Witness };
+            if self.health_check == HealthCheck::Relay { ServerIdentity::Relay } else { ServerIdentity::Witness };
         CallConnection::open(&self.network, address, identity, closed).await.map(Arc::new)
     }
 
@@ -95,7 +85,7 @@ impl Connector for CasConnector {
     async fn check_health(&self, connection: &Self::Connection) -> Result<(), StoreError> {
         let request = match self.health_check {
             HealthCheck::Majority => witness_request::Kind::GetStatus(WitnessEmpty {}),
-            HealthCheck::Probe => witness_request::Kind::Probe(WitnessEmpty {}),
+            HealthCheck::Relay => witness_request::Kind::GetRelayStatus(WitnessEmpty {}),
             HealthCheck::Reachable => witness_request::Kind::Ping(WitnessEmpty {}),
         };
         match connection.send_request(request).await? {
@@ -103,7 +93,9 @@ impl Connector for CasConnector {
                 let problem = if status.problem.is_empty() { "no contact with a majority" } else { &status.problem };
                 Err(StoreError::Unavailable(format!("{}: {problem}", connection.get_address())))
             }
-            witness_reply::Kind::Status(status) => get_process_index(connection.get_address(), &status).map(drop),
+            witness_reply::Kind::Status(status) if self.health_check == HealthCheck::Majority => {
+                get_process_index(connection.get_address(), &status).map(drop)
+            }
             _ => Ok(()),
         }
     }

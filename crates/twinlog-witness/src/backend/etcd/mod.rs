@@ -77,12 +77,18 @@ pub(crate) struct EtcdStore {
 }
 
 impl EtcdStore {
-    pub fn new(network: Network, config: &WitnessConfig, credentials: Option<Credentials>) -> Self {
+    /// Sends its calls to one of `call_endpoints`, and checks the members at all endpoints of `config`.
+    pub fn new(
+        network: Network,
+        config: &WitnessConfig,
+        call_endpoints: &[String],
+        credentials: Option<Credentials>,
+    ) -> Self {
         let WitnessConfig { endpoints, prefix, keep_etcd_history, .. } = config;
         let compactor = (!keep_etcd_history).then(Mutex::default);
         let clock = Arc::new(EtcdClock::new(network.clone(), config));
         let client = Arc::new(EtcdClient::new(network.clone(), prefix, credentials));
-        let create_link = || Failover::new(client.clone(), endpoints.to_vec());
+        let create_link = || Failover::new(client.clone(), call_endpoints.to_vec());
         let needs_guards = config.tls.ca.is_none();
         Self {
             prefix: prefix.into(),

@@ -218,7 +218,7 @@ async fn finalize_service(service: &Service) {
     let witness = config.connect(&Network::default()).unwrap();
     let is_finalized = async || {
         let result =
-            witness.get_store().execute_deferrable(vec![(Key::Named("filler".into()), Operation::Delete)]).await;
+            witness.get_store().execute_record_call(vec![(Key::Named("filler".into()), Operation::Delete)], true).await;
         let has_records = |index| {
             service.get_config(index).data_directory.join("witness-0.wal").metadata().is_ok_and(|file| file.len() > 0)
         };

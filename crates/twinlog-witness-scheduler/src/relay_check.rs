@@ -1,0 +1,80 @@
+//! Which readings of its record a node accepts from a relay.
+
+use std::{collections::VecDeque, time::Duration};
+
+use twinlog_consensus::{MonotonicTime, RecordKey, RecordReading, RecordRequest, RecordStamp, RegisterVersion};
+
+/// A node uses no relay once its own calls on the record have had no answer for this long. It could otherwise commit for
+/// ever without writing its record, and an old copy of its disk would look current (R17).
+const STORE_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A reading that more writes have overtaken is repeated at the store.
+const MAX_KNOWN_STAMPS: usize = 64;
+
+/// Lets a relay confirm only what the node has exchanged with the store itself.
+///
+/// A missing identity, an outdated record and another writer's record each stop a node. A relay whose settings name
+/// another store would return those, so the node takes them only from its own read.
+#[derive(Default)]
+pub struct RelayCheck {
+    /// The record that this process writes.
+    key: Option<RecordKey>,
+    /// By the store's latest reply.
+    identity_version: Option<RegisterVersion>,
+    /// The highest counter that the store has returned.
+    confirmed_counter: u64,
+    /// The latest stamps that were sent to the store, oldest first.
+    sent_stamps: VecDeque<RecordStamp>,
+    /// When the first call after the store's latest reply was sent.
+    unanswered_since: Option<MonotonicTime>,
+}
+
+/// A read that may go to a relay.
+#[derive(Clone, Copy, Debug)]
+pub struct RelayedRead {
+    pub key: RecordKey,
+    min_counter: u64,
+}
+
+impl RelayCheck {
+    /// Reports a call that goes to the store itself.
+    pub fn record_store_call(&mut self, now: MonotonicTime, key: RecordKey, request: &RecordRequest) {
+        if let Some(record) = request.find_written_record() {
+            if self.key != Some(key) {
+                *self = Self { key: Some(key), ..Self::default() };
+            }
+            if self.sent_stamps.len() == MAX_KNOWN_STAMPS {
+                self.sent_stamps.pop_front();
+            }
+            self.sent_stamps.push_back(record.stamp);
+        }
+        if self.key == Some(key) {
+            self.unanswered_since.get_or_insert(now);
+        }
+    }
+
+    /// Reports the reply to such a call.
+    pub fn record_store_reading(&mut self, key: RecordKey, reading: &RecordReading) {
+        if self.key == Some(key) {
+            let counter = reading.stored.as_ref().map_or(0, |stored| stored.record.stamp.counter);
+            self.confirmed_counter = self.confirmed_counter.max(counter);
+            self.identity_version.clone_from(&reading.identity_version);
+            self.unanswered_since = None;
+        }
+    }
+
+    /// Returns the read of the node's record that may go to a relay at `now`, or `None` if reads must go to the store.
+    pub fn start_read(&self, now: MonotonicTime) -> Option<RelayedRead> {
+        let is_store_silent = self.unanswered_since.is_some_and(|time| now >= time + STORE_SILENCE_TIMEOUT);
+        let key = self.key.filter(|_| self.identity_version.is_some() && !is_store_silent)?;
+        Some(RelayedRead { key, min_counter: self.confirmed_counter })
+    }
+
+    /// Returns whether a relay's `reading` counts as the result of `read`.
+    pub fn is_expected_reading(&self, read: RelayedRead, reading: &RecordReading) -> bool {
+        let stamp = reading.stored.as_ref().map(|stored| stored.record.stamp);
+        self.key == Some(read.key)
+            && reading.identity_version.is_some()
+            && reading.identity_version == self.identity_version
+            && stamp.is_some_and(|stamp| stamp.counter >= read.min_counter && self.sent_stamps.contains(&stamp))
+    }
+}
