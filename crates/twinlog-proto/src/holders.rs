@@ -1,5 +1,9 @@
 //! Which nodes may hold the tails of a node.
 
+use std::collections::HashSet;
+
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::v1::{ClusterMetadata, NodeDescriptor, NodeState};
 
 const CANDIDATE_COUNT: usize = 2;
@@ -21,12 +25,12 @@ fn locate_node(machines: &[Vec<u32>], node_id: u32) -> (usize, usize) {
 }
 
 /// Takes one node of each machine in turn. `rank` spreads the nodes of one machine over different holders.
-fn select_candidates(machines: &[Vec<u32>], rank: usize, count: usize) -> Vec<u32> {
+fn select_candidates(machines: &[Vec<u32>], rank: usize) -> Vec<u32> {
     let list_round = |round: usize| {
         let machines = machines.iter().filter(move |machine| round < machine.len());
         machines.map(move |machine| machine[(rank + round) % machine.len()])
     };
-    (0..count).flat_map(list_round).take(count).collect()
+    (0..CANDIDATE_COUNT).flat_map(list_round).take(CANDIDATE_COUNT).collect()
 }
 
 impl ClusterMetadata {
@@ -37,24 +41,26 @@ impl ClusterMetadata {
         let mut machines = self.group_rack_by_machine(own_node);
         let (own_index, rank) = locate_node(&machines, node_id);
         machines.rotate_left(own_index);
-        select_candidates(&machines[1..], rank, CANDIDATE_COUNT)
+        select_candidates(&machines[1..], rank)
     }
 
-    /// Returns the active nodes of the other rack that may hold the tails of the groups with transfers that `node_id` leads.
+    /// Returns the active nodes of the other rack that may hold the tails of the groups with transfers that `node_id` leads,
+    /// on different machines if possible. A hash of both IDs ranks them, so a node that leaves either rack changes only the
+    /// lists that have it. Each change of a holder costs a fence.
     pub fn list_remote_holder_candidates(&self, node_id: u32) -> Vec<u32> {
         let Some(own_node) = self.find_node(node_id) else { return Vec::new() };
-        let remote_node =
-            self.nodes.iter().find(|node| node.rack != own_node.rack && node.state() == NodeState::Active);
-        let Some(mut machines) = remote_node.map(|node| self.group_rack_by_machine(node)) else { return Vec::new() };
-        let (own_index, rank) = locate_node(&self.group_rack_by_machine(own_node), node_id);
-        let first_index = own_index % machines.len();
-        machines.rotate_left(first_index);
-        select_candidates(&machines, rank, REMOTE_CANDIDATE_COUNT)
+        let is_eligible = |node: &&NodeDescriptor| node.rack != own_node.rack && node.state() == NodeState::Active;
+        let mut nodes = Vec::from_iter(self.nodes.iter().filter(is_eligible));
+        nodes.sort_by_cached_key(|node| xxh3_64([node_id, node.node_id].map(u32::to_le_bytes).as_flattened()));
+        let mut used_hosts = HashSet::new();
+        let (first_nodes, other_nodes): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|node| used_hosts.insert(node.get_peer_host()));
+        first_nodes.into_iter().chain(other_nodes).take(REMOTE_CANDIDATE_COUNT).map(|node| node.node_id).collect()
     }
 
     /// Returns the IDs of `own_node` and the active nodes of its rack, in ascending order. No tail survives the loss of a
     /// rack, so in a rack of one machine each node counts as a machine.
-    fn group_rack_by_machine(&self, own_node: &NodeDescriptor) -> Vec<Vec<u32>> {
+    pub fn group_rack_by_machine(&self, own_node: &NodeDescriptor) -> Vec<Vec<u32>> {
         let is_eligible = |node: &&NodeDescriptor| {
             node.rack == own_node.rack && (node.node_id == own_node.node_id || node.state() == NodeState::Active)
         };
@@ -101,10 +107,30 @@ mod tests {
 
     #[test]
     fn remote_holders_are_spread_over_the_machines_of_the_other_rack() {
-        let metadata = create_metadata("aabAABB");
-        let candidates = [0, 1, 2, 3].map(|node_id| metadata.list_remote_holder_candidates(node_id));
-        assert_eq!(candidates, [[3, 5, 4], [4, 6, 3], [5, 3, 6], [0, 2, 1]]);
+        let hosts = "aabbccddAABBCCDD";
+        let metadata = create_metadata(hosts);
+        for node_id in 0..8 {
+            let candidates = metadata.list_remote_holder_candidates(node_id);
+            let used_hosts = HashSet::<u8>::from_iter(candidates.iter().map(|id| hosts.as_bytes()[*id as usize]));
+            assert!(used_hosts.len() == 3 && used_hosts.iter().all(u8::is_ascii_uppercase), "{candidates:?}");
+        }
+        assert_eq!(create_metadata("aAAAA").list_remote_holder_candidates(0).len(), 3);
         assert_eq!(create_metadata("aab").list_remote_holder_candidates(0), [0; 0]);
+    }
+
+    #[test]
+    fn node_that_leaves_displaces_no_other_remote_holder() {
+        let metadata = create_metadata("aAbBcCdDeEfFaAbBcC");
+        for leaving_id in 0..metadata.nodes.len() as u32 {
+            let mut changed = metadata.clone();
+            changed.nodes.retain(|node| node.node_id != leaving_id);
+            for node_id in changed.nodes.iter().map(|node| node.node_id) {
+                let (previous, current) =
+                    (metadata.list_remote_holder_candidates(node_id), changed.list_remote_holder_candidates(node_id));
+                let is_kept = previous.iter().all(|id| *id == leaving_id || current.contains(id));
+                assert!(is_kept, "node {node_id} has {previous:?}, and without node {leaving_id} {current:?}");
+            }
+        }
     }
 
     #[test]
