@@ -37,6 +37,8 @@ define_counters! {
     /// Deliveries that the node could not log.
     rejected_deliveries,
     channel_messages,
+    /// Groups that the node has asked whether a repair can still need old records, without the repeats.
+    sweep_probes,
     outbox_full_calls,
     opened_holds,
     expired_holds,

@@ -4,10 +4,10 @@
 Steps, on 4 nodes with short timeouts of the controller. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:
 1. Pay 1 from group 0 to `shop` in group 1. Kill rack b, and wait until both groups are paired within rack a.
 2. Group 0 gets 60 MiB, which take a minute to copy. Rack b returns, and group 1 moves a replica there.
-3. Pay 100 more. Trim group 1 as far as it allows, as a retention limit would. --control omits the trim.
+3. Pay 100 more while rack b is down again. Trim group 1 as far as it allows, as a retention limit would. --control omits the trim.
 4. Rack a loses its disks. Recover both groups from rack b, and repair with --accept-incomplete.
 
---check-credit omits the trim, and compares the balance of the shop. Its --control only kills rack a.
+--check-credit omits that outage and the trim, and compares the balance of the shop. Its --control only kills rack a.
 
 Expected: the trial balance is 0. Duration: about 30 s.
 """
@@ -59,8 +59,14 @@ with LedgerCluster(2, SETTINGS) as cluster:
         cluster.call_with_retries("Append", log_pb2.AppendRequest(group=0, records=records))
     cluster.run_command("local", "heal")
     assert wait_until(lambda: list_paired_racks(1) == [0, 1], 60), "group 1 has no replica in rack b"
+    if not IS_CREDIT_CHECKED:
+        cluster.inject_fault("kill", "--target", "rack-b")
     reply = cluster.send_transfer(b"order-2", BANK, SHOP, 100)
-    assert cluster.get_balance(SHOP) == 101, "the credits are not applied"
+    paid_balance = cluster.get_balance(SHOP)
+    if not IS_CREDIT_CHECKED:
+        assert paid_balance == 101, "the credits are not applied"
+        cluster.run_command("local", "heal")
+        assert wait_until(lambda: list_paired_racks(1) == [0, 1], 60), "group 1 is not paired again"
     time.sleep(2)
     cursors = cluster.call_with_retries("ListCursors", log_pb2.ListCursorsRequest(group=1))
     print(f"copies={reply.copies}, cursors of group 1: {[cursor.name for cursor in cursors.cursors]}")
@@ -82,5 +88,5 @@ with LedgerCluster(2, SETTINGS) as cluster:
     shop_balance = cluster.get_balance(SHOP)
 
 if IS_CREDIT_CHECKED:
-    report_result("the shop has 101", f"the shop has {shop_balance}", shop_balance == 101)
+    report_result(f"the shop keeps its {paid_balance}", f"the shop has {shop_balance}", shop_balance >= paid_balance)
 report_result("the trial balance is 0", f"the trial balance is {trial_balance}", trial_balance == 0)

@@ -130,6 +130,11 @@ impl Simulation {
         Ok(!reports.is_empty())
     }
 
+    /// Sets `transfer_bytes_per_second` for the processes that start from now on.
+    pub fn set_transfer_rate(&mut self, bytes_per_second: u64) {
+        self.config.storage.transfer_bytes_per_second = bytes_per_second;
+    }
+
     /// Gives up the records that leaders keep for a repair, as the runbook says for a full disk.
     pub fn delete_repair_cursors(&mut self) -> Result<(), Violation> {
         for group in self.list_groups_with_repair_cursor() {

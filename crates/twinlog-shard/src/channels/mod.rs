@@ -112,14 +112,17 @@ impl NodeChannels {
             placements.any(|placement| metadata.spans_racks(&[placement.primary_node_id, placement.secondary_node_id]));
     }
 
-    /// Queues the probes that the sweep is due.
-    pub fn schedule_probes(&mut self, metadata: &ClusterMetadata) {
-        while let Some(group_id) = self.sweep.take_due_probe() {
+    /// Queues the probes that the sweep is due, and returns their number.
+    pub fn schedule_probes(&mut self, now: MonotonicTime, metadata: &ClusterMetadata) -> u64 {
+        let mut probe_count = 0;
+        while let Some(group_id) = self.sweep.take_due_probe(now) {
+            probe_count += 1;
             // No leadership owns a probe.
             let source = LedgerHandle { group_id, number: 0 };
             self.router
                 .add_task(metadata, DeliveryTask { source, destination_group: group_id, kind: DeliveryKind::Probe });
         }
+        probe_count
     }
 
     pub fn create_handle(&mut self, group_id: GroupId) -> LedgerHandle {

@@ -9,6 +9,11 @@ use twinlog_consensus::{GroupId, MonotonicTime};
 const MAX_PENDING_PROBE_COUNT: usize = 64;
 /// The pause for each group after a sweep that has found an unpaired one. This bounds the probes during a catch-up in steps.
 const PAUSE_PER_GROUP: Duration = Duration::from_millis(5);
+/// Beside a rebuild, every sweep passes and the cursors stay in use, so each node would sweep without a pause. It sends one
+/// probe in this time on average, whatever the size of the cluster.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The sweeps that run at full speed after a quiet period. The end of an outage needs two.
+const BURST_SWEEP_COUNT: u32 = 3;
 
 /// What the probes of one sweep have shown. Every group was checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +45,8 @@ pub(crate) struct Sweep {
     pending_count: usize,
     last_result: Option<SweepResult>,
     next_start_at: MonotonicTime,
+    /// The time by which the probes so far would have been sent at one per [`PROBE_INTERVAL`].
+    paced_until: MonotonicTime,
 }
 
 impl Sweep {
@@ -51,10 +58,19 @@ impl Sweep {
     }
 
     /// Returns the next group, which the caller must probe until it passes.
-    pub fn take_due_probe(&mut self) -> Option<GroupId> {
-        let group = (self.pending_count < MAX_PENDING_PROBE_COUNT).then(|| self.unprobed_groups.next())??;
+    pub fn take_due_probe(&mut self, now: MonotonicTime) -> Option<GroupId> {
+        if self.unprobed_groups.is_empty() || self.pending_count >= MAX_PENDING_PROBE_COUNT {
+            return None;
+        }
+        // A catch-up in steps waits for each sweep, and has its own pause.
+        if self.last_result.is_none_or(|result| result.unpaired_count == 0) {
+            if self.paced_until >= now + PROBE_INTERVAL * BURST_SWEEP_COUNT * self.unprobed_groups.end {
+                return None;
+            }
+            self.paced_until = self.paced_until.max(now) + PROBE_INTERVAL;
+        }
         self.pending_count += 1;
-        Some(GroupId(group))
+        self.unprobed_groups.next().map(GroupId)
     }
 
     /// `safe_time` is `u64::MAX` for a paired group.
@@ -87,7 +103,7 @@ mod tests {
         let mut sweep = Sweep::default();
         sweep.start_sweep(MonotonicTime(10), 100);
         for group in 0..100 {
-            assert_eq!(sweep.take_due_probe(), Some(GroupId(group)));
+            assert_eq!(sweep.take_due_probe(MonotonicTime(20)), Some(GroupId(group)));
             sweep.start_sweep(MonotonicTime(20), 100);
             assert_eq!(sweep.find_result_after(MonotonicTime(9)), None);
             sweep.record_passed_probe(MonotonicTime(20), GroupId(group), u64::MAX);
@@ -105,13 +121,30 @@ mod tests {
         ] {
             let (mut sweep, now) = (Sweep::default(), MonotonicTime(10));
             sweep.start_sweep(now, 3);
-            while let Some(group_id) = sweep.take_due_probe() {
+            while let Some(group_id) = sweep.take_due_probe(now) {
                 sweep.record_passed_probe(now, group_id, safe_times[group_id.0 as usize]);
             }
             let result = sweep.find_result_after(MonotonicTime(0)).unwrap();
             assert_eq!((result.safe_time, [0, 1, 2].map(|id| result.are_other_groups_paired(GroupId(id)))), expected);
             sweep.start_sweep(now, 3);
-            assert_eq!(sweep.take_due_probe().is_some(), result.safe_time == PAIRED);
+            assert_eq!(sweep.take_due_probe(now).is_some(), result.safe_time == PAIRED);
+        }
+    }
+
+    #[test]
+    fn rate_of_continuous_sweeps_is_independent_of_the_group_count() {
+        for group_count in [10, 4000, 40_000] {
+            let (mut sweep, mut probe_counts) = (Sweep::default(), [0; 2]);
+            for second in 0..200 {
+                let now = MonotonicTime(0) + Duration::from_secs(second);
+                sweep.start_sweep(now, group_count);
+                while let Some(group_id) = sweep.take_due_probe(now) {
+                    sweep.record_passed_probe(now, group_id, u64::MAX);
+                    sweep.start_sweep(now, group_count);
+                    probe_counts[usize::from(second > 0)] += 1;
+                }
+            }
+            assert_eq!(probe_counts, [BURST_SWEEP_COUNT * group_count, 199 * 20]);
         }
     }
 }

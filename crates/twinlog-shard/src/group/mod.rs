@@ -11,6 +11,7 @@ mod reconcile;
 mod record_waits;
 pub(crate) mod replication;
 pub(crate) mod retention;
+mod safety;
 pub(crate) mod status;
 pub(crate) mod table;
 mod tail;
@@ -87,6 +88,7 @@ impl Group {
         if context.config.tail_takeover {
             replica.set_tail_use(consensus::TailUse::Takeover);
         }
+        let tail = TailStream::new(&replica);
         let mut group = Self {
             id: handle.group_id,
             incarnation: handle.incarnation,
@@ -105,7 +107,7 @@ impl Group {
             end_samples: EndSamples::default(),
             record_requested_position: LogPosition::default(),
             probe_requested_position: LogPosition::default(),
-            tail: TailStream::default(),
+            tail,
             seal_wait: None,
             has_call_timer: false,
             is_ready: false,
@@ -241,7 +243,8 @@ impl Group {
                 Output::SetDeadline(deadline) => {
                     context.scheduler.add_replica_deadline(deadline, self.id);
                 }
-                Output::Committed { commit_index, two_copy_index, .. } => {
+                Output::Committed { commit_index, replicated_index, two_copy_index } => {
+                    self.track_second_copy(context, replicated_index);
                     self.apply_commit(context, commit_index, two_copy_index)
                 }
                 Output::BecameLeader => {

@@ -139,7 +139,7 @@ impl Shard {
         }
         self.answer_probes();
         let context = &mut self.context;
-        context.channels.schedule_probes(&context.metadata);
+        context.counters.sweep_probes += context.channels.schedule_probes(context.now.monotonic, &context.metadata);
         context.channels.router.handle_timers(context.now.monotonic, &context.metadata);
         while let Some((due_at, handle)) = context.channels.pop_due_timer(context.now.monotonic) {
             if let Some(group) = self.groups.get_mut(handle.group_id) {

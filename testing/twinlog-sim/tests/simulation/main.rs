@@ -13,6 +13,7 @@ mod moves;
 mod operator;
 mod producers;
 mod rack_cut;
+mod rebuild;
 mod records;
 mod regressions;
 mod rejoin;

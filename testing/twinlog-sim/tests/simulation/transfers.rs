@@ -851,6 +851,32 @@ fn trimmed_debit_delays_no_later_credit_in_a_rack_cut() -> TestResult {
 }
 
 #[test]
+fn credit_of_a_colocated_group_waits_for_its_replica_in_the_returned_rack() -> TestResult {
+    for is_rack_lost in [true, false] {
+        let mut simulation = start_cluster_with_channel()?;
+        lose_rack(&mut simulation);
+        wait_for_colocated_groups(&mut simulation, 2)?;
+        simulation.end_all_faults();
+        simulation.change_cluster(None, MoveGoal { refused_moves: [(1, 0), (3, 0)].into(), ..MoveGoal::default() });
+        wait_for_colocated_groups(&mut simulation, 1)?;
+        assert_eq!(execute_transfer(&mut simulation, 1, 0)?, Ok(CreditState::Applied));
+        assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Pending));
+        simulation.run_for(10 * SECOND)?;
+        assert_eq!(simulation.count_credits_in_transit(), 1);
+        if is_rack_lost {
+            [0, 2].into_iter().for_each(|node_id| simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO));
+            simulation.run_for(3 * SECOND)?;
+            assert!(simulation.recover_group(0, 1, None)?);
+        }
+        simulation.change_cluster(None, MoveGoal::default());
+        wait_for_colocated_groups(&mut simulation, 0)?;
+        simulation.finish()?;
+        assert_eq!(take_repair_counts(&mut simulation), [0, u64::from(is_rack_lost), 0]);
+    }
+    Ok(())
+}
+
+#[test]
 fn loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_partner() -> TestResult {
     for (source, destination) in [(0, 1), (1, 0)] {
         let mut simulation = start_cluster(create_config(0, 4, 2, 0.0))?;
@@ -864,7 +890,11 @@ fn loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_par
         simulation.end_all_faults();
         simulation.change_cluster(None, MoveGoal { refused_moves: [(1, 0), (3, 0)].into(), ..MoveGoal::default() });
         wait_for_colocated_groups(&mut simulation, 1)?;
+        // The credits of group 0 flow only while the other rack is down.
+        let kills = [1, 3].map(|node_id| (source == 0).then(|| simulation.start_fault(Fault::Kill { node_id })));
+        simulation.run_for(3 * SECOND)?;
         assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        kills.into_iter().flatten().for_each(|kill| simulation.end_fault(kill));
         simulation.run_for(10 * SECOND)?;
         assert_eq!(trim_group(&mut simulation, 1, None)?, Some(ErrorCode::HeldByCursor));
         [0, 2].into_iter().for_each(|node_id| simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO));

@@ -64,7 +64,7 @@ impl Group {
             previous_epoch: find_epoch(log.get_summary(), after_index),
             last_epoch: find_epoch(log.get_summary(), after_index),
             commit_index: log.get_applied_index().0,
-            protected_index: self.get_replication_state(context).get_protected_index().min(log.get_applied_index()).0,
+            protected_index: self.get_log_safety(context).get_snapshot_index().min(log.get_applied_index()).0,
             checkpoint_index: log.get_checkpoint_index().0,
             compacted_index: compacted_index.0,
             compacted_offset: log.get_compacted_offset(),

@@ -25,6 +25,7 @@ use self::receiving::{Inbox, PendingAcknowledgement};
 use self::row_lookup::RowLookup;
 use self::write_off::WriteOffScan;
 use super::Group;
+use super::safety::LogSafety;
 use crate::calls::{Call, KeyLookupResult};
 use crate::channels::LedgerHandle;
 use crate::context::ShardContext;
@@ -39,10 +40,8 @@ pub(crate) struct LedgerLeader {
     sender: CreditSender,
     /// The start of this state, if an earlier leader may have settled credits.
     inherited_at: Option<MonotonicTime>,
-    /// [`Group::is_pair_in_one_rack`] when the last credits became sendable.
-    is_pair_in_one_rack: bool,
-    /// [`Group::has_local_tail`] at that time.
-    has_local_tail: bool,
+    /// Where the debits were when the last credits became sendable.
+    debit_safety: Option<LogSafety>,
     /// Set in an inherited state until [`Group::hold_trims_after_election`].
     may_have_missed_recovery: bool,
     inbox: Inbox,
@@ -88,8 +87,7 @@ impl Group {
             handle,
             sender: CreditSender::new(&leader.state, generation),
             inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
-            is_pair_in_one_rack: false,
-            has_local_tail: false,
+            debit_safety: None,
             may_have_missed_recovery: leader.state.has_ledger(),
             inbox: Inbox::default(),
             acknowledgements: VecDeque::new(),

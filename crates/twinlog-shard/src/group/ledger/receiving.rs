@@ -233,17 +233,16 @@ impl Group {
             && pending.read_round.is_none_or(|round| self.replica.get_read_status(round) == ReadStatus::Confirmed)
         {
             let entry = EntryLocation { is_new: true, ..pending.required_index.into() };
-            let replication = self.get_channel_replication_state(context);
-            let has_two_copies = replication.is_protected(entry);
+            let safety = self.get_log_safety(context);
+            let has_two_copies = safety.is_final(entry);
             if !has_two_copies && self.expects_two_copies(context) {
                 return;
             }
-            let has_both_racks = replication.has_two_copies(entry) && !self.is_pair_in_one_rack(context);
             let Some(ledger) = &mut self.ledger else { return };
             let Some(pending) = ledger.acknowledgements.pop_front() else { return };
             let PendingAcknowledgement { address: (node_id, tag), mut acknowledgement, .. } = pending;
             acknowledgement.has_two_copies = has_two_copies;
-            acknowledgement.relies_on_tail = has_two_copies && !has_both_racks;
+            acknowledgement.relies_on_tail = has_two_copies && entry.index > safety.get_replica_index();
             context.channels.router.send_reply(node_id, tag, &DeliveryReply::Acknowledgement(acknowledgement));
         }
     }

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_consensus::GroupId;
 use twinlog_proto::limits::MAX_CREDITS;
 use twinlog_proto::v1::{self as api, CreditState, ErrorCode};
 use twinlog_state_machine::{Acknowledgement, AcknowledgementEffect, DeliveryKind, RowKey, Rows, Transfer};
 
 use super::LedgerLeader;
-use crate::calls::EntryLocation;
 use crate::channels::{ChannelRouter, DeliveryTask};
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -126,16 +125,10 @@ impl Group {
         if self.ledger.as_ref().is_none_or(|ledger| ledger.sender.get_pending_count() == 0) {
             return;
         }
-        let mut replication = self.get_channel_replication_state(context);
-        let has_local_tail = self.has_local_tail(context);
-        if has_local_tail && !context.is_other_rack_unusable() {
-            replication.tail_index = LogIndex(0);
-        }
-        let entry = EntryLocation { is_new: true, ..replication.get_protected_index().into() };
-        let protected_index = if replication.is_protected(entry) { entry.index } else { LogIndex(0) };
-        let is_pair_in_one_rack = self.is_pair_in_one_rack(context);
+        let safety = self.get_log_safety(context);
+        let protected_index = safety.get_payment_index(|| context.is_other_rack_unusable());
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };
-        (ledger.is_pair_in_one_rack, ledger.has_local_tail) = (is_pair_in_one_rack, has_local_tail);
+        ledger.debit_safety = Some(safety);
         let source = ledger.handle;
         ledger.sender.set_protected_index(leader.state.get_ledger(), protected_index, |group, kind| {
             let task = DeliveryTask { source, destination_group: GroupId(group), kind };
@@ -155,14 +148,9 @@ impl Group {
         let (state, group) = (self.leader_state.as_ref()?.state.get_ledger(), task.destination_group.0);
         let max_term = router.find_max_term(task.destination_group, ledger.inherited_at);
         let max_term = max_term.filter(|_| metadata.get_generation(group) == 1);
-        let two_copy_index = if ledger.is_pair_in_one_rack { LogIndex(0) } else { self.replica.get_two_copy_index() };
-        ledger.sender.encode_delivery(
-            state,
-            (group, task.kind),
-            max_term,
-            (two_copy_index, ledger.has_local_tail),
-            output,
-        )
+        let safety = ledger.debit_safety.expect("a delivery follows `send_protected_credits`");
+        let copies = (safety.get_replica_index(), safety.is_confined_to_rack());
+        ledger.sender.encode_delivery(state, (group, task.kind), max_term, copies, output)
     }
 
     /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.

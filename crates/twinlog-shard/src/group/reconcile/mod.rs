@@ -13,7 +13,7 @@ mod rejoin_record;
 use std::mem;
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, GroupState, LogIndex, MonotonicTime, NodeId, ReplicaId, Role, Status};
+use twinlog_consensus::{CommitMode, GroupState, LogIndex, MonotonicTime, NodeId, Replica, ReplicaId, Role, Status};
 use twinlog_proto::v1::{GroupPlacement, NodeState};
 
 use self::leadership::TransferTimers;
@@ -191,8 +191,8 @@ impl Group {
             // A refusal leaves the learner as it is, and the next tick tries again.
             self.step_replica(context, |replica, step_context| replica.set_learner(step_context, learner)).ok();
         }
-        if let Some(peer) = peer.filter(|peer| self.is_replacing_failed_peer(context, *peer, target_node_id)) {
-            self.presume_peer_lost(context, peer);
+        if peer.is_some_and(|peer| self.is_replacing_failed_peer(context, peer, target_node_id)) {
+            self.step_replica(context, Replica::presume_peer_lost);
         }
         for follower in [learner, peer.filter(|_| is_peer_healthy)].into_iter().flatten() {
             if self.pair_if_caught_up(context, follower) {

@@ -23,10 +23,26 @@ const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 impl Group {
     /// Returns the progress of a tail that needs a backfill and can get one.
     pub(super) fn find_incomplete_tail(&self, context: &ShardContext) -> Option<HolderProgress> {
-        let (progress, peer_index) = (self.replica.get_holder_progress()?, self.replica.get_replicated_index());
-        let peer = self.replica.get_peer().filter(|_| progress.base_index > peer_index)?;
+        let progress = self.replica.get_holder_progress()?;
+        let target_index = self.find_backfill_target(context, progress.base_index)?;
         let is_trimmed =
             self.replica.get_log().get_runs().last().is_some_and(|run| run.first_index <= progress.base_index);
+        let is_possible = !is_trimmed
+            && !progress.is_rejected
+            && !self.is_compacting_for_other_follower(context, progress.holder.replica_id)
+            && context.holder_candidates.is_usable(progress.holder)
+            && context.get_log(self.id).get_first_sendable_index() <= target_index.get_next();
+        is_possible.then_some(progress)
+    }
+
+    /// Returns the index down to which a tail that starts after `base_index` should be extended, if any.
+    fn find_backfill_target(&self, context: &ShardContext, base_index: LogIndex) -> Option<LogIndex> {
+        // The copy of a rebuild takes too long for credits to wait for it.
+        if self.is_rebuilding() && base_index > self.get_required_base(context) {
+            return Some(self.get_required_base(context));
+        }
+        let peer_index = self.replica.get_replicated_index();
+        let peer = self.replica.get_peer().filter(|_| base_index > peer_index)?;
         // A peer or learner that catches up needs the same entries, and becomes a full copy with them.
         let is_peer_catching_up = [peer].into_iter().chain(self.replica.get_learner()).any(|follower| {
             self.replica.get_follower_progress(follower).is_some()
@@ -34,12 +50,7 @@ impl Group {
                 && !context.peers.is_disk_full(follower)
                 && (follower == peer || peer_index == LogIndex(0))
         });
-        let is_possible = !is_trimmed
-            && !progress.is_rejected
-            && !self.is_compacting_for_other_follower(context, progress.holder.replica_id)
-            && context.holder_candidates.is_usable(progress.holder)
-            && context.get_log(self.id).get_first_sendable_index() <= peer_index.get_next();
-        (is_possible && !is_peer_catching_up).then_some(progress)
+        (!is_peer_catching_up).then_some(peer_index)
     }
 
     /// Reads the entries before the base. A log can be read only forwards, so their number is an estimate.
@@ -64,7 +75,7 @@ impl Group {
             Some(context.get_log(self.id).get_checkpoint_index()).filter(|index| *index < progress.base_index);
         let first_index = previous_index
             .max(checkpoint_index.unwrap_or_default())
-            .max(self.replica.get_replicated_index())
+            .max(self.find_backfill_target(context, progress.base_index).unwrap_or_default())
             .get_next();
         self.read_backfill_part(context, first_index, 2 * PART_BYTES);
     }
@@ -90,7 +101,8 @@ impl Group {
         let byte_count = charge_part(context, &entries);
         let (base_index, entry_count) = (entries[0].index.get_previous(), entries.len());
         match self.replica.build_tail_backfill(entries.into()) {
-            Ok(request) => {
+            Ok(mut request) => {
+                self.request_retention(context, &mut request);
                 self.tail.backfill_entry_count = Some(entry_count * PART_BYTES / byte_count);
                 context.catch_up.backfills.await_base(now, progress.base_index);
                 self.send_part(context, progress.holder, request);

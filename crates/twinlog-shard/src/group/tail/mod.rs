@@ -4,19 +4,20 @@ mod backfill;
 mod compaction_delay;
 mod deletion;
 mod prefill;
+mod rebuild;
 mod remote_holder;
-mod replaced_peer;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{
     Entries, HolderProgress, LogIndex, MonotonicTime, NodeId, ProcessId, RecordRound, Replica, ReplicaId, TailId,
-    TailKey, TailRequest, Term,
+    TailKey, TailRequest,
 };
 use twinlog_storage::Lookup;
 
 use self::prefill::Prefill;
+use self::rebuild::CopiedIndex;
 use super::Group;
 use super::replication::MAX_MESSAGE_BYTES;
 use crate::context::ShardContext;
@@ -48,8 +49,13 @@ pub(super) struct TailStream {
     /// The number of entries in the next part of a backfill.
     backfill_entry_count: Option<usize>,
     prefill: Option<Box<Prefill>>,
-    /// The peer that was last presumed lost, in which term, and its replicated index until then.
-    replaced_peer: Option<Box<(ReplicaId, Term, LogIndex)>>,
+    copied_index: CopiedIndex,
+}
+
+impl TailStream {
+    pub fn new(replica: &Replica) -> Self {
+        Self { copied_index: CopiedIndex::from_log(replica), ..Self::default() }
+    }
 }
 
 struct StartedTail {
@@ -155,13 +161,14 @@ impl Group {
     /// Returns false if `entries` are not those that the replica expects, which stops the node.
     fn send_tail_append(&mut self, context: &mut ShardContext, holder: ProcessId, entries: Entries) -> bool {
         let last_index = entries.last().map(|entry| entry.index);
-        let request = match self.replica.build_tail_append(entries) {
+        let mut request = match self.replica.build_tail_append(entries) {
             Ok(request) => request,
             Err(error) => {
                 context.fail_node(format!("group {}: cannot build an append for the holder: {error}", self.id));
                 return false;
             }
         };
+        self.request_retention(context, &mut request);
         self.tail.sent_commit_index = self.replica.get_commit_index();
         if let Some(last_index) = last_index {
             let previous = self.tail.started_tails.iter().find(|started| started.holder == holder.replica_id);
@@ -210,14 +217,12 @@ impl Group {
 
     /// Returns whether the log has a command that a failed peer lacks. Credits and former holders wait for its protection.
     fn has_unprotected_commands(&self, context: &ShardContext) -> bool {
-        let (log, peer_index) = (self.replica.get_log(), self.replica.get_replicated_index());
-        let epoch_count = log.get_runs().iter().rev().take_while(|run| run.first_index > peer_index).count();
-        log.get_last_index().0 - peer_index.0 > epoch_count as u64
-            && self.replica.get_learner().is_none()
-            && self
-                .replica
-                .get_peer()
-                .is_some_and(|peer| context.peers.is_suspected(peer) || context.peers.is_disk_full(peer))
+        let (log, base_index) = (self.replica.get_log(), self.get_required_base(context));
+        let epoch_count = log.get_runs().iter().rev().take_while(|run| run.first_index > base_index).count();
+        let has_failed = |peer| context.peers.is_suspected(peer) || context.peers.is_disk_full(peer);
+        log.get_last_index().0 > base_index.0 + epoch_count as u64
+            && (self.is_rebuilding()
+                || (self.replica.get_learner().is_none() && self.replica.get_peer().is_some_and(has_failed)))
     }
 
     /// A leader that has fenced in a lost store has no register, so it could not fence again (R13).

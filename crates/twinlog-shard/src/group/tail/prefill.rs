@@ -29,7 +29,7 @@ impl Group {
         let started = self.tail.started_tails.iter().find(|started| started.holder == holder.replica_id)?;
         let index = started.protected_index;
         let is_due = self.replica.get_holder().is_none()
-            && (self.replica.get_replicated_index().get_next()..self.replica.get_commit_index()).contains(&index)
+            && (self.get_required_base(context).get_next()..self.replica.get_commit_index()).contains(&index)
             && context.get_log(self.id).get_first_sendable_index() <= index.get_next()
             && context.lifecycle == Lifecycle::Running
             && self.has_unprotected_commands(context)
@@ -47,9 +47,12 @@ impl Group {
         self.replica
             .get_holder()
             .filter(|holder| context.holder_candidates.is_leaving(*holder) || is_remote_move_due)?;
-        // Credits wait for the other rack, also while the present tail is incomplete. A learner gets the same entries.
+        // Credits wait for the other rack, also while the present tail is incomplete. A learner gets the same entries,
+        // but in a rebuild only after the whole log.
+        let is_learner_sufficient = self.replica.get_learner().is_some() && !self.is_rebuilding();
+        let has_entries = self.get_prefill_base(context) < self.replica.get_commit_index();
         let needs_prefill =
-            self.relies_on_tail(context) || (is_remote_move_due && self.replica.get_learner().is_none());
+            self.relies_on_tail(context) || (is_remote_move_due && has_entries && !is_learner_sufficient);
         self.choose_holder(context).filter(|_| needs_prefill && self.can_move_tail(context))
     }
 
@@ -58,12 +61,17 @@ impl Group {
         self.get_replication_state(context).tail_index > self.replica.get_replicated_index()
     }
 
+    /// Returns the index after which a prefill starts. A complete tail stays complete, also in a rebuild.
+    fn get_prefill_base(&self, context: &ShardContext) -> LogIndex {
+        if self.relies_on_tail(context) { self.replica.get_replicated_index() } else { self.get_required_base(context) }
+    }
+
     /// Returns whether the leader can fence with another holder, and its log still has the entries that the peer lacks.
     pub(crate) fn can_move_tail(&self, context: &ShardContext) -> bool {
         self.replica.get_holder().is_some_and(|holder| {
             context.holder_candidates.has_successor(holder)
                 || self.find_remote_holder(context).is_some_and(|other| other != holder)
-        }) && context.get_log(self.id).get_first_sendable_index() <= self.replica.get_replicated_index().get_next()
+        }) && context.get_log(self.id).get_first_sendable_index() <= self.get_prefill_base(context).get_next()
             && self.has_register(context)
     }
 
@@ -71,7 +79,7 @@ impl Group {
         let Some(link_id) = await_backfill_window(context, holder) else { return };
         let (epoch, paced_index) = (self.replica.get_epoch(), self.replica.get_commit_index());
         let stored_index = self.find_returned_holder(context).map(|(_, index)| index);
-        let next_index = stored_index.unwrap_or(self.replica.get_replicated_index()).get_next();
+        let next_index = stored_index.unwrap_or_else(|| self.get_prefill_base(context)).get_next();
         self.tail.prefill.take_if(|prefill| (prefill.link_id, prefill.epoch) != (link_id, epoch));
         let prefill =
             self.tail.prefill.get_or_insert_with(|| Box::new(Prefill { link_id, epoch, next_index, paced_index }));

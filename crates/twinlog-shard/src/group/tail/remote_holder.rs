@@ -43,17 +43,27 @@ impl Group {
         if holders.is_empty() || !self.has_transfers(context) {
             return None;
         }
-        let peer_node_id = self.replica.get_peer()?.node_id;
-        let can_hold_tail = |holder: &ProcessId| {
-            holder.replica_id.node_id != peer_node_id && self.has_budget_for_tail(context, holder.replica_id)
-        };
-        holders.iter().copied().find(can_hold_tail)
+        let peer = self.replica.get_peer();
+        let is_on_peer_node = |holder: &ProcessId| peer.is_some_and(|peer| peer.node_id == holder.replica_id.node_id);
+        let mut holders = holders.iter().copied().filter(|holder| self.has_budget_for_tail(context, holder.replica_id));
+        // The new disk of the peer's node comes last, because it also receives the copy.
+        let is_new_disk = |holder: &ProcessId| is_on_peer_node(holder) && Some(holder.replica_id) != peer;
+        holders.clone().find(|holder| !is_on_peer_node(holder)).or_else(|| holders.find(is_new_disk))
     }
 
     /// Returns whether `holder` has space for the entries that both it and the peer lack. A move to any other node would end
     /// their protection.
     fn has_budget_for_tail(&self, context: &ShardContext, holder: ReplicaId) -> bool {
-        let (mut stored_index, commit_index) = (self.replica.get_replicated_index(), self.replica.get_commit_index());
+        let (mut stored_index, commit_index) = (self.get_required_base(context), self.replica.get_commit_index());
+        let has_space_after = |index| {
+            let spare_kib = context.peers.get_report(holder.node_id).and_then(|report| report.extension.spare_tail_kib);
+            let backlog_bytes = context.storage.get_log(self.id).map_or(0, |log| log.get_bytes_after(index));
+            spare_kib.is_none_or(|spare_kib| u64::from(spare_kib) << 10 > backlog_bytes)
+        };
+        // The tails of a long rebuild can fill one holder after another.
+        if self.is_rebuilding() {
+            return has_space_after(stored_index);
+        }
         if stored_index == commit_index {
             return true;
         }
@@ -66,40 +76,31 @@ impl Group {
             let started = self.tail.started_tails.iter().find(|started| started.holder == holder);
             stored_index = started.map_or(commit_index, |started| started.protected_index.max(stored_index));
         }
-        let spare_kib = context.peers.get_report(holder.node_id).and_then(|report| report.extension.spare_tail_kib);
-        let backlog_bytes = context.storage.get_log(self.id).map_or(0, |log| log.get_bytes_after(stored_index));
-        spare_kib.is_none_or(|spare_kib| u64::from(spare_kib) << 10 > backlog_bytes)
+        has_space_after(stored_index)
     }
 
-    fn has_transfers(&self, context: &ShardContext) -> bool {
+    pub(super) fn has_transfers(&self, context: &ShardContext) -> bool {
         let has_applied_transfers = || context.storage.get_log(self.id).is_some_and(|log| log.get_state().has_ledger());
         self.ledger.is_some() || (self.leader_state.is_none() && has_applied_transfers())
     }
 
-    /// Returns the peer if the tail is in this node's rack, and the peer does not catch up. That would replace the tail.
-    fn find_failed_peer_of_local_tail(&self, context: &ShardContext) -> Option<ReplicaId> {
-        self.replica.get_holder().filter(|holder| !context.holder_candidates.is_remote(*holder))?;
-        self.replica.get_peer().filter(|peer| {
-            context.peers.is_suspected(*peer)
-                || context.peers.is_disk_full(*peer)
-                || self.streams.has_failed_transfer(*peer)
-                || self.replica.get_follower_progress(*peer).is_none()
-        })
+    /// Returns whether the tail is in this node's rack, and no catch-up of the peer is about to replace it.
+    fn has_lasting_local_tail(&self, context: &ShardContext) -> bool {
+        let has_failed = |peer| {
+            context.peers.is_suspected(peer)
+                || context.peers.is_disk_full(peer)
+                || self.streams.has_failed_transfer(peer)
+                || self.replica.get_follower_progress(peer).is_none()
+        };
+        self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
+            && (self.is_rebuilding() || self.replica.get_peer().is_some_and(has_failed))
     }
 
     /// Returns whether the tail should move to the other rack now.
     pub(super) fn is_remote_move_due(&self, context: &ShardContext) -> bool {
-        let holder = self.find_failed_peer_of_local_tail(context).and_then(|_| self.find_remote_holder(context));
+        let holder = self.has_lasting_local_tail(context).then(|| self.find_remote_holder(context)).flatten();
         let node = holder.and_then(|holder| context.peers.get_status(context.now.monotonic, holder.replica_id.node_id));
         node.is_some_and(|node| node.healthy_duration >= MIN_HEALTHY_DURATION)
-    }
-
-    /// Returns whether the tail is in this node's rack, although the peer is in the other. Before format version 6, every
-    /// tail is there and stays, so none counts.
-    pub(in crate::group) fn has_local_tail(&self, context: &ShardContext) -> bool {
-        let is_in_other_rack = |node_id: NodeId| context.metadata.spans_racks(&[context.get_node_id().0, node_id.0]);
-        self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
-            && self.replica.get_peer().is_some_and(|peer| is_in_other_rack(peer.node_id))
     }
 
     /// Returns whether a connected node of the other rack could get the next entries of this leader.

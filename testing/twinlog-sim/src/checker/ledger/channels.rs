@@ -111,6 +111,9 @@ impl GroupModel {
             |((_, tail_id), end_index): (&(_, twinlog_consensus::TailId), &twinlog_consensus::LogIndex)| {
                 (tail_id.generation, tail_id.epoch) >= (entry_id.generation, entry_id.epoch)
                     && *end_index >= entry_id.index
+                    // The tail of a later generation lacks the entries that the recovery has lost.
+                    && (tail_id.generation == entry_id.generation
+                        || self.histories.get(&tail_id.generation).is_some_and(|later| later.contains(entry_id)))
             };
         self.proposals[&entry_id].durable_node_ids.len() > 1 || self.retained_tail_ends.iter().any(is_in_tail)
     }

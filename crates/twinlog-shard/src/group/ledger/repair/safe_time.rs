@@ -2,11 +2,10 @@
 
 use std::task::Poll;
 
-use twinlog_consensus::{Entry, LogIndex, ReadRound, ReadStatus, ReplicaId};
+use twinlog_consensus::{Entry, LogIndex, ReadRound, ReadStatus};
 use twinlog_state_machine::{Command, RecordPage, get_command_bytes};
 use twinlog_storage::{Lookup, ReadId, ReadLimits, StorageError};
 
-use crate::calls::EntryLocation;
 use crate::channels::ExposedRecord;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -30,23 +29,20 @@ fn find_safe_bound(entries: &[Entry], previous_index: LogIndex) -> u64 {
 }
 
 impl Group {
-    /// Returns whether the loss of one rack would take both replicas, and leave another group. The pair then counts like a tail.
-    pub(in crate::group) fn is_pair_in_one_rack(&self, context: &ShardContext) -> bool {
-        let spans_racks = |peer: ReplicaId| context.metadata.spans_racks(&[context.get_node_id().0, peer.node_id.0]);
-        context.channels.has_group_in_both_racks && self.replica.get_peer().is_some_and(|peer| !spans_racks(peer))
-    }
-
     /// Returns a logical time before which both racks have the committed records, or `u64::MAX` if they have all. Returns `None`
-    /// unless this replica leads, no repair is due, and the group is paired or its peer lacks the space to catch up.
+    /// unless this replica leads, no repair is due, and the group is paired, is in a rebuild, or has a peer that lacks the
+    /// space to catch up.
     pub(super) fn find_safe_time(&self, context: &ShardContext) -> Option<u64> {
         let state = &self.leader_state.as_ref()?.state;
         let is_unchecked = self.find_recovery_mark(context).is_some_and(|mark| !mark.checked);
-        if is_unchecked || self.is_pair_in_one_rack(context) || self.is_locked_for_restore() {
+        if is_unchecked || self.is_locked_for_restore() {
             return None;
         }
-        if !self.is_solo() {
-            let entry = EntryLocation { is_new: true, ..self.replica.get_commit_index().into() };
-            return self.get_replication_state(context).has_two_copies(entry).then_some(u64::MAX);
+        if self.get_log_safety(context).allows_partner_trims(self.replica.get_commit_index()) {
+            return Some(u64::MAX);
+        }
+        if self.is_pair_in_one_rack(context) {
+            return None;
         }
         let offset = self.find_exposed_offset(context)?;
         if offset >= context.get_log(self.id).get_state().get_next_offset() || !state.has_ledger() {

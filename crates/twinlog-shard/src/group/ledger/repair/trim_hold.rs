@@ -16,8 +16,9 @@ impl Group {
         let start_offset = self.leader_state.as_ref()?.state.get_start_offset();
         if self.find_repair_offset().is_none_or(|held| offset < held) {
             // A peer that lacks the space for a snapshot needs every entry after its log, to catch up in steps.
+            let has_peer_log = self.is_solo() && !self.is_rebuilding();
             let offset =
-                if self.is_solo() { offset.min(self.get_two_copy_offset(context).max(start_offset)) } else { offset };
+                if has_peer_log { offset.min(self.get_two_copy_offset(context).max(start_offset)) } else { offset };
             let cursor = Cursor { offset, generation: self.get_generation(context).0, is_holding: true };
             self.log_repair_cursor(context, Some(cursor))?;
         }
@@ -130,6 +131,9 @@ impl Group {
 
     /// Reads records until one is pending, or else moves the cursor to the start of the remaining offsets.
     fn continue_cursor_search(&mut self, context: &mut ShardContext, mut search: CursorSearch) {
+        if search.safe_time == u64::MAX {
+            search.offsets.start = search.offsets.end;
+        }
         while !search.offsets.is_empty() {
             match self.read_logical_time(context, search.get_next_offset()) {
                 Some(Lookup::Pending(read_id)) => return self.get_trim_hold(context).search = Some((read_id, search)),
