@@ -36,9 +36,16 @@ def append_filler(record_count):
 
 def add_without_follower(follower_id, delta):
     cluster.inject_fault("kill", "--target", f"node:{follower_id}")
+    assert wait_until(lambda: "protected by a tail" in add_to_balance(delta), 20), f"no tail protects {delta}"
+
+
+def recover_group(kept_node_id, wiped_node_ids):
+    for node_id in wiped_node_ids:
+        cluster.inject_fault("wipe", "--target", f"node:{node_id}")
+    cluster.run_command("local", "heal")
+    recovery = ["cluster", "recover", "--group", 0, "--keep-node", kept_node_id, "--accept-data-loss"]
     command = [BINARY, *map(str, recovery), "--dir", cluster.directory]
     assert wait_until(lambda: subprocess.call(command) == 0, 40, 2), "the recovery failed"
-    )
     cluster.wait_until_paired()
 
 
