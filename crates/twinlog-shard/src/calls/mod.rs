@@ -40,7 +40,7 @@ pub(crate) struct Caller {
     /// True once the keys of an append that waits for its predecessor have been requested from the disk.
     pub has_prefetched_keys: bool,
     /// True unless the request has `no_forward`. Such a caller does not watch the other replica, so a replica that is
-    /// cut off must not hold its call.
+    /// cut off must not hold its call. One that has lost the cut holds none.
     pub is_redirectable: bool,
     /// That of a transfer, once it has started.
     pub credit_wait_ms: u32,

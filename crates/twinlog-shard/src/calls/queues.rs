@@ -16,11 +16,13 @@ const MAX_KEPT_CALL_BYTES: usize = 4 << 10;
 pub(crate) struct Expiry {
     pub now: MonotonicTime,
     pub is_cut_off: bool,
+    /// The other rack takes the group over, so even a caller with `no_forward` must go there.
+    pub is_yielding: bool,
 }
 
 impl Expiry {
     fn ends_call(self, caller: &Caller) -> bool {
-        caller.deadline <= self.now || (self.is_cut_off && caller.is_redirectable)
+        caller.deadline <= self.now || self.is_yielding || (self.is_cut_off && caller.is_redirectable)
     }
 }
 

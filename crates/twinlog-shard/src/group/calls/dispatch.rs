@@ -84,7 +84,9 @@ impl Group {
         if self.calls.awaits_leader() && !self.is_leadership_undecided(context) {
             self.refuse_parked_calls(context);
         }
-        if self.calls.is_newest_call_redirectable() && self.is_cut_off(context) {
+        if (self.calls.is_newest_call_redirectable() && self.is_cut_off(context))
+            || (!self.calls.is_empty() && self.is_yielding(context))
+        {
             self.expire_calls(context);
         }
         self.serve_confirmed_reads(context);
@@ -123,11 +125,11 @@ impl Group {
 
     pub fn expire_calls(&mut self, context: &mut ShardContext) {
         let now = context.now.monotonic;
-        let expiry = Expiry { now, is_cut_off: self.is_cut_off(context) };
+        let expiry = Expiry { now, is_cut_off: self.is_cut_off(context), is_yielding: self.is_yielding(context) };
         self.expire_long_polls(context);
         let callers = self.calls.take_expired_calls(expiry);
         if !callers.is_empty() {
-            let cause = if self.is_yielding(context) {
+            let cause = if expiry.is_yielding {
                 "is cut off from the other rack, which takes over"
             } else if expiry.is_cut_off {
                 "reaches neither its peer nor the witness store for"
