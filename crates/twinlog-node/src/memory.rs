@@ -4,6 +4,8 @@ use std::{fs::File, io::Read, sync::LazyLock};
 
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::startup::read_throttling_limit;
+
 const MEBIBYTE: u64 = 1 << 20;
 /// Gives storage about 1 GB.
 const BASE_BUDGET_BYTES: u64 = 1536 * MEBIBYTE;
@@ -52,14 +54,14 @@ fn choose_default_budget(limit_bytes: u64) -> u64 {
     (limit_bytes / 2).min(MAX_DEFAULT_BUDGET_BYTES)
 }
 
-/// Returns the memory of the machine, or the limit of this process's cgroup if that is lower.
+/// Returns the memory of the machine, or the lowest `memory.max` or `memory.high` of this process's cgroups.
 fn read_memory_limit() -> u64 {
     let Ok(mut system) = System::new() else { return u64::MAX };
     let process_id = sysinfo::Pid::from_u32(std::process::id());
     system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, ProcessRefreshKind::nothing());
     let limits = system.process(process_id).and_then(|process| process.cgroup_limits());
-    limits.map_or(system.total_memory(), |limits| limits.total_memory)
+    limits.map_or(system.total_memory(), |limits| limits.total_memory).min(read_throttling_limit().unwrap_or(u64::MAX))
 }
 
 /// The resident memory of this process.

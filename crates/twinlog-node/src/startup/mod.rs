@@ -1,6 +1,7 @@
 //! Opens the data directory, and checks that this process and this directory are the node's current ones.
 
 mod address_check;
+mod cgroup;
 mod disk_class;
 mod file_system_id;
 mod mount_check;
@@ -12,6 +13,7 @@ mod store_check;
 
 pub(crate) use self::{
     address_check::check_own_address,
+    cgroup::read_throttling_limit,
     mount_check::MountCheck,
     mount_table::find_path_in_file_system,
     storage::open_storage,

@@ -42,6 +42,8 @@ pub(super) fn is_path_ambiguous(path_in_file_system: &str) -> bool {
 
 pub(super) struct MountPoint {
     pub path: PathBuf,
+    /// The directory of the file system that is mounted at `path`.
+    pub root: PathBuf,
     /// `MAJOR:MINOR`.
     pub device: String,
     pub file_system_type: String,
@@ -50,10 +52,12 @@ pub(super) struct MountPoint {
 /// Returns nothing if the mount table is unreadable.
 pub(super) fn list_mount_points() -> Vec<MountPoint> {
     let parse_line = |line: &str| {
-        let [_, _, device, _, path, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
+        let [_, _, device, root, path, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
         let file_system_type = line.split_once(" - ")?.1.split(' ').next()?.to_owned();
-        let path = ESCAPES.iter().rfold(path.to_owned(), |path, (character, escape)| path.replace(escape, character));
-        Some(MountPoint { path: path.into(), device: device.into(), file_system_type })
+        let [root, path] = [root, path].map(|path| {
+            ESCAPES.iter().rfold(path.to_owned(), |path, (character, escape)| path.replace(escape, character))
+        });
+        Some(MountPoint { path: path.into(), root: root.into(), device: device.into(), file_system_type })
     };
     read_proc_file(MOUNT_TABLE_PATH).unwrap_or_default().lines().filter_map(parse_line).collect()
 }
