@@ -10,6 +10,7 @@ pub mod get;
 pub mod history;
 pub mod hold;
 mod import;
+mod input_form;
 pub mod locate;
 mod output_file;
 mod page_size;

@@ -9,6 +9,7 @@ use serde::de::IgnoredAny;
 use twinlog_client::{Client, NewRecord, Record, ReplyHeader};
 use twinlog_proto::v1::Header;
 
+use super::input_form::describe_foreign_form;
 use super::transfer_format::{JsonSystemRow, convert_row_to_json, describe_row};
 use crate::output::escape_text;
 
@@ -120,6 +121,9 @@ impl InputLine {
 }
 
 pub fn parse_json_line(text: &[u8]) -> anyhow::Result<InputLine> {
+    if let Some(description) = describe_foreign_form(text) {
+        bail!("{description}");
+    }
     ensure!(text.starts_with(b"{"), "expected a JSON object in UTF-8");
     let line: JsonLine = serde_json::from_slice(text).map_err(describe_json_error)?;
     let tombstone = line.tombstone.is_some_and(|flag| flag.0);

@@ -5,10 +5,12 @@ use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 use twinlog_client::limits::MAX_VALUE_BYTES;
 use xxhash_rust::xxh3::Xxh3;
+
+use crate::commands::data::input_form::describe_foreign_form;
 
 /// Holds the largest value even if JSON escapes each of its bytes as `\u0000`.
 const MAX_LINE_BYTES: usize = 7 * MAX_VALUE_BYTES;
@@ -106,10 +108,10 @@ impl LineReader {
             self.line.extend_from_slice(&buffer[..byte_count]);
             self.input.consume(byte_count);
             let line_number = self.line_count + 1;
-            ensure!(
-                self.line.len() <= MAX_LINE_BYTES,
-                "line {line_number} exceeds the limit of {MAX_LINE_BYTES} bytes"
-            );
+            if self.line.len() > MAX_LINE_BYTES {
+                let form = describe_foreign_form(trim_line(&self.line)).map(|text| format!(": {text}"));
+                bail!("line {line_number} exceeds the limit of {MAX_LINE_BYTES} bytes{}", form.unwrap_or_default());
+            }
             if line_end.is_some() || byte_count == 0 {
                 return Ok(());
             }
