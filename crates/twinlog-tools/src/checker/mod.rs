@@ -3,9 +3,12 @@
 //! The final log of a group gives the order of its operations, so each check takes linear time, and groups
 //! are checked in parallel.
 
+mod clock_offsets;
 mod deliveries;
 mod fault_rules;
 mod group;
+#[cfg(test)]
+mod hold_tests;
 #[cfg(test)]
 mod payment_tests;
 mod payments;
@@ -22,6 +25,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinlog_proto::v1::ErrorCode;
 
+use self::clock_offsets::ClockOffsets;
 pub use self::deliveries::check_deliveries;
 pub use self::fault_rules::accepts_unavailability;
 use crate::{
@@ -127,6 +131,7 @@ struct HistoryIndex<'a> {
     credits: CreditMatches<'a>,
     /// False if a log may lack records. A credit cannot be checked without the logs of both its groups.
     are_logs_complete: bool,
+    clock_offsets: ClockOffsets,
 }
 
 /// Checks every operation of `history`.
@@ -252,13 +257,15 @@ impl<'a> HistoryIndex<'a> {
             pairs.par_sort_unstable();
             pairs.iter().map(|(_, index)| *index).collect()
         };
-        Self {
+        let index = Self {
             history,
+            clock_offsets: ClockOffsets::default(),
             streams_by_id: history.streams.iter().map(|stream| (stream.id, stream)).collect(),
             credits: CreditMatches::new(&history.groups),
             are_logs_complete: history.groups.iter().all(|log| group::is_history_complete(history, log)),
             sorted_indexes: history.streams.par_iter().map(sort_by_group).collect(),
-        }
+        };
+        Self { clock_offsets: ClockOffsets::measure_offsets(&index), ..index }
     }
 
     fn get_group_operations(&self, group: u32) -> impl Iterator<Item = OperationRef<'a>> {

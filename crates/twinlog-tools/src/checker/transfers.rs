@@ -6,9 +6,12 @@
 use foldhash::{HashMap, HashSet};
 use smallvec::{SmallVec, smallvec};
 
-use super::{HistoryIndex, OperationRef, ViolationKind};
+use super::{
+    HistoryIndex, OperationRef, ViolationKind,
+    clock_offsets::{MAX_IGNORED_STEP_MS, find_stamped_call},
+};
 use crate::{
-    history::{HoldSummary, LedgerEvent, LedgerRecord, Outcome},
+    history::{GroupLog, HoldSummary, LedgerEvent, LedgerRecord, Outcome},
     records::RecordId,
     transfer::{FEE, HOLD_TIMEOUT, TransferAction, TransferCall, compute_debit},
 };
@@ -31,8 +34,8 @@ enum Movement {
     },
 }
 
-/// A leader logs no smaller step of its time.
-const MAX_IGNORED_STEP_MS: u64 = 50;
+/// While timestamps wait for the slower clock of a new leader, each of its time marks raises them by 1 ms.
+const MAX_MARK_ADVANCE_MS: u64 = 5;
 
 type Movements = SmallVec<[Movement; 4]>;
 
@@ -52,7 +55,17 @@ struct Replay<'a> {
     /// The sum of the gaps between the timestamps so far that are long enough for a step.
     downtime_ms: u64,
     last_timestamp_ms: u64,
-    /// The records that only give an open hold a later deadline.
+    /// The deadline in the first record of each open hold.
+    first_deadlines_ms: HashMap<RecordId, u64>,
+    /// By how much the clocks of the group's leaders differ, or 0 if that is no step.
+    max_step_back_ms: u64,
+    /// The node that has stamped the latest call, and its first timestamp since that of another node.
+    leadership: Option<(u16, u64)>,
+    /// By how much the timestamp of the latest call can be ahead of its leader's clock.
+    max_timestamp_lead_ms: u64,
+    /// The holds that have expired since the last acknowledged call.
+    expired_holds: Vec<(RecordId, LedgerRecord)>,
+    /// The records that only give an open hold another deadline.
     extension_offsets: HashSet<u64>,
     violations: Vec<(ViolationKind, String)>,
 }
@@ -63,7 +76,9 @@ pub(super) fn check_transfers<'a>(
     group: u32,
     operations: &[OperationRef<'a>],
 ) -> Vec<(ViolationKind, String)> {
-    let ledger = &index.history.groups[group as usize].ledger;
+    let GroupLog { ledger, node_ids, .. } = &index.history.groups[group as usize];
+    let leaders = operations.iter().map(|reference| reference.operation).filter(|call| call.outcome.is_success());
+    let node_ids = node_ids.iter().map(|node_id| *node_id as u16).chain(leaders.map(|call| call.node_id));
     let mut replay = Replay {
         index,
         group,
@@ -72,6 +87,11 @@ pub(super) fn check_transfers<'a>(
         hold_downtimes_ms: HashMap::default(),
         downtime_ms: 0,
         last_timestamp_ms: 0,
+        first_deadlines_ms: HashMap::default(),
+        max_step_back_ms: index.clock_offsets.compute_max_step_back_ms(node_ids),
+        leadership: None,
+        max_timestamp_lead_ms: 0,
+        expired_holds: Vec::new(),
         extension_offsets: HashSet::default(),
         violations: Vec::new(),
     };
@@ -110,7 +130,7 @@ impl Replay<'_> {
             record.timestamp_ms.saturating_sub(std::mem::replace(&mut self.last_timestamp_ms, record.timestamp_ms));
         self.downtime_ms += if gap_ms > MAX_IGNORED_STEP_MS { gap_ms } else { 0 };
         match record.event {
-            LedgerEvent::Receipt(_) => {}
+            LedgerEvent::Receipt(_) => self.apply_receipt(record),
             LedgerEvent::Change { account, delta, balance, source } => {
                 let state = self.get_account(account);
                 let is_sum = state.balance.checked_add(delta) == Some(balance);
@@ -132,36 +152,69 @@ impl Replay<'_> {
                 let is_ordered = credit.is_none_or(|credit| credit.logical_time >= record.logical_time);
                 self.require(is_ordered, WrongSnapshot, record, "was applied at a lower logical time");
             }
-            // The clocks are right, so only time that no replica has measured can move a deadline.
+            // Only time that no replica has measured extends a hold, and only a slower clock moves its deadline back.
             LedgerEvent::Opened(hold) if let Some(previous) = self.open_holds.get_mut(&hold.id) => {
                 let downtime_ms =
                     self.downtime_ms - self.hold_downtimes_ms.insert(hold.id, self.downtime_ms).unwrap_or(0);
-                let is_extended = (previous.deadline_ms + 1..=previous.deadline_ms + downtime_ms)
-                    .contains(&hold.deadline_ms)
+                let min_deadline_ms =
+                    self.first_deadlines_ms[&hold.id].max(previous.deadline_ms).saturating_sub(self.max_step_back_ms);
+                let is_moved = (min_deadline_ms..=previous.deadline_ms + downtime_ms).contains(&hold.deadline_ms)
+                    && hold.deadline_ms != previous.deadline_ms
                     && hold == HoldSummary { deadline_ms: hold.deadline_ms, ..*previous };
                 *previous = hold;
                 self.extension_offsets.insert(record.offset);
                 self.require(
-                    is_extended,
+                    is_moved,
                     WrongHold,
                     record,
-                    "replaces an open hold, and does not only extend it by downtime",
+                    "replaces an open hold, and does not only move it by downtime or by the offset of two clocks",
                 );
             }
             LedgerEvent::Opened(hold) => {
                 self.open_holds.insert(hold.id, hold);
                 self.hold_downtimes_ms.insert(hold.id, self.downtime_ms);
-                let has_timeout = hold.deadline_ms == record.timestamp_ms + HOLD_TIMEOUT.as_millis() as u64;
+                self.first_deadlines_ms.insert(hold.id, hold.deadline_ms);
+                let lead_ms = (record.timestamp_ms + HOLD_TIMEOUT.as_millis() as u64).checked_sub(hold.deadline_ms);
+                let has_timeout = lead_ms.is_some_and(|lead_ms| lead_ms <= self.max_timestamp_lead_ms);
                 self.require(has_timeout, WrongHold, record, "has a wrong deadline");
             }
             LedgerEvent::Closed(hold) | LedgerEvent::Expired(hold) => {
                 self.hold_downtimes_ms.remove(&hold.id);
+                self.first_deadlines_ms.remove(&hold.id);
                 let was_open = self.open_holds.remove(&hold.id) == Some(hold);
                 self.require(was_open, WrongHold, record, "resolves a hold that is not open");
-                let is_timely =
-                    (record.timestamp_ms >= hold.deadline_ms) == matches!(record.event, LedgerEvent::Expired(_));
+                let is_timely = if let LedgerEvent::Expired(_) = record.event {
+                    self.expired_holds.push((hold.id, *record));
+                    record.timestamp_ms >= hold.deadline_ms
+                } else {
+                    record.timestamp_ms < hold.deadline_ms + self.max_timestamp_lead_ms
+                };
                 self.require(is_timely, WrongHold, record, "is on the wrong side of the deadline");
             }
+        }
+    }
+
+    fn apply_receipt(&mut self, record: &LedgerRecord) {
+        self.max_timestamp_lead_ms = self.max_step_back_ms;
+        let Some(call) = find_stamped_call(self.index, record) else { return };
+        let node_id = call.operation.node_id;
+        self.leadership.take_if(|(leader_id, _)| *leader_id != node_id);
+        let (_, first_timestamp_ms) = *self.leadership.get_or_insert((node_id, record.timestamp_ms));
+        if record.timestamp_ms > first_timestamp_ms + MAX_MARK_ADVANCE_MS {
+            self.max_timestamp_lead_ms = 0;
+        }
+        // By the clocks of the clients, each of these holds has lasted at most from the start of its call to the end of `call`.
+        for (id, expiry) in std::mem::take(&mut self.expired_holds) {
+            let Some(opening) = self.index.find_writer(id) else { continue };
+            let max_age_us = call.get_widened_interval().end.saturating_sub(opening.get_widened_interval().start);
+            // Both timestamps are rounded down.
+            let has_lasted = max_age_us / 1000 + 1 + MAX_IGNORED_STEP_MS >= HOLD_TIMEOUT.as_millis() as u64;
+            self.require(
+                has_lasted,
+                ViolationKind::WrongHold,
+                &expiry,
+                "precedes its timeout by the clocks of the clients",
+            );
         }
     }
 
