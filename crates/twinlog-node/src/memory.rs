@@ -4,7 +4,7 @@ use std::{fs::File, io::Read, sync::LazyLock};
 
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
-use crate::startup::read_throttling_limit;
+use crate::cgroup::read_throttling_limit;
 
 const MEBIBYTE: u64 = 1 << 20;
 /// Gives storage about 1 GB.

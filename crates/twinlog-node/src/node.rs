@@ -20,8 +20,9 @@ use crate::{
     metadata::{MetadataCache, MetadataSync, fetch_peer_access_lists, revoke_former_identities},
     metrics::NodeMetrics,
     monitoring::{MonitoringSources, serve_monitoring},
+    mount_table::find_path_in_file_system,
     shard_handle::ShardHandle,
-    startup::{MountCheck, find_path_in_file_system, open_storage},
+    startup::{MountCheck, open_storage},
     status::StatusReporter,
     wal_positions::WalPositionKeeper,
 };

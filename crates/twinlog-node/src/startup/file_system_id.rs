@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
-use super::mount_table::list_mount_points;
+use crate::mount_table::list_mount_points;
 
 /// Has a link for each attached device with a file system, also for one that is not mounted.
 const UUID_DIRECTORY: &str = "/dev/disk/by-uuid";

@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::disk_class::{DiskClass, DiskEvidence, ListedMount, RecordedMount, classify_disk};
 use super::file_system_id::{find_file_system_id, is_file_system_present};
-use super::mount_table::is_path_ambiguous;
 use super::move_record::{find_other_mounts, record_move};
+use crate::mount_table::is_path_ambiguous;
 use crate::{NodeConfig, NodeError, disk::resolve_path};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);

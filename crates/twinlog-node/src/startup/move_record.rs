@@ -13,7 +13,7 @@ use twinlog_consensus::RollbackGuard;
 use twinlog_witness::DirectoryRecord;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::mount_table::list_mount_points;
+use crate::mount_table::list_mount_points;
 
 /// A file that names the storage of this directory on another mount.
 pub(super) struct OtherMount {

@@ -36,11 +36,11 @@ pub(crate) fn find_path_in_file_system(directory: &Path) -> io::Result<String> {
 }
 
 /// Returns whether a result of [`find_path_in_file_system`] fits several mounted file systems.
-pub(super) fn is_path_ambiguous(path_in_file_system: &str) -> bool {
+pub(crate) fn is_path_ambiguous(path_in_file_system: &str) -> bool {
     path_in_file_system.contains(HIDDEN_COUNT_PREFIX)
 }
 
-pub(super) struct MountPoint {
+pub(crate) struct MountPoint {
     pub path: PathBuf,
     /// The directory of the file system that is mounted at `path`.
     pub root: PathBuf,
@@ -50,7 +50,7 @@ pub(super) struct MountPoint {
 }
 
 /// Returns nothing if the mount table is unreadable.
-pub(super) fn list_mount_points() -> Vec<MountPoint> {
+pub(crate) fn list_mount_points() -> Vec<MountPoint> {
     let parse_line = |line: &str| {
         let [_, _, device, root, path, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
         let file_system_type = line.split_once(" - ")?.1.split(' ').next()?.to_owned();

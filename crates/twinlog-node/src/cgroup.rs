@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use super::mount_table::{MountPoint, list_mount_points};
+use crate::mount_table::{MountPoint, list_mount_points};
 
 /// Returns the memory above which the kernel throttles this process, if any of its cgroups has such a limit.
 pub(crate) fn read_throttling_limit() -> Option<u64> {
