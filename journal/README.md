@@ -96,6 +96,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Conservation through forced recoveries](ledger/channel-repair.md)
 - [Exact snapshots in a backup](ledger/exact-snapshots.md)
 - [Group time](ledger/group-time.md)
+- [The time across a reboot](ledger/measured-downtime.md)
 - [A holder in the other rack](ledger/holder-in-the-other-rack.md)
 - [Keeping the records that a repair needs](ledger/records-for-a-repair.md)
 - [Copies of debits](ledger/copies-of-debits.md)

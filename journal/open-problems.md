@@ -14,7 +14,7 @@ git grep -A2 'expected failure' -- '*.rs'
 or "no attempt", a fix is left to try. These come first, because they take the fewest faults:
 
 1. The loss of a rack after a complete cut reverses credits, which can overdraw their payees. A catch-up in which no credit precedes its debit would prevent the overdraft.
-2. A consumer with `last_records` repeats earlier records after a reboot.
+2. A consumer with `last_records` repeats earlier records after a reboot of all active replicas.
 3. Holds after a restore: a repeated one that had expired, one without its timer, and a target without `--for-restore`.
 4. Memory images of a holder, a survivor or a follower. Closing them takes a further write in each commit.
 

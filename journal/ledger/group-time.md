@@ -30,4 +30,4 @@ Only the last was built. The others were rejected on paper.
 - After a step each open hold is logged again, with a new timer. A failover between clocks that differ by over 50 ms is a step, and so is the reboot of a solo leader.
 - Steps of up to 50 ms are ignored, so that the noise of synchronized clocks logs no hold again.
 - A successor whose process never had a reading of a leader with an earlier time can still count their difference as elapsed. No seed has shown that.
-- If both replicas reboot while both racks step, the step looks like downtime to every clock and log. It counts as elapsed, or else no power loss of the site could.
+- If both replicas reboot while both racks step, the step looks like downtime to every clock and log. It counts for holds, or else no power loss of the site could. From 0.7.0 it [ages nothing else](measured-downtime.md).

@@ -15,9 +15,11 @@ pub struct ClockReading {
     pub time_ms: u64,
     /// By how much the group time has advanced since the previous mark, beyond the time that is known to have passed.
     pub step_ms: i64,
-    /// The part of the other time since the previous entry that only the wall clocks of two boots show. It counts as age,
+    /// The part of the other time since the previous entry that only the wall clocks of two boots show. It counts for holds,
     /// but can be a step too. It is negative if `step_ms` has an allowance for `age_error_ms` that the node has measured.
     pub downtime_ms: i64,
+    /// Whether `downtime_ms` is positive, and ages no record, idempotency key or producer. Needs version 7.
+    pub is_downtime_ageless: bool,
     /// By how much the leader's `max_clock_offset` lets confirmed timestamps overstate an age.
     pub age_error_ms: u64,
     /// Whether `time_ms` is or continues a confirmed time, so that another node can compare its clock with it.
@@ -29,6 +31,12 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
+    /// Returns the part of the time since the previous mark that is no age. An early expiry of an idempotency key would
+    /// repeat a payment, while a late one is safe.
+    pub(crate) fn get_ageless_ms(&self) -> i64 {
+        self.step_ms.saturating_add(if self.is_downtime_ageless { self.downtime_ms } else { 0 })
+    }
+
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         put_varint(output, self.time_ms);
         put_signed_varint(output, self.step_ms);
@@ -37,7 +45,8 @@ impl ClockReading {
             u8::from(self.has_confirmed_origin)
                 | u8::from(self.follows_restore) << 1
                 | u8::from(self.stops_time) << 2
-                | u8::from(self.downtime_ms != 0) << 3,
+                | u8::from(self.downtime_ms != 0) << 3
+                | u8::from(self.is_downtime_ageless) << 4,
         );
         if self.downtime_ms != 0 {
             put_signed_varint(output, self.downtime_ms);
@@ -51,6 +60,7 @@ impl ClockReading {
             time_ms,
             step_ms,
             downtime_ms: if flags & 8 != 0 { decoder.read_signed_varint()? } else { 0 },
+            is_downtime_ageless: flags & 16 != 0,
             age_error_ms,
             has_confirmed_origin: flags & 1 != 0,
             follows_restore: flags & 2 != 0,

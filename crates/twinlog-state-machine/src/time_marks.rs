@@ -4,7 +4,7 @@
 //! and gives the Unix time if two clocks confirm it. The timestamps of the entries after a confirmed mark are confirmed
 //! too. Those after any other mark prove nothing, and such an entry counts as written at the next mark.
 //!
-//! A step of the group time is no age, so it moves the earlier marks, and the timestamps after them.
+//! A step of the group time is no age, nor is a downtime that can hide one. Each moves the earlier marks, and the timestamps after them.
 
 use twinlog_consensus::LogIndex;
 use twinlog_core::{DecodeError, Decoder, put_signed_varint, put_varint};
@@ -74,7 +74,7 @@ pub struct TimeMarks {
     marks: Vec<TimeMark>,
     /// That of the last mark.
     clock_reading: Option<ClockReading>,
-    /// The sum of the steps since the last confirmed mark.
+    /// The sum of the steps and ageless downtimes since the last confirmed mark.
     pending_step_ms: i64,
     /// The highest `age_error_ms` from the last confirmed mark on.
     age_error_ms: u64,
@@ -133,7 +133,7 @@ impl TimeMarks {
         self.clock_reading = command.clock_reading;
         if let Some(reading) = command.clock_reading {
             self.jumps.record_reading(command.timestamp_ms, reading);
-            self.pending_step_ms = self.pending_step_ms.saturating_add(reading.step_ms);
+            self.pending_step_ms = self.pending_step_ms.saturating_add(reading.get_ageless_ms());
             self.age_error_ms = self.age_error_ms.max(reading.age_error_ms);
             if command.confirmed_unix_ms.is_some() {
                 let step_ms = std::mem::take(&mut self.pending_step_ms);

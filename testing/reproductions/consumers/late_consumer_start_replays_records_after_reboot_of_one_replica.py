@@ -1,4 +1,4 @@
-# Expected failure: a rebooted node does not learn for how long its peer has measured the time (journal/clients/late-start.md).
+# Covered by: rebooted_node_learns_the_tracked_time_of_its_peer
 """A consumer with `last_records=0` repeats old records of an idle group after the reboot of only one replica.
 
 Steps, on 2 nodes with default settings and correct clocks:

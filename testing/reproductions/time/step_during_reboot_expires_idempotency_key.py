@@ -1,4 +1,4 @@
-# Expected failure: the step looks like downtime (journal/ledger/group-time.md).
+# Covered by: step_during_a_reboot_of_both_replicas_deletes_nothing_early
 """A step of both clocks during a reboot of both replicas expires an idempotency key, so a retry pays twice.
 
 Steps, on 2 nodes with 1 group and an idempotency window of 10 minutes:

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinlog_consensus::CommitMode;
+use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{AgeBound, TimePeriod};
 use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
 
@@ -56,12 +57,24 @@ impl Group {
     /// Returns which entries are certainly older than `age`. Whatever deletes by age must use it instead of a clock.
     pub(crate) fn get_age_limit(&self, context: &ShardContext, age: Duration) -> AgeLimit {
         let age_ms = u64::try_from(age.as_millis()).unwrap_or(u64::MAX);
-        let marks = self.get_newest_state(context).get_time_marks();
+        let (marks, time) = (self.get_newest_state(context).get_time_marks(), self.get_group_time(context));
+        let is_time_measured = || time.step_ms == 0 && !self.has_ageless_downtime(context, time);
         marks.get_age_limit(
             age_ms.saturating_add(context.clock.get_age_error_ms().max(marks.get_age_error_ms())),
             self.get_time_since_mark_ms(context),
-            context.clock.get_confirmed_unix_ms(context.now).filter(|_| self.get_group_time(context).step_ms == 0),
+            context.clock.get_confirmed_unix_ms(context.now).filter(|_| is_time_measured()),
         )
+    }
+
+    /// Returns whether `time` has a downtime that counts as no age, and that no mark has logged yet.
+    fn has_ageless_downtime(&self, context: &ShardContext, time: GroupTime) -> bool {
+        context.get_format_version() >= ClusterVersion::V7 && self.compute_downtime_ms(context, time) > 0
+    }
+
+    fn compute_downtime_ms(&self, context: &ShardContext, time: GroupTime) -> i64 {
+        let (state, elapsed_ms) = (self.get_newest_state(context), self.get_time_since_mark_ms(context));
+        let peer_id = self.replica.get_peer().map(|peer| peer.node_id);
+        time.compute_downtime_ms(state, elapsed_ms, &context.clock, context.now, peer_id)
     }
 
     /// Returns the timestamp below which entries are certainly older than `age`, or seem so by their timestamps.
@@ -115,9 +128,14 @@ impl Group {
     pub(crate) fn log_due_time_mark(&mut self, context: &mut ShardContext) {
         let (last_mark, confirmed_unix_ms) =
             (self.get_last_time_mark(context), context.clock.get_confirmed_unix_ms(context.now));
+        let time = self.get_group_time(context);
         let mut interval_ms = match (last_mark, confirmed_unix_ms) {
-            _ if self.get_group_time(context).needs_mark => 0,
-            (Some(mark), Some(unix_ms)) if mark.has_accurate_timestamps(unix_ms) => ACCURATE_MARK_INTERVAL_MS,
+            _ if time.needs_mark => 0,
+            (Some(mark), Some(unix_ms))
+                if mark.has_accurate_timestamps(unix_ms) && !self.has_ageless_downtime(context, time) =>
+            {
+                ACCURATE_MARK_INTERVAL_MS
+            }
             (Some(mark), _) if mark.is_confirmed() == confirmed_unix_ms.is_some() => {
                 get_shortest_age_ms(context) / MARKS_PER_AGE
             }
@@ -137,7 +155,7 @@ impl Group {
         }
         // The first command of a tail epoch would keep the peer from taking over if this node fails (T5).
         // Only a step of the clocks is worth that, because a peer that has rebooted would count it as age.
-        let has_step = || context.clock.has_confirmed_step() && self.get_group_time(context).step_ms > 0;
+        let has_step = || context.clock.has_confirmed_step() && time.step_ms > 0;
         if (self.is_tail_epoch_empty() && !has_step()) || (interval_ms > 0 && is_last_entry && lacks_space()) {
             interval_ms = interval_ms.max(ACCURATE_MARK_INTERVAL_MS);
         }
@@ -196,11 +214,11 @@ impl Group {
     }
 
     fn create_clock_reading(&self, context: &ShardContext, time: GroupTime) -> ClockReading {
-        let (state, elapsed_ms) = (self.get_newest_state(context), self.get_time_since_mark_ms(context));
         ClockReading {
             time_ms: time.time_ms,
             step_ms: time.step_ms,
-            downtime_ms: time.compute_downtime_ms(state, elapsed_ms, &context.clock, context.now),
+            downtime_ms: self.compute_downtime_ms(context, time),
+            is_downtime_ageless: self.has_ageless_downtime(context, time),
             age_error_ms: context.clock.get_age_error_ms(),
             has_confirmed_origin: context.clock.has_confirmed_origin(),
             follows_restore: self.is_locked_for_restore(),

@@ -54,6 +54,12 @@ pub(crate) struct ReportExtension {
     /// How far the sender's estimate of the time is ahead of `unix_ms`, if it has a confirmed origin. Version 6.
     #[prost(sint64, optional, tag = "5")]
     pub estimate_offset_ms: Option<i64>,
+    /// For how long the sender would have noticed a step of the clocks. Only the first frames of a link have it.
+    #[prost(uint64, tag = "90")]
+    pub tracked_ms: u64,
+    /// How far the slowest clock of that period is behind `unix_ms`.
+    #[prost(uint64, tag = "91")]
+    pub tracked_lag_ms: u64,
     /// The limits that the sender's memory sets on all producers of a group, and on one of them.
     #[prost(uint32, optional, tag = "10")]
     pub max_group_producer_bytes: Option<u32>,

@@ -1,5 +1,6 @@
 //! Derives a group's time from its log and the node's clock, and finds its steps.
 
+use twinlog_consensus::NodeId;
 use twinlog_state_machine::AppliedState;
 
 use super::NodeClock;
@@ -52,19 +53,37 @@ impl GroupTime {
         Self { time_ms: time_ms.max(timestamp_ms.unwrap_or(min_time_ms)), step_ms: 0, needs_mark }
     }
 
-    /// Returns the time at which a restore opens the group with `state`. None of the time since its backup counts.
+    /// Returns the time at which a restore opens the group with `state`. None of the time since its last entry counts.
     pub fn after_restore(state: &AppliedState, clock: &NodeClock, now: Now) -> Self {
         let time_ms = clock.estimate_unix_ms(now);
-        Self { time_ms, step_ms: time_ms.wrapping_sub(state.get_last_clock_time_ms()).cast_signed(), needs_mark: true }
+        // Without a clock reading, the last timestamp can be left in the future by a wrong clock.
+        let last_time_ms = match state.get_time_marks().get_clock_reading() {
+            Some(_) => state.get_min_group_time_ms(),
+            None => state.get_last_clock_time_ms(),
+        };
+        Self { time_ms, step_ms: time_ms.wrapping_sub(last_time_ms).cast_signed(), needs_mark: true }
     }
 
     /// Returns by how much the time without its step exceeds the one that monotonic clocks have measured since the last
-    /// entry of `state`. The last mark is at least `elapsed_ms` old.
-    pub fn compute_downtime_ms(&self, state: &AppliedState, elapsed_ms: u64, clock: &NodeClock, now: Now) -> i64 {
-        let Some(reading) = state.get_time_marks().get_clock_reading() else { return 0 };
+    /// entry of `state`, on this node or on `peer_id`, which has the other replica. The last mark is at least `elapsed_ms` old.
+    pub fn compute_downtime_ms(
+        &self,
+        state: &AppliedState,
+        elapsed_ms: u64,
+        clock: &NodeClock,
+        now: Now,
+        peer_id: Option<NodeId>,
+    ) -> i64 {
+        let marks = state.get_time_marks();
+        let Some(reading) = marks.get_clock_reading() else { return 0 };
         let last_time_ms = state.get_min_group_time_ms();
-        let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin && !reading.stops_time);
-        let tracked_time_ms = min_unix_ms.unwrap_or(0).min(last_time_ms.saturating_add(clock.get_tracked_ms(now)));
+        // The peer may never have seen the clock of an unconfirmed mark, which can be behind by any amount.
+        let peer_id = peer_id.filter(|_| marks.get_last().is_some_and(|mark| mark.is_confirmed()));
+        let tracked_times =
+            [clock.get_own_tracked_time(now), peer_id.and_then(|id| clock.get_peer_tracked_time(now, id))];
+        let tracked_times =
+            tracked_times.into_iter().flatten().filter(|_| reading.has_confirmed_origin && !reading.stops_time);
+        let tracked_time_ms = tracked_times.map(|time| time.advance_time_ms(last_time_ms)).max().unwrap_or(0);
         let measured_ms = reading.time_ms.saturating_add(elapsed_ms).max(tracked_time_ms).max(last_time_ms);
         let jump_ms = self.time_ms.wrapping_sub(measured_ms).cast_signed();
         (if jump_ms.unsigned_abs() > MAX_IGNORED_STEP_MS { jump_ms } else { 0 }).saturating_sub(self.step_ms)
@@ -107,7 +126,10 @@ mod tests {
             // For a consumer, only the time before the node's first confirmation is a jump.
             for (tracked_ms, expected_jump_ms) in [(100, difference_ms - 100), (difference_ms, 0)] {
                 clock.restore_saved_time(now, crate::SavedTime { unix_ms: now.unix_ms, lag_ms: 0, tracked_ms });
-                assert_eq!(time.step_ms + time.compute_downtime_ms(&state, 0, &clock, now), expected_jump_ms as i64);
+                assert_eq!(
+                    time.step_ms + time.compute_downtime_ms(&state, 0, &clock, now, None),
+                    expected_jump_ms as i64
+                );
             }
         }
     }

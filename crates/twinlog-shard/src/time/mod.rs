@@ -7,6 +7,7 @@ mod end_samples;
 mod group_clock;
 mod group_time;
 mod node_clock;
+mod tracked_time;
 
 use twinlog_storage::{RecoveredReplica, Storage};
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use twinlog_consensus::NodeId;
 use twinlog_proto::v1::ClusterMetadata;
 
+use super::tracked_time::{TrackedPeriod, TrackedTime};
 use crate::interface::{Now, SavedTime};
 use crate::peers::report::LinkReport;
 
@@ -26,6 +27,8 @@ const MAX_CONFIRMATION_WAIT_MS: u64 = 2000;
 const MAX_UNCONFIRMED_ADVANCE_MS: i64 = 2 * super::ACCURATE_MARK_INTERVAL_MS as i64;
 /// A smaller lag is the noise of synchronized clocks, and no step of a group's time.
 const MAX_UNSAVED_LAG_MS: i64 = 50;
+/// From this age on, a node's own tracked period includes the last time mark of every group.
+const SUFFICIENT_TRACKED_MS: u64 = 2 * super::ACCURATE_MARK_INTERVAL_MS;
 /// Later readings count as this one, in the year 10889, so that no sum overflows.
 const MAX_UNIX_MS: u64 = 1 << 48;
 
@@ -33,6 +36,10 @@ const MAX_UNIX_MS: u64 = 1 << 48;
 struct PeerClock {
     last_uptime_ms: u64,
     reading: Option<Reading>,
+    /// The longest one that any process of the peer has reported.
+    tracked_period: Option<TrackedPeriod>,
+    /// The reports to the peer have the tracked time up to this uptime.
+    tracked_report_deadline_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -165,8 +172,18 @@ impl NodeClock {
     }
 
     /// Returns for how long this node has known a confirmed time, against which it notices a step.
-    pub fn get_tracked_ms(&self, now: Now) -> u64 {
+    fn get_tracked_ms(&self, now: Now) -> u64 {
         self.first_confirmed_uptime_ms.map_or(0, |start_ms| self.get_uptime_ms(now).saturating_sub_signed(start_ms))
+    }
+
+    /// Returns the period for which this node has known a confirmed time.
+    pub fn get_own_tracked_time(&self, now: Now) -> Option<TrackedTime> {
+        Some(TrackedTime { duration_ms: self.get_tracked_ms(now), min_unix_ms: self.get_min_unix_ms(now)? })
+    }
+
+    /// Returns the period that `node_id` has reported, continued by this node. It can precede this node's boot.
+    pub fn get_peer_tracked_time(&self, now: Now, node_id: NodeId) -> Option<TrackedTime> {
+        Some(self.peers.get(&node_id)?.tracked_period?.get_time(self.get_uptime_ms(now), self.get_min_unix_ms(now)?))
     }
 
     /// Returns a time that never runs faster than real time, whatever any wall clock does. It is at least 1.
@@ -242,7 +259,21 @@ impl NodeClock {
     pub fn fill_report(&self, now: Now, node_id: NodeId, report: &mut LinkReport) {
         report.extension.unix_ms = now.unix_ms;
         report.extension.uptime_ms = self.get_uptime_ms(now);
-        report.extension.echoed_uptime_ms = self.peers.get(&node_id).map_or(0, |peer| peer.last_uptime_ms);
+        let peer = self.peers.get(&node_id);
+        report.extension.echoed_uptime_ms = peer.map_or(0, |peer| peer.last_uptime_ms);
+        let is_link_new = peer.is_some_and(|peer| self.get_uptime_ms(now) <= peer.tracked_report_deadline_ms);
+        let tracked_time = is_link_new.then(|| self.select_reported_time(now, node_id)).flatten();
+        (report.extension.tracked_ms, report.extension.tracked_lag_ms) =
+            tracked_time.map_or((0, 0), |time| (time.duration_ms, now.unix_ms.saturating_sub(time.min_unix_ms)));
+    }
+
+    /// Returns to a rebooted `node_id` what it has reported before, so that two reboots in turn lose no time. That ends once
+    /// the own period suffices, or else the lag of one step forward would last for ever.
+    #[cold]
+    fn select_reported_time(&self, now: Now, node_id: NodeId) -> Option<TrackedTime> {
+        let own_time = self.get_own_tracked_time(now)?;
+        let is_better = |time: &TrackedTime| own_time.duration_ms < time.duration_ms.min(SUFFICIENT_TRACKED_MS);
+        Some(self.get_peer_tracked_time(now, node_id).filter(is_better).unwrap_or(own_time))
     }
 
     /// Records the clock fields of a report from `node_id`.
@@ -251,7 +282,15 @@ impl NodeClock {
         let (report, hold_time) = (link_report.extension, link_report.silence);
         let (uptime_ms, origin_ms) = (self.get_uptime_ms(now), self.compute_origin_ms(now, report.unix_ms));
         let peer = self.peers.entry(node_id).or_default();
-        peer.last_uptime_ms = report.uptime_ms;
+        if std::mem::replace(&mut peer.last_uptime_ms, report.uptime_ms) == 0 {
+            peer.tracked_report_deadline_ms = uptime_ms + READING_LIFETIME_MS as u64;
+        }
+        if report.tracked_ms > 0 {
+            let min_unix_ms = report.unix_ms.min(MAX_UNIX_MS).saturating_sub(report.tracked_lag_ms);
+            let time = TrackedTime { duration_ms: report.tracked_ms.min(MAX_UNIX_MS), min_unix_ms };
+            let periods = peer.tracked_period.into_iter().chain([TrackedPeriod::from_report(time, uptime_ms)]);
+            peer.tracked_period = periods.min_by_key(|period| period.start_uptime_ms);
+        }
         if !(self.min_echoed_uptime_ms..=uptime_ms).contains(&report.echoed_uptime_ms) {
             return;
         }
@@ -459,6 +498,38 @@ mod tests {
         let mut report = LinkReport::default();
         (report.extension.unix_ms, report.extension.echoed_uptime_ms) = (unix_ms as u64, echoed_uptime_ms);
         clock.record_report(now, NodeId(node_id), &report);
+    }
+
+    #[test]
+    fn rebooted_node_learns_the_tracked_time_of_its_peer() {
+        const HOUR_MS: i64 = DAY_MS / 24;
+        let send_report = |clock: &mut NodeClock, now: Now, tracked_ms: i64, lag_ms: u64| {
+            let mut report = LinkReport::default();
+            (report.extension.unix_ms, report.extension.uptime_ms) = (now.unix_ms, 1);
+            (report.extension.tracked_ms, report.extension.tracked_lag_ms) = (tracked_ms as u64, lag_ms);
+            clock.handle_link_established(NodeId(1));
+            clock.record_report(now, NodeId(1), &report);
+        };
+        let get_reported_time = |clock: &NodeClock, now: Now| {
+            let mut report = LinkReport::default();
+            clock.fill_report(now, NodeId(1), &mut report);
+            (report.extension.tracked_ms as i64, report.extension.tracked_lag_ms)
+        };
+        let start = read_clocks(0, 0);
+        let mut clock = create_clock(start, None);
+        receive_reading(&mut clock, start, 1, START_MS, 0);
+        send_report(&mut clock, start, DAY_MS, 700);
+        let time = clock.get_peer_tracked_time(start, NodeId(1)).unwrap();
+        assert_eq!(time.advance_time_ms((START_MS - HOUR_MS) as u64), START_MS as u64 - 700);
+        assert_eq!(time.advance_time_ms((START_MS - 2 * DAY_MS) as u64), (START_MS - DAY_MS) as u64);
+        assert_eq!(get_reported_time(&clock, read_clocks(60_000, 0)), (0, 0));
+
+        // After the peer's own reboot, it gets its earlier period back, until this node has tracked enough time.
+        for (elapsed_ms, expected_time) in [(HOUR_MS, (DAY_MS + HOUR_MS, 700)), (3 * HOUR_MS, (3 * HOUR_MS, 0))] {
+            let now = read_clocks(elapsed_ms, 0);
+            send_report(&mut clock, now, 10, 0);
+            assert_eq!(get_reported_time(&clock, now), expected_time);
+        }
     }
 
     /// Creates the clock of node 0. Nodes 1 to 9 are in the other rack, and node 10 is in its own.

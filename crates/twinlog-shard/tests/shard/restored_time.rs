@@ -33,7 +33,11 @@ fn restore_after_outage(source: &mut ShardPair) -> ShardPair {
 fn restore_into(source: &mut ShardPair, mut target: ShardPair) -> ShardPair {
     let call_id = source.start_call(
         LEADER,
-        api::ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() },
+        api::ReadEntriesRequest {
+            max_bytes: 1 << 20,
+            max_format_version: twinlog_core::ClusterVersion::NEWEST.get_number(),
+            ..Default::default()
+        },
     );
     let Some(Reply::ReadEntries(page)) = source.find_reply(call_id) else { panic!("the read of entries has failed") };
     let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
@@ -55,6 +59,23 @@ fn restore_into(source: &mut ShardPair, mut target: ShardPair) -> ShardPair {
 #[test]
 fn restored_hold_keeps_its_remaining_time() {
     check_remaining_time(restore_after_outage);
+}
+
+#[test]
+fn restored_hold_has_aged_up_to_the_last_entry_of_its_group() {
+    let mut source = start_pair(0);
+    for id in ["first", "second"] {
+        let hold = NewHold::new(id, 60, Duration::from_secs(20));
+        source.start_call(LEADER, AppendRequest::new_hold(Payer::new_external("alice"), hold).with_idempotency_key(id));
+    }
+    source.run_for(Duration::from_secs(15));
+    source.start_call(LEADER, create_payment("payment", 1));
+    let mut target = restore_after_outage(&mut source);
+    for (id, delay_s, expected_result) in [("first", 4, Ok(())), ("second", 2, Err(api::ErrorCode::HoldNotOpen))] {
+        target.run_for(Duration::from_secs(delay_s));
+        let capture = AppendRequest::new_capture(0, id, [Credit::new("shop", 60)]);
+        assert_eq!(append_with_retries(&mut target, &id[1..], capture), expected_result, "{id}");
+    }
 }
 
 #[test]

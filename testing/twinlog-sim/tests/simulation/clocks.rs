@@ -60,6 +60,39 @@ fn time_in_which_both_nodes_are_down_counts_once_their_clocks_agree() -> TestRes
 }
 
 #[test]
+fn step_during_a_reboot_of_both_replicas_deletes_nothing_early() -> TestResult {
+    let mut simulation = start_with_retention()?;
+    fill_segments(&mut simulation)?;
+    for node_id in [NODE_A, NODE_B] {
+        simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND);
+    }
+    set_clocks(&mut simulation, 3_600_000)?;
+    simulation.run_for(MAX_AGE - SECOND * 10)?;
+    assert_eq!(simulation.get_start_offset(0), 0);
+    simulation.run_for(SECOND * 20)?;
+    assert!(simulation.get_start_offset(0) > 0);
+    simulation.finish()
+}
+
+#[test]
+fn idle_group_keeps_counting_ages_while_its_replicas_reboot() -> TestResult {
+    // In turn, each tells the other what it has measured. Together, they lose the time since the last mark.
+    for (node_ids, max_delay) in [([&[NODE_A][..], &[NODE_B]], SECOND * 10), ([&[NODE_A, NODE_B]; 2], MAX_AGE * 4)] {
+        let mut simulation = start_with_retention()?;
+        simulation.run_for(SECOND * 2)?;
+        fill_segments(&mut simulation)?;
+        for node_ids in node_ids.iter().cycle().take(((MAX_AGE + max_delay).as_secs() / 10) as usize) {
+            simulation.run_for(SECOND)?;
+            node_ids.iter().for_each(|&node_id| simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND));
+            simulation.run_for(SECOND * 9)?;
+        }
+        assert!(simulation.get_start_offset(0) > 0, "{node_ids:?}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn wrong_time_source_of_either_rack_deletes_nothing_early() -> TestResult {
     for (node_id, error_ms) in [(NODE_A, YEAR_MS), (NODE_A, -YEAR_MS), (NODE_B, YEAR_MS), (NODE_B, -YEAR_MS)] {
         let mut config =
