@@ -6,6 +6,20 @@
 - **Fix:** It lacks `logged` for every repeat, while the peer may have an entry that the leader lacks.
 - **Cost:** After an unknown attempt, such a repeat has an unknown outcome until the peer returns.
 - **Tests:** `lack_of_copies_is_final_only_if_the_peer_can_have_no_other_attempt`, and the reproduction.
-- **What remains:** A decline such as `OVERDRAFT` with `min_copies = 1` is a write on one copy, and `logged` holds for its generation, as a success does. The kept log cannot drop the first attempt:
-  the same disk results if the peer had flushed and acknowledged it. Withholding `logged` from all declines on one copy would leave each retried decline without a result for the whole of a rack cut, against the
-  promise that a repeat gets the first error after any failover. `min_copies = 2` selects that for a request. That option was not built.
+
+## Declines
+
+An `OVERDRAFT` with `min_copies = 1` had `logged` on one copy, and a forced recovery from the former leader applied the first attempt. The kept log cannot drop that attempt:
+the same disk results if the peer had flushed and acknowledged it.
+
+| Option | Assessment |
+|---|---|
+| The decline waits for the peer | No answer for the whole of a rack cut. |
+| It only lacks `logged` | A caller cannot tell it from a refusal that binds nothing, and the three history checkers could no longer require the flag. |
+| **It has `logged_on_one_copy` instead** | Chosen. Old programs see a decline without `logged`, which is safe. |
+
+The flag is withheld only from a leader that has not been paired in its term, and only until `LogSafety` shows the entry in the other rack. So the leader that stays in a cut, and a group with a tail in the other rack, lose nothing.
+
+- **Cost:** A call that was retried through a takeover and is then declined has an unknown outcome in the clients. `twinlog bench` counts it as a decline, because it counts a success on one copy as a success.
+- **Tests:** `decline_is_final_only_if_the_peer_can_have_no_other_attempt`, and `recovery_applies_payment_declined_on_one_copy.py`, which fails on 0.6.0.
+- **What remains:** A mismatch with `min_copies = 1` has no flag to withhold. It needs two requests under one key.

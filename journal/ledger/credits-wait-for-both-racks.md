@@ -35,7 +35,7 @@ The rules of consensus are unchanged, and a holder only deletes later. The model
 The loss of a rack takes back a credit only if:
 
 1. It was applied while neither end had a usable node in the other rack, and the loss precedes the copy of its debit to that rack.
-2. Or both replicas of its source are in the lost rack, as after the evacuation of a rack.
+2. Or it was applied while the other rack was down and evacuated, and the loss precedes the return of its source to that rack.
 
 **Under the constraint, no fix keeps the credit in the first case.** Let a credit be applied in a complete cut. No message has crossed, so the other rack and the witness, which has no log, lack the transfer.
 They still lack it in the instant after the heal, and a backlog takes time to cross. If the first rack is lost before the debit has crossed, no disk has it.
@@ -45,7 +45,17 @@ That does not prove that the overdraft of its payee is unavoidable. An order of 
 the destination has also lost all its later writes, and the wait has kept those on one copy. One source whose debits fit on no disk of the other rack would keep all its payees' groups there.
 To discard those writes after the loss would delete records that cannot be replaced. `tail_disk_percent = 0` gives up the constraint instead.
 
-In the second, the debit has two replicas, and the group is as its placement says. Its credits could wait for the move to both racks, which needs half of the other rack's nodes. That was not built.
+The second case also covered the credits after the rack's return, until 0.7.0. A pair within one rack now counts like a tail there, once any group is placed in both racks
+(`credit_of_a_colocated_group_waits_for_its_replica_in_the_returned_rack`, and `rack_loss_reverses_credit_of_pair_in_one_rack.py`, which fails on 0.6.0).
+
+**That is expensive.** A group's credits wait until it has moved back, and all groups move in full: 80 TB take 18 hours at 10 Gbit/s, by calculation. Outboxes fill meanwhile. Two cheaper rules were rejected on paper:
+
+| Option | Assessment |
+|---|---|
+| Credits flow between two groups that are both still in one rack | The payee's group moves first half of the time, so the reversal remains. |
+| A tail in the returned rack | It does not continue the outdated replica there, so no recovery can use it. |
+
+The remedy is a faster return: the outdated replica should become the learner, and get only what it has missed. That is not built.
 
 ## Cost
 

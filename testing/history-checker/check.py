@@ -134,6 +134,8 @@ class Attempt:
         request = self.request
         self.code = pb.ErrorCode.Name(self.result.code)[11:] if isinstance(self.result, pb.Error) else None
         self.generation = self.result.header.generation
+        if self.code and self.result.logged_on_one_copy:  # Within its generation, it is as final as any other decline.
+            self.result.logged, self.result.outcome = True, pb.OUTCOME_NOT_APPLIED
         self.may_apply = not self.code or self.result.outcome == pb.OUTCOME_UNKNOWN
         if self.kind == "append":
             self.label = find_request_label(request)
@@ -533,7 +535,8 @@ class LogChecker:
             )
         attempts, causes = self.by_id[candidates[0]], self.list_causes(candidates[0])
         request, first_start = attempts[0].request, min(attempt.start for attempt in causes or attempts)
-        if not causes:
+        has_lost_decline = self.parent and any(each.code and each.result.logged_on_one_copy for each in attempts)
+        if not causes and not has_lost_decline:
             self.report(
                 "refused_write_applied"
                 + "_by_recovery" * bool(self.parent and all(attempt.result.logged for attempt in attempts)),

@@ -122,6 +122,7 @@ def convert_client_result(result):
             code="ERROR_CODE_" + result.code,
             outcome=int(result.not_applied),
             logged=result.logged,
+            logged_on_one_copy=result.logged_on_one_copy,
             failed_index=result.failed_index,
             message=str(result),
         )

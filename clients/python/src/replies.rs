@@ -287,7 +287,9 @@ pub fn convert_error(python: Python<'_>, error: api::Error) -> PyErr {
     let code = error.code().get_short_name();
     let failed_balance = Some(error.failed_balance()).filter(|balance| *balance != FailedBalance::Unspecified);
     let failed_balance = failed_balance.map(|balance| balance.as_str_name().trim_start_matches("FAILED_BALANCE_"));
-    let arguments = (error.to_string(), code, error.is_not_applied(), error.logged, error.failed_index, failed_balance);
+    let api::Error { logged, failed_index, logged_on_one_copy, .. } = error;
+    let arguments =
+        (error.to_string(), code, error.is_not_applied(), logged, failed_index, failed_balance, logged_on_one_copy);
     let module = python.import("twinlog_client._error");
     let exception = module.and_then(|module| module.getattr("TwinlogError")?.call1(arguments));
     exception.map_or_else(|import_error| import_error, PyErr::from_value)

@@ -34,6 +34,11 @@ impl Error {
     pub fn is_not_applied(&self) -> bool {
         self.outcome() == Outcome::NotApplied
     }
+
+    /// Returns true if every repeat of the request gets this refusal, at least until a forced recovery.
+    pub fn is_logged_in_generation(&self) -> bool {
+        self.logged || self.logged_on_one_copy
+    }
 }
 
 impl ErrorCode {

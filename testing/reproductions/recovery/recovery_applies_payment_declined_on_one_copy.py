@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/recovery-applies-refused-fallback.md.
+# Covered by: decline_is_final_only_if_the_peer_can_have_no_other_attempt
 """A forced recovery loses an OVERDRAFT with `logged` that had one copy, and applies an earlier attempt of that payment.
 
 It runs recovery_applies_refused_fallback.py with min_copies = 1, and a debit before the repeat.

@@ -114,8 +114,9 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
 fn convert_error(error: api::Error) -> Failure {
     Failure {
         code: error.code(),
-        is_not_applied: error.outcome() == api::Outcome::NotApplied,
-        logged: error.logged,
+        // The checks take each refusal for the result of its generation.
+        is_not_applied: error.outcome() == api::Outcome::NotApplied || error.logged_on_one_copy,
+        logged: error.logged || error.logged_on_one_copy,
         deduplicated: error.deduplicated,
         failed_index: error.failed_index,
         leader_address: error.leader_address,

@@ -9,6 +9,8 @@ class TwinlogError(Exception):
         failed_index: The index of the condition or record that caused a refusal.
         failed_balance: Whose balance has caused a refusal: "PAYER", or "RECORD" for the record at `failed_index`. None
             for other errors, and if the caller may not know it.
+        logged_on_one_copy: True instead of `logged` for a decline that has one copy after a failover. A forced recovery
+            can lose it, and keep an earlier attempt that was applied.
     """
 
     def __init__(
@@ -19,13 +21,15 @@ class TwinlogError(Exception):
         logged: bool,
         failed_index: int,
         failed_balance: str | None = None,
+        logged_on_one_copy: bool = False,
     ) -> None:
-        super().__init__(message, code, not_applied, logged, failed_index, failed_balance)
+        super().__init__(message, code, not_applied, logged, failed_index, failed_balance, logged_on_one_copy)
         self.code = code
         self.not_applied = not_applied
         self.logged = logged
         self.failed_index = failed_index
         self.failed_balance = failed_balance
+        self.logged_on_one_copy = logged_on_one_copy
 
     def __str__(self) -> str:
         return str(self.args[0])

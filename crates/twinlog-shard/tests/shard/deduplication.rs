@@ -30,6 +30,26 @@ fn refusal_is_repeated_although_the_balance_has_risen() {
 }
 
 #[test]
+fn decline_is_final_only_if_the_peer_can_have_no_other_attempt() {
+    for node_index in [LEADER, FOLLOWER] {
+        let mut pair = ShardPair::start(1);
+        pair.fail_over_to(node_index);
+        let get_flags = |pair: &mut ShardPair, node_index| {
+            let call_id = pair.start_call(node_index, create_payment("debit", -500));
+            let error = pair.get_error(call_id);
+            assert_eq!(error.code(), api::ErrorCode::Overdraft);
+            (error.logged, error.logged_on_one_copy)
+        };
+        for _ in 0..2 {
+            assert_eq!(get_flags(&mut pair, node_index), (node_index == LEADER, node_index != LEADER));
+        }
+        pair.is_link_cut = false;
+        pair.run_for(Duration::from_secs(30));
+        assert_eq!(get_flags(&mut pair, LEADER), (true, false));
+    }
+}
+
+#[test]
 fn new_leader_knows_the_idempotency_keys_of_the_previous_one() {
     let mut pair = ShardPair::start(1);
     pair.start_call(LEADER, create_payment("a", 5));

@@ -279,7 +279,8 @@ impl Recorder {
 }
 
 fn classify_error(error: &Error) -> Outcome {
-    match (error.is_not_applied(), error.code()) {
+    // A decline on one copy is an answer, as a success on one copy is. Only a forced recovery can lose either.
+    match (error.is_not_applied() || error.logged_on_one_copy, error.code()) {
         (false, _) => Outcome::Unknown,
         (true, ErrorCode::ConditionFailed | ErrorCode::Overdraft | ErrorCode::HoldNotOpen) => Outcome::Conflict,
         (true, _) => Outcome::NotApplied,

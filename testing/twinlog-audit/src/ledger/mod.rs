@@ -99,10 +99,12 @@ impl LedgerLoad {
                     copies: reply.copies,
                     credit_states: reply.credit_states().collect(),
                 }),
-                Some(WireReply::Error(error)) if error.logged => Some(TransferReply::Declined {
-                    generation: error.header.unwrap_or_default().generation,
-                    code: error.code(),
-                }),
+                Some(WireReply::Error(error)) if error.logged || error.logged_on_one_copy => {
+                    Some(TransferReply::Declined {
+                        generation: error.header.unwrap_or_default().generation,
+                        code: error.code(),
+                    })
+                }
                 _ => None,
             });
             if transfer.replies.len() == reply_count {

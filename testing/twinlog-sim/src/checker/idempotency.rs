@@ -128,7 +128,7 @@ impl History {
             }
             CallResult::Error(error) => match Refusal::from_error(error) {
                 Some(refusal) => bindings.any(|binding| {
-                    error.logged
+                    error.is_logged_in_generation()
                         && is_own(binding, error.deduplicated)
                         && binding.record_count == 0
                         && [
@@ -142,7 +142,7 @@ impl History {
                                 == Err(refusal)
                         })
                 }),
-                None => !error.logged,
+                None => !error.is_logged_in_generation(),
             },
             _ => false,
         };

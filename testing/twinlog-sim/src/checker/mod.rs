@@ -105,7 +105,7 @@ impl Operation {
 
 /// Returns the generation of a logged refusal, and `u64::MAX` for any other.
 fn get_refused_generation(refusal: &Error) -> u64 {
-    refusal.header.filter(|_| refusal.logged).map_or(u64::MAX, |header| header.generation)
+    refusal.header.filter(|_| refusal.is_logged_in_generation()).map_or(u64::MAX, |header| header.generation)
 }
 
 impl Checker {

@@ -70,7 +70,7 @@ impl Checker {
         let call_id = self.operations[attempt.operation_id].call_id;
         if let CallResult::Error(error) = result {
             self.operations[call_id].possible_attempt_count -= u32::from(error.is_not_applied());
-            if error.logged {
+            if error.is_logged_in_generation() {
                 self.operations[call_id].record_final_refusal(error);
             }
         }
@@ -301,7 +301,7 @@ fn check_error(
     let committed_offset = operation.find_contradicting_offset(group, error);
     require!(
         committed_offset.is_none()
-            || (operation.possible_attempt_count > 0 && !error.logged)
+            || (operation.possible_attempt_count > 0 && !error.is_logged_in_generation())
             || group.is_key_reused(request),
         RequestOutcome,
         "the request is committed at offset {committed_offset:?}"
@@ -370,10 +370,10 @@ fn is_refusal_justified(
     let is_logged = history.has_outcome(ProducerId::from_name(&request.producer_id), request.sequence);
     // A logged refusal can stem from an earlier attempt.
     let min_end_offset = match operation.first_attempt {
-        Some((_, first_end_offset)) if error.logged => first_end_offset,
+        Some((_, first_end_offset)) if error.is_logged_in_generation() => first_end_offset,
         _ => attempt.end_offset,
     };
-    (request.producer_id.is_empty() || (error.logged && is_logged))
+    (request.producer_id.is_empty() || (error.is_logged_in_generation() && is_logged))
         && (min_end_offset..=history.get_end_offset())
             .flat_map(|offset| history.list_states(offset))
             .any(|state| history.evaluate_append(request, state) == Err(refusal))

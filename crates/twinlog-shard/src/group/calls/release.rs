@@ -60,6 +60,13 @@ impl Group {
         runs.any(|run| run.first_index <= two_copy_index)
     }
 
+    /// Returns whether the loss of this rack can leave a former leader with another attempt of the request at `index`.
+    fn may_peer_override_entry(&self, context: &ShardContext, index: LogIndex) -> bool {
+        self.replica.get_peer().is_some()
+            && !self.has_paired_in_term()
+            && index > self.get_log_safety(context).get_other_rack_index()
+    }
+
     /// Queues `reply` until the entries of `basis` have committed.
     pub(super) fn queue_reply(
         &mut self,
@@ -151,6 +158,12 @@ impl Group {
                 context.witness.get_waits_mut().request_background_write();
             }
             context.counters.deduplicated_appends += u64::from(reply.deduplicated);
+        } else if let Reply::Error(error) = &mut pending.reply
+            && error.logged
+            && !has_two_copies
+            && self.may_peer_override_entry(context, pending.own_entry.index)
+        {
+            (error.logged, error.logged_on_one_copy) = (false, true);
         }
         let PendingReply { caller, logged_at, committed_at, .. } = pending;
         let now = context.now.monotonic;

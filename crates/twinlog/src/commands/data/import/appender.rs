@@ -112,7 +112,7 @@ impl BatchAppender {
             Err(error) => error,
         };
         // Unless it is logged, an error says nothing about the attempts of an earlier run.
-        let is_refused = error.logged || (attempt == Attempt::First && error.is_not_applied());
+        let is_refused = error.is_logged_in_generation() || (attempt == Attempt::First && error.is_not_applied());
         // A request for one copy gets this only as the committed result of its sequence. It lacks `logged` because a forced
         // recovery could apply an earlier attempt instead, but that ends the import, and also loses every later batch.
         let is_refused = is_refused || (error.code() == ErrorCode::InsufficientCopies && self.template.min_copies < 2);
