@@ -81,14 +81,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down or does not reach the store. The nodes probe the store instead."
+          summary: "{{ $labels.instance }} is down or does not reach the store. The nodes use another relay, or the store."
 
-      - alert: TwinlogProbesSpaced
-        expr: twinlog_relay_probe_spacing_seconds > 0.002 or twinlog_cas_probe_spacing_seconds > 0.002
+      - alert: TwinlogWitnessReadsNearCapacity
+        expr: rate(twinlog_relay_record_reads_total[1m]) > 100000 or rate(twinlog_cas_record_reads_total[1m]) > 100000
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} receives more probes than its capacity, which delays the detection of a rack cut. Add relays."
+          summary: "{{ $labels.instance }} answers nearly as many reads as one process can, which delays writes on one copy. Add relays."
 
       - alert: TwinlogWitnessStoreLost
         expr: twinlog_store_lost == 1

@@ -1,4 +1,4 @@
-# Covered by: certificate_of_a_relay_allows_only_probes
+# Covered by: certificate_of_a_relay_allows_only_reads_of_records
 """A relay's certificate, whose role has no access to registers, reads and deletes one with the request execute_as_leader.
 
 The certificate has the role witness if a relay starts with that, and otherwise the role relay.
