@@ -103,6 +103,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Overdue holds after a restore](ledger/overdue-holds.md)
 - [Advancing the repair cursor](ledger/advancing-repair-cursor.md)
 - [Credits wait for both racks](ledger/credits-wait-for-both-racks.md)
+- [A rebuild stops nothing](ledger/rebuild-stops-nothing.md)
 
 ## Witness
 
