@@ -180,7 +180,7 @@ impl Simulation {
 
     fn queue_relay_batch(&mut self, index: u32, batch: ReadBatch) {
         self.add_store_count(None, "record reads", 1);
-        let work = StoreWork { key_read_count: batch.reads.len() as u32 + 1, key_write_count: 0 };
+        let work = StoreWork { key_read_count: batch.reads.len() as u32 + 1, ..StoreWork::default() };
         let execution_time = self.reserve_store_capacity(None, work).unwrap_or(self.now);
         self.events.push(execution_time, Event::Relay(index, RelayEvent::ExecuteBatch(batch)));
     }

@@ -113,7 +113,8 @@ impl StoreCall {
             }
             Self::Probe(_) => (vec![("empty probes", 1)], 0, 0),
         };
-        (counts, StoreWork { key_read_count, key_write_count })
+        let is_probe = matches!(self, Self::Probe(_) | Self::Record(_, RecordRequest::Read));
+        (counts, StoreWork { key_read_count, key_write_count, is_probe })
     }
 
     /// Returns how many operations of the call a rate limit counts.

@@ -105,7 +105,7 @@ pub struct BenchmarkOptions {
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub one_copy_ms: u64,
     /// The rack that has all preferred leaders
-    #[arg(long, value_enum, default_value_t = BenchmarkLeaderRack::Both)]
+    #[arg(long, value_enum, default_value_t = BenchmarkLeaderRack::A)]
     pub leader_rack: BenchmarkLeaderRack,
     #[arg(long, value_enum, default_value_t = BenchmarkStore::Cas)]
     pub store: BenchmarkStore,

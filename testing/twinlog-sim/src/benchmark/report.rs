@@ -40,7 +40,7 @@ pub struct PhaseReport {
     pub duration: Duration,
     pub latencies: LatencySummary,
     pub store_counts: StoreCounts,
-    /// The work that the store has received in the phase, as a share of what it can do in that time.
+    /// The work that the busiest process of the store has received in the phase, as a share of what it can do in that time.
     pub store_utilization: f64,
 }
 

@@ -36,35 +36,47 @@ fn assert_within_bounds(cluster_arguments: &str, other_arguments: &str, bounds: 
 #[test]
 fn rack_cut_with_the_cas_service_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 560,
-        one_copy_p50_ms: 57,
-        pairing_ms: 560,
-        takeover_request_count: 3500,
-        one_copy_request_count: 1900,
+        stall_ms: 160,
+        one_copy_p50_ms: 21,
+        pairing_ms: 570,
+        takeover_request_count: 8_000,
+        one_copy_request_count: 4_500,
     };
     assert_within_bounds(SCALED_CLUSTER, "", &bounds);
 }
 
 #[test]
-fn rack_cut_with_etcd_stays_within_its_bounds() {
+fn rack_cut_with_leaders_in_both_racks_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 2600,
-        one_copy_p50_ms: 110,
-        pairing_ms: 900,
-        takeover_request_count: 4000,
-        one_copy_request_count: 1000,
+        stall_ms: 390,
+        one_copy_p50_ms: 27,
+        pairing_ms: 540,
+        takeover_request_count: 7_500,
+        one_copy_request_count: 4_100,
     };
-    assert_within_bounds(SCALED_CLUSTER, "--store etcd --skip-checks", &bounds);
+    assert_within_bounds(SCALED_CLUSTER, "--leader-rack both --skip-checks", &bounds);
+}
+
+#[test]
+fn rack_cut_with_etcd_and_relays_stays_within_its_bounds() {
+    let bounds = Bounds {
+        stall_ms: 1100,
+        one_copy_p50_ms: 18,
+        pairing_ms: 950,
+        takeover_request_count: 1_300,
+        one_copy_request_count: 1_500,
+    };
+    assert_within_bounds(SCALED_CLUSTER, "--store etcd --relays 3 --skip-checks", &bounds);
 }
 
 #[test]
 fn rack_cut_of_600_nodes_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 1100,
-        one_copy_p50_ms: 13,
+        stall_ms: 170,
+        one_copy_p50_ms: 12,
         pairing_ms: 3000,
-        takeover_request_count: 24_000,
-        one_copy_request_count: 9000,
+        takeover_request_count: 19_000,
+        one_copy_request_count: 3_500,
     };
     assert_within_bounds(FULL_CLUSTER, "", &bounds);
 }
@@ -72,23 +84,23 @@ fn rack_cut_of_600_nodes_stays_within_its_bounds() {
 #[test]
 fn hang_of_a_leading_node_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 200,
-        one_copy_p50_ms: 7,
-        pairing_ms: 250,
-        takeover_request_count: 700,
-        one_copy_request_count: 400,
+        stall_ms: 230,
+        one_copy_p50_ms: 6,
+        pairing_ms: 200,
+        takeover_request_count: 680,
+        one_copy_request_count: 310,
     };
     assert_within_bounds(SCALED_CLUSTER, "--fault node-hang --skip-checks", &bounds);
 }
 
 #[test]
-fn hang_of_the_preferred_rack_stays_within_its_bounds() {
+fn hang_of_the_leader_rack_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 530,
-        one_copy_p50_ms: 52,
-        pairing_ms: 450,
-        takeover_request_count: 3200,
-        one_copy_request_count: 1900,
+        stall_ms: 500,
+        one_copy_p50_ms: 21,
+        pairing_ms: 410,
+        takeover_request_count: 6_800,
+        one_copy_request_count: 4_700,
     };
     assert_within_bounds(SCALED_CLUSTER, "--fault rack-hang --skip-checks", &bounds);
 }
